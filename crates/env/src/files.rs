@@ -1,0 +1,57 @@
+//! A node's data folder.
+//!
+//! Until a later [`File::sync`] returns, a crash may keep or lose any 512-byte sector of a write,
+//! and any change of length. Likewise for names and [`Folder::sync`].
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+
+use crate::Local;
+
+/// Offsets and total lengths are multiples of this, which allows direct I/O.
+pub const ALIGNMENT: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FileError {
+    #[error("the drive is full")]
+    Full,
+    #[error("the drive failed: {0}")]
+    Failed(String),
+}
+
+/// Each operation starts when it is called, and carries on if its future is dropped.
+/// Operations that are under way together may take effect in any order.
+pub trait File {
+    fn size(&self) -> u64;
+    /// Holes, and whatever lies past the end, read as zeros.
+    fn read(&self, offset: u64, length: usize) -> Local<'static, Result<Bytes, FileError>>;
+    /// Writes `parts` end to end, growing the file if need be. Only their sum must be aligned.
+    fn write(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
+    /// A write and then a [`sync`](Self::sync), without a trip to the caller in between.
+    fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
+    /// Makes durable what had completed before this call. After a failure the contents are unknown,
+    /// and a second try may report success falsely: the caller must halt.
+    fn sync(&self) -> Local<'static, Result<(), FileError>>;
+    /// Takes space for a range, growing the file if need be, so that writes there can't find the drive full.
+    fn reserve(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;
+    /// Gives a range's space back. It then reads as zeros; the size stays.
+    fn punch(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;
+    fn truncate(&self, size: u64) -> Local<'static, Result<(), FileError>>;
+    /// Differs between a file and a copy of it, where the file system can tell.
+    fn fingerprint(&self) -> u64;
+}
+
+/// A flat folder that this process alone has open.
+pub trait Folder {
+    /// Creates the file, empty, if it isn't there.
+    fn open(&self, name: &str) -> Local<'static, Result<Rc<dyn File>, FileError>>;
+    /// The names, sorted.
+    fn list(&self) -> Local<'static, Result<Vec<String>, FileError>>;
+    fn remove(&self, name: &str) -> Local<'static, Result<(), FileError>>;
+    /// Replaces `to` atomically.
+    fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>>;
+    fn sync(&self) -> Local<'static, Result<(), FileError>>;
+    /// Bytes that can still be written to the drive, as of about a second ago at worst.
+    fn free_space(&self) -> u64;
+}

@@ -1,0 +1,30 @@
+//! The clock, randomness, network and files that protocol code is handed.
+//!
+//! A node's logic is single-threaded async code that touches the world only through these traits.
+//! `kelpie-os` implements them on the operating system and `kelpie-fake` on a seeded event loop, so
+//! the simulator runs the code that ships. Protocol crates must therefore never use std's clock,
+//! threads, randomly seeded hash maps, or a `select!` that isn't biased.
+
+mod files;
+mod network;
+mod pace;
+mod runtime;
+pub mod sabotage;
+
+use std::rc::Rc;
+
+pub use files::{ALIGNMENT, File, FileError, Folder};
+pub use network::{Address, Datagrams, Lane, MESSAGE_SIZE_MAX, NetError, Network, Service};
+pub use pace::Pacer;
+pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task, race, yield_now};
+
+/// A boxed future that stays on its thread.
+pub type Local<'a, T> = futures::future::LocalBoxFuture<'a, T>;
+
+/// Everything a node can touch.
+#[derive(Clone)]
+pub struct Env {
+    pub rt: Rt,
+    pub network: Rc<dyn Network>,
+    pub folder: Rc<dyn Folder>,
+}

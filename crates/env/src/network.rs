@@ -1,0 +1,76 @@
+//! Talking to other nodes. Everything that arrives has proved that its sender knows the secret.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Local;
+
+/// The largest request or reply.
+pub const MESSAGE_SIZE_MAX: usize = 16 << 20;
+
+/// `HOST:PORT`, where a node takes calls and datagrams.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Address(pub Arc<str>);
+
+impl From<&str> for Address {
+    fn from(text: &str) -> Self {
+        Self(text.into())
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// Each lane to a peer has its own connection and queue, so none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Small messages that keep things alive: epochs, leases, fences, management.
+    Control,
+    /// What a guest is waiting for: appends and reads.
+    Guest,
+    /// Write-back.
+    Bulk,
+    /// Recovery and scrubbing.
+    Repair,
+}
+
+/// After any of these, the request may or may not have been carried out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetError {
+    #[error("the peer can't be reached")]
+    Unreachable,
+    #[error("too much is already queued for the peer")]
+    Congested,
+    #[error("the peer has another secret, or speaks another protocol version")]
+    Rejected,
+}
+
+pub trait Network {
+    /// Queues `request` now, and waits for the reply.
+    ///
+    /// The wait may be endless, so callers set their own time limit. Requests may be lost,
+    /// repeated, reordered, or delivered long after the future was dropped.
+    fn call(&self, to: &Address, lane: Lane, request: Bytes) -> Local<'static, Result<Bytes, NetError>>;
+}
+
+/// The receiving end of [`Network::call`].
+pub trait Service {
+    /// The caller runs the future to its end, even if the peer has gone.
+    fn handle(&self, request: Bytes) -> Local<'static, Bytes>;
+}
+
+/// The heartbeat socket. Datagrams may be lost or reordered, but not forged.
+///
+/// Somebody on the path can send an old one again, so the protocol on top must not be fooled by that.
+pub trait Datagrams {
+    /// At most 1,200 bytes.
+    fn send(&self, to: &Address, datagram: &[u8]);
+    /// Cancelling this loses nothing.
+    fn receive(&self) -> Local<'_, Bytes>;
+}

@@ -1,0 +1,37 @@
+//! Spreading work over time.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use crate::{Instant, Rt};
+
+/// A token bucket: lets work through at a rate, with a burst saved up from idle time.
+pub struct Pacer {
+    rt: Rt,
+    burst: Duration,
+    /// When the work let through so far will have been paid for.
+    paid_until: Cell<Instant>,
+}
+
+impl Pacer {
+    /// `burst` is how much idle time can be saved up.
+    pub fn new(rt: Rt, burst: Duration) -> Self {
+        Self { rt, burst, paid_until: Cell::default() }
+    }
+
+    /// Charges for `amount` at `per_second`, and says when the next work may start.
+    pub fn charge(&self, amount: u64, per_second: u64) -> Instant {
+        let earliest = Instant(self.rt.now().0.saturating_sub(self.burst.as_nanos() as u64));
+        let cost = Duration::from_secs_f64(amount as f64 / per_second.max(1) as f64);
+        self.paid_until.set(self.paid_until.get().max(earliest) + cost);
+        self.paid_until.get()
+    }
+
+    /// Charges for `amount`, and waits until it is paid for.
+    pub async fn pay(&self, amount: u64, per_second: u64) {
+        let due = self.charge(amount, per_second);
+        if due > self.rt.now() {
+            self.rt.sleep_until(due).await;
+        }
+    }
+}

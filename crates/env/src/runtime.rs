@@ -1,0 +1,168 @@
+//! Time, randomness and tasks.
+
+use std::ops::{Add, Sub};
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{AbortHandle, Either, abortable, select};
+use tokio::sync::Notify;
+
+use crate::Local;
+
+/// A reading of this node's monotonic clock, in nanoseconds. It means nothing to another node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instant(pub u64);
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A single-threaded executor with a clock.
+pub trait Runtime {
+    /// Keeps counting while the process is paused or the machine suspended: leases depend on it.
+    fn now(&self) -> Instant;
+    /// Seconds since 1970, for labels that people read. Nothing may depend on it.
+    fn unix_time(&self) -> u64;
+    fn random(&self) -> u64;
+    fn spawn(&self, task: Local<'static, ()>);
+    fn sleep_until(&self, deadline: Instant) -> Local<'static, ()>;
+    /// Ends the node at once, as a crash would: for faults that it must not outlive, such as a
+    /// failed fsync. A simulated node ends when the calling task next waits.
+    fn halt(&self, reason: &str);
+}
+
+/// A shared handle to the [`Runtime`], with conveniences.
+#[derive(Clone)]
+pub struct Rt(pub Rc<dyn Runtime>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("timed out")]
+pub struct Elapsed;
+
+/// A running task, cancelled when this is dropped.
+#[must_use = "dropping a task cancels it"]
+pub struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Rt {
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    pub fn unix_time(&self) -> u64 {
+        self.0.unix_time()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// Between half and one and a half times `mean`, so that nodes don't act in step.
+    pub fn jitter(&self, mean: Duration) -> Duration {
+        mean / 2 + mean * (self.random() % 1024) as u32 / 1024
+    }
+
+    /// Runs `future` until it ends or the node does.
+    pub fn spawn(&self, future: impl Future<Output = ()> + 'static) {
+        self.0.spawn(Box::pin(future));
+    }
+
+    /// Runs `future` until it ends or the handle is dropped.
+    pub fn task(&self, future: impl Future<Output = ()> + 'static) -> Task {
+        let (future, handle) = abortable(future);
+        self.spawn(future.map(drop));
+        Task(handle)
+    }
+
+    pub fn sleep(&self, duration: Duration) -> Local<'static, ()> {
+        self.0.sleep_until(self.now() + duration)
+    }
+
+    pub fn sleep_until(&self, deadline: Instant) -> Local<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, Elapsed> {
+        self.deadline(self.now() + limit, future).await
+    }
+
+    /// Sets no timer if `future` is ready at once.
+    pub async fn deadline<T>(&self, at: Instant, future: impl Future<Output = T>) -> Result<T, Elapsed> {
+        race(future.map(Ok), async {
+            self.sleep_until(at).await;
+            Err(Elapsed)
+        })
+        .await
+    }
+
+    /// See [`Runtime::halt`]. Never returns.
+    pub async fn halt<T>(&self, reason: &str) -> T {
+        self.0.halt(reason);
+        std::future::pending().await
+    }
+}
+
+/// The result of whichever future ends first, `preferred` on a tie. The other is dropped.
+pub async fn race<T>(preferred: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
+    match select(pin!(preferred), pin!(other)).await {
+        Either::Left((value, _)) | Either::Right((value, _)) => value,
+    }
+}
+
+/// Lets the other tasks that are ready run first.
+pub async fn yield_now() {
+    let mut yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+/// A condition variable for tasks on one thread.
+#[derive(Default)]
+pub struct Signal(Notify);
+
+impl Signal {
+    /// Wakes every task that is waiting now.
+    pub fn notify(&self) {
+        self.0.notify_waiters();
+    }
+
+    /// Ends at the first [`notify`](Self::notify) after this call, even one before the first poll.
+    pub fn notified(&self) -> impl Future<Output = ()> + '_ {
+        self.0.notified()
+    }
+
+    /// Waits until `check` gives a value, trying now and after every notification.
+    pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
+        loop {
+            if let Some(value) = check() {
+                return value;
+            }
+            self.0.notified().await;
+        }
+    }
+}

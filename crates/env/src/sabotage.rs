@@ -1,0 +1,70 @@
+//! Switches that break one safety rule on purpose, to prove that the checks would notice.
+//!
+//! Without the `sabotage` feature [`broken`] is a constant `false`, and the broken paths compile away.
+
+/// A rule that can be broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A record commits on two keepers.
+    CommitOnTwo,
+    /// A keeper answers before its fsync.
+    SkipLogSync,
+    /// A holder answers write-back before its fsync.
+    SkipStoreSync,
+    /// A holder serves whatever it has, whichever version was asked for.
+    IgnoreVersion,
+    /// A keeper counts in quorums straight after a restart.
+    TrustRestartedKeeper,
+    /// A keeper takes appends from a generation that it has fenced.
+    IgnoreFence,
+    /// A gateway answers reads after its lease has run out.
+    IgnoreLease,
+    /// A takeover keeps records whose author is older than their predecessor's.
+    IgnoreAuthorOrder,
+    /// A keeper move ends before the tail is on the new set.
+    MoveWithoutTail,
+    /// A checkpoint goes ahead when one holder has the data.
+    CheckpointOnOneCopy,
+    /// A surplus copy is dropped without asking the holders.
+    DropSurplusUnconfirmed,
+    /// Write-back replaces blocks that a snapshot needs.
+    IgnoreSnapshotFloor,
+    /// A deleted snapshot is freed though a clone holds it.
+    IgnoreHolds,
+    /// A checkpoint writes a whole range of the inode from a stale image.
+    StaleInodeRange,
+    /// Overlapping requests don't wait for each other.
+    IgnoreOverlap,
+    /// Recovery runs flat out, on the same lane as guests.
+    UnpacedRecovery,
+    /// Heartbeats queue behind data.
+    SharedHeartbeatPath,
+}
+
+/// Whether `rule` is to be broken: it was given to `set` on this thread, or is named in the
+/// environment variable `KELPIE_SABOTAGE` (a comma-separated list).
+#[cfg(feature = "sabotage")]
+pub fn broken(rule: Rule) -> bool {
+    static NAMED: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("KELPIE_SABOTAGE").unwrap_or_default());
+    BROKEN.with_borrow(|rules| rules.contains(&rule))
+        || (!NAMED.is_empty() && NAMED.split(',').any(|name| name == format!("{rule:?}")))
+}
+
+/// Always false in this build.
+#[cfg(not(feature = "sabotage"))]
+#[inline(always)]
+pub const fn broken(_: Rule) -> bool {
+    false
+}
+
+/// Chooses the rules to break on this thread.
+#[cfg(feature = "sabotage")]
+pub fn set(rules: &[Rule]) {
+    BROKEN.set(rules.to_vec());
+}
+
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static BROKEN: std::cell::RefCell<Vec<Rule>> = const { std::cell::RefCell::new(Vec::new()) };
+}

@@ -1,0 +1,106 @@
+//! The epoch, a numbered membership list, and placement over it. Pure data and arithmetic:
+//! `kelpie-membership` agrees on epochs and spreads them.
+
+mod placement;
+
+use std::rc::Rc;
+
+use kelpie_env::Address;
+use kelpie_types::{ClusterId, Life, NodeId};
+pub use placement::Nodes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    Up,
+    /// Silent, and expected back. It keeps its place; others stand in for new writes.
+    Down,
+    /// Gone for too long. Its data is re-copied.
+    Out,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    /// Its latest known start. A change tells the others that it may have forgotten things.
+    pub life: Life,
+    /// Unique, and what placement hashes: an empty folder under an old name takes the old place.
+    pub name: String,
+    pub address: Address,
+    pub host: String,
+    pub rack: String,
+    pub weight: u32,
+    pub state: State,
+    /// It still serves what it has, but nothing is placed on it.
+    pub draining: bool,
+    /// A planned absence: it may go down, but never out.
+    pub maintenance: bool,
+}
+
+/// Cluster-wide choices of the operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Bytes a second for each node's recovery; zero pauses it. Unset, it adapts to guest load.
+    pub recovery_rate: Option<u64>,
+    /// Bytes a second for each node's scrubber; zero pauses it.
+    pub scrub_rate: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub cluster: ClusterId,
+    pub number: u64,
+    /// Sorted by id.
+    pub members: Vec<Member>,
+    pub voters: Vec<NodeId>,
+    /// So many nodes are down that re-copying is suspended.
+    pub mass_failure: bool,
+    pub settings: Settings,
+}
+
+impl Epoch {
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
+    }
+
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.member(id).is_some_and(|member| member.state == State::Up)
+    }
+
+    /// The member's name, or its id if it is no longer listed.
+    pub fn name_of(&self, id: NodeId) -> String {
+        self.member(id).map_or_else(|| id.to_string(), |member| member.name.clone())
+    }
+}
+
+/// An epoch made ready for placement look-ups. Dereferences to the [`Epoch`].
+pub struct View {
+    epoch: Epoch,
+    table: placement::Table,
+}
+
+impl View {
+    pub fn new(epoch: Epoch) -> Rc<Self> {
+        Rc::new(Self { table: placement::Table::new(&epoch), epoch })
+    }
+}
+
+impl std::ops::Deref for View {
+    type Target = Epoch;
+    fn deref(&self) -> &Epoch {
+        &self.epoch
+    }
+}
+
+/// Who this process is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub node: NodeId,
+    pub life: Life,
+    /// The recent lives that this very folder went through, newest first. Empty if the folder is
+    /// known to be a copy. A life that isn't here may have made promises that the folder lacks.
+    pub lineage: Vec<Life>,
+}
+
+/// The newest epoch that this node knows, and a way to wait for the next.
+pub type Views = tokio::sync::watch::Receiver<Rc<View>>;

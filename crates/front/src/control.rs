@@ -1,0 +1,177 @@
+//! Management commands, and the ways they fail.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{CheckReport, DiskDetails, DiskSummary, Location, NodeMetrics, SnapshotInfo, Status};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CacheMode {
+    /// A write is answered once it is saved.
+    #[default]
+    Writethrough,
+    /// A write is answered from the gateway's memory, and saved by the next flush at the latest.
+    Writeback,
+}
+
+/// Caps on one disk's traffic. Unset means unlimited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Limits {
+    pub iops: Option<u64>,
+    pub bytes_per_second: Option<u64>,
+    /// How many seconds of unused allowance can be spent at once.
+    pub burst_seconds: u32,
+}
+
+/// A change to the disk that it is addressed to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskCommand {
+    Create {
+        size: u64,
+        cache: CacheMode,
+    },
+    /// Creates the disk from a snapshot of another. Without `cache` it takes the parent's mode.
+    Clone {
+        parent: String,
+        snapshot: String,
+        cache: Option<CacheMode>,
+    },
+    /// Only grows.
+    Resize {
+        size: u64,
+    },
+    SetLimits {
+        limits: Limits,
+    },
+    Delete {
+        with_snapshots: bool,
+    },
+    /// Copies in up to about a second's worth of what a clone still reads from its ancestors.
+    /// Repeat it until the disk's `parent` is gone.
+    Flatten,
+    CreateSnapshot {
+        snapshot: String,
+    },
+    DeleteSnapshot {
+        snapshot: String,
+    },
+    Rollback {
+        snapshot: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ClusterCommand {
+    Drain {
+        node: String,
+        on: bool,
+    },
+    Maintenance {
+        node: String,
+        on: bool,
+    },
+    /// Forgets a node that is down, out or drained.
+    Remove {
+        node: String,
+    },
+    /// Bytes a second on each node. Zero pauses; unset is the default pace.
+    RecoveryRate {
+        rate: Option<u64>,
+    },
+    ScrubRate {
+        rate: Option<u64>,
+    },
+    /// Carries on from the survivors when a majority of the voters, or of some log's keepers, is
+    /// gone for good. `lost` must name every node that is not up. Saved writes may be lost:
+    /// `Status::stranded` says whose.
+    AcceptLoss {
+        lost: Vec<String>,
+    },
+}
+
+/// What a disk's name stood for at one moment.
+///
+/// A command that carries a ticket takes effect at most once, and not at all if a command on the same
+/// thing has taken effect since. That is what makes it safe to repeat one whose outcome is unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Ticket {
+    /// Random, below 2^53 so that JSON carries it exactly.
+    pub id: u64,
+    pub disk: Option<u64>,
+    pub catalog_seen: u64,
+    pub disk_seen: u64,
+}
+
+/// A definite no: nothing was changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error(
+        "{name:?} is not a valid name: use up to 128 letters, digits and . _ -, starting with a letter or digit"
+    )]
+    BadName { name: String },
+    #[error("{size} bytes is not a valid disk size: use a multiple of 512, up to 64T")]
+    BadSize { size: u64 },
+    #[error("there is no such disk; `kelpie disk list` shows them all")]
+    NoSuchDisk,
+    #[error("there is no such snapshot; `kelpie snapshot list NAME` shows them all")]
+    NoSuchSnapshot,
+    #[error("there is no such node; `kelpie member list` shows them all")]
+    NoSuchNode,
+    #[error("that name is taken; choose another")]
+    NameTaken,
+    #[error("the disk has a client on node {node}; disconnect it first")]
+    InUse { node: String },
+    #[error("the disk has {count} snapshots; delete them first, or add --with-snapshots")]
+    HasSnapshots { count: u64 },
+    #[error("the disk is {size} bytes, and can only grow")]
+    WouldShrink { size: u64 },
+    #[error("the offset is past the end of the disk, which is {size} bytes")]
+    PastTheEnd { size: u64 },
+    #[error("clones can be {limit} deep at most; flatten the parent and take a new snapshot")]
+    TooDeep { limit: u32 },
+    #[error(
+        "another command changed the same thing meanwhile; look again, and repeat this one if still wanted"
+    )]
+    Superseded,
+    #[error("that would put data at risk: {why}")]
+    Unsafe { why: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// Nothing was changed.
+    #[error("too few nodes answer; `kelpie status` shows which are missing")]
+    Unavailable,
+    #[error("the outcome is unknown, because too few nodes answer; it is safe to repeat the command")]
+    Unknown,
+}
+
+/// The management interface of any node. Every call but `check` and `AcceptLoss` ends within about 25 s.
+pub trait Control: 'static {
+    async fn ticket(&self, disk: &str) -> Result<Ticket, Error>;
+    async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error>;
+    async fn administer(&self, command: ClusterCommand) -> Result<(), Error>;
+
+    /// Sorted by name.
+    async fn disks(&self) -> Result<Vec<DiskSummary>, Error>;
+    async fn disk(&self, disk: &str) -> Result<DiskDetails, Error>;
+    /// Oldest first.
+    async fn snapshots(&self, disk: &str) -> Result<Vec<SnapshotInfo>, Error>;
+    async fn locate(&self, disk: &str, offset: u64) -> Result<Location, Error>;
+
+    /// Asks every node, and answers within 2 s whatever they do.
+    async fn status(&self) -> Status;
+    /// Reads every copy of everything that the disk and its snapshots map.
+    async fn check_disk(&self, disk: &str, repair: bool) -> Result<CheckReport, Error>;
+    /// Has every node look for copies that no inode names.
+    async fn check_leaks(&self, repair: bool) -> Result<CheckReport, Error>;
+    /// This node's own counters.
+    fn metrics(&self) -> NodeMetrics;
+}

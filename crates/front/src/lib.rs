@@ -1,0 +1,15 @@
+//! What front ends and the management API see of a node: two traits and their vocabulary.
+//!
+//! Both traits are used on the node's own thread.
+
+#![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
+
+mod control;
+mod names;
+mod reports;
+mod volume;
+
+pub use control::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
+pub use names::{DISK_SIZE_MAX, check_name, check_size};
+pub use reports::*;
+pub use volume::{Exports, Extent, IoError, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo};

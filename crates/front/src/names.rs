@@ -1,0 +1,18 @@
+//! Which names and sizes a disk may have.
+
+use crate::{Refusal, SECTOR_SIZE};
+
+pub const DISK_SIZE_MAX: u64 = 64 << 40;
+
+/// Names of disks and snapshots must be safe in a URL, a shell and `NAME@SNAP`.
+pub fn check_name(name: &str) -> Result<(), Refusal> {
+    let good = name.len() <= 128
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if good { Ok(()) } else { Err(Refusal::BadName { name: name.chars().take(140).collect() }) }
+}
+
+pub fn check_size(size: u64) -> Result<(), Refusal> {
+    let good = (1..=DISK_SIZE_MAX).contains(&size) && size.is_multiple_of(SECTOR_SIZE);
+    if good { Ok(()) } else { Err(Refusal::BadSize { size }) }
+}

@@ -1,0 +1,201 @@
+//! What management queries return. The field names are those of the JSON output.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{CacheMode, Limits};
+
+/// The snapshot that a clone was made from, under the names that it had then.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Parent {
+    pub id: u64,
+    pub disk: String,
+    pub snapshot: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskSummary {
+    pub name: String,
+    pub id: u64,
+    pub size: u64,
+    pub cache: CacheMode,
+    pub parent: Option<Parent>,
+    /// Seconds since 1970.
+    pub created: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskDetails {
+    pub name: String,
+    pub id: u64,
+    pub size: u64,
+    pub cache: CacheMode,
+    pub parent: Option<Parent>,
+    /// Bytes that aren't holes, counting one copy.
+    pub allocated: u64,
+    /// The part of `allocated` that is read from ancestors.
+    pub shared: u64,
+    /// The node that has a client on it.
+    pub attached_to: Option<String>,
+    pub snapshots: u64,
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotInfo {
+    pub name: String,
+    pub size: u64,
+    /// Seconds since 1970.
+    pub created: u64,
+    pub clones: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Location {
+    pub holders: Vec<String>,
+    pub log_keepers: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    Ok,
+    Degraded,
+    Unavailable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Up,
+    Down,
+    Out,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub health: Health,
+    pub epoch: u64,
+    pub voters: Vec<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub recovery: Recovery,
+    /// What is wrong and what is at risk, in plain sentences. Empty exactly when health is ok.
+    pub problems: Vec<String>,
+    /// Logs that have lost a majority of their keepers: disks by id, and catalog shards.
+    pub stranded: Vec<String>,
+    /// Guest traffic, summed over all gateways.
+    pub traffic: Traffic,
+    pub busiest_disks: Vec<DiskLoad>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    pub name: String,
+    pub state: NodeState,
+    pub address: String,
+    pub host: String,
+    pub rack: String,
+    pub draining: bool,
+    pub maintenance: bool,
+    /// Whether it answered. If not, the figures below are zero.
+    pub reporting: bool,
+    pub objects: u64,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    pub logs: u64,
+    pub attached_disks: u64,
+    /// Bytes that it has received through recovery since it started.
+    pub bytes_copied: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recovery {
+    pub objects_left: u64,
+    pub bytes_copied: u64,
+    pub bytes_per_second: u64,
+    pub seconds_left: Option<u64>,
+    pub rate_limit: Option<u64>,
+    pub scrubbed_bytes: u64,
+    pub scrub_rate_limit: Option<u64>,
+}
+
+/// Counts of waits. Bucket `i` holds those of up to `16 << i` microseconds, and the last the rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Histogram {
+    pub buckets: [u64; 22],
+    pub total_micros: u64,
+}
+
+impl Histogram {
+    pub fn record(&mut self, micros: u64) {
+        let bucket = micros.div_ceil(16).next_power_of_two().trailing_zeros() as usize;
+        self.buckets[bucket.min(self.buckets.len() - 1)] += 1;
+        self.total_micros += micros;
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.buckets.iter_mut().zip(other.buckets).for_each(|(mine, other)| *mine += other);
+        self.total_micros += other.total_micros;
+    }
+}
+
+/// Guest requests since the gateway started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    pub reads: Histogram,
+    pub writes: Histogram,
+    pub flushes: Histogram,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+    pub errors: u64,
+}
+
+/// One disk's traffic over the last few seconds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskLoad {
+    pub name: String,
+    pub node: String,
+    pub iops: u64,
+    pub bytes_per_second: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CheckReport {
+    pub objects: u64,
+    pub bytes_read: u64,
+    /// Objects with one or two good copies where they belong.
+    pub degraded: u64,
+    /// Objects with none.
+    pub lost: u64,
+    /// Copies that no inode names. They waste space, but don't fail the check.
+    pub leaked: u64,
+    pub repaired: u64,
+    /// The first few of each kind, in plain sentences.
+    pub findings: Vec<String>,
+}
+
+/// One node's counters since it started, and its gauges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeMetrics {
+    pub epoch: u64,
+    pub nodes_up: u64,
+    pub nodes_down: u64,
+    pub traffic: Traffic,
+    pub attached_disks: u64,
+    pub dirty_bytes: u64,
+    pub cached_bytes: u64,
+    pub cache_hits: u64,
+    pub cache_misses: u64,
+    pub logs: u64,
+    pub logs_unsettled: u64,
+    pub log_bytes: u64,
+    pub objects: u64,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    pub damaged_objects: u64,
+    pub recovery_objects_left: u64,
+    pub recovery_bytes_copied: u64,
+    pub scrubbed_bytes: u64,
+    /// Bytes of requests and replies sent to other nodes.
+    pub peer_bytes_sent: u64,
+}

@@ -1,0 +1,67 @@
+//! Guest I/O.
+
+use bytes::Bytes;
+
+use crate::Error;
+
+/// Disk sizes are multiples of this. Requests may have any alignment.
+pub const SECTOR_SIZE: u64 = 512;
+/// The longest read or write. Zeroing has no limit.
+pub const REQUEST_SIZE_MAX: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IoError {
+    #[error("the request is too long, or goes past the end of the disk")]
+    OutOfRange,
+    #[error("snapshots are read-only")]
+    ReadOnly,
+    /// Final: every later request on this volume fails too.
+    #[error("the disk was attached elsewhere, or deleted")]
+    Fenced,
+    #[error("the cluster has no space left")]
+    NoSpace,
+    #[error("too few nodes answered for 25 seconds")]
+    TimedOut,
+    #[error("the node is shutting down")]
+    ShuttingDown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VolumeInfo {
+    pub size: u64,
+    pub read_only: bool,
+}
+
+/// A stretch of a disk that holds data, or is a hole and reads as zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u64,
+    pub hole: bool,
+}
+
+/// One client's handle on a disk or snapshot. Dropping it is the client leaving.
+///
+/// Any number of requests may be under way. Each ends within about 25 s, and may be dropped early.
+pub trait Volume: 'static {
+    fn info(&self) -> VolumeInfo;
+    /// The parts add up to `length`.
+    async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError>;
+    /// `data` is kept until write-back, so it should not be a slice of a much larger buffer.
+    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError>;
+    /// Both trim and write-zeroes.
+    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError>;
+    /// Saves every write answered so far, to any client of this disk on this node.
+    async fn flush(&self) -> Result<(), IoError>;
+    /// Describes at least one byte, and at most `length`, from `offset` on.
+    async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError>;
+}
+
+/// The disks that a node serves, by export name: `NAME` or `NAME@SNAP`.
+pub trait Exports: 'static {
+    type Volume: Volume;
+
+    async fn names(&self) -> Result<Vec<String>, Error>;
+    /// Looks without attaching.
+    async fn describe(&self, export: &str) -> Result<VolumeInfo, Error>;
+    async fn open(&self, export: &str) -> Result<Self::Volume, Error>;
+}

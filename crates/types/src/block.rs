@@ -1,0 +1,104 @@
+//! Blocks as they travel between gateways and holders. `docs/objects.md` gives the rules.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{BlockMask, Coverage, ObjectId, Position};
+
+/// The unit of atomicity, of checksums and of allocation.
+pub const BLOCK_SIZE: usize = 4096;
+pub const BLOCKS_PER_OBJECT: usize = 1024;
+pub const OBJECT_SIZE: usize = BLOCK_SIZE * BLOCKS_PER_OBJECT;
+
+/// CRC-32C, the checksum of everything stored.
+pub fn crc32c(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// One block's bytes, with the checksum that its gateway gave it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockData {
+    pub bytes: Bytes,
+    pub checksum: u32,
+}
+
+impl BlockData {
+    pub fn new(object: ObjectId, index: u16, bytes: Bytes) -> Self {
+        Self { checksum: Self::checksum_of(object, index, &bytes), bytes }
+    }
+
+    /// Whether these are the bytes that were written, at the address they were written to.
+    pub fn is_intact(&self, object: ObjectId, index: u16) -> bool {
+        self.bytes.len() == BLOCK_SIZE && self.checksum == Self::checksum_of(object, index, &self.bytes)
+    }
+
+    fn checksum_of(object: ObjectId, index: u16, bytes: &[u8]) -> u32 {
+        let mut address = [0; 22];
+        address[..8].copy_from_slice(&object.disk.0.to_le_bytes());
+        address[8..12].copy_from_slice(&object.slot.0.to_le_bytes());
+        address[12..20].copy_from_slice(&object.birth.0.to_le_bytes());
+        address[20..].copy_from_slice(&index.to_le_bytes());
+        crc32c(bytes) ^ xxh3_64(&address) as u32
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Data(BlockData),
+    /// Trimmed, or proved to be named by no inode. It takes no space and can't be read.
+    Discarded,
+    /// The write happened, but this copy of its bytes failed its checksum.
+    Damaged,
+}
+
+/// One write to one block of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub index: u16,
+    /// The log record that wrote it.
+    pub position: Position,
+    /// It replaces the writes to this index after `floor` and before `position`. Those at or before
+    /// `floor` belong to a snapshot, and stay.
+    pub floor: Position,
+    pub content: Content,
+}
+
+/// Blocks to merge into a copy, and the stretch of the log that they account for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub object: ObjectId,
+    pub coverage: Coverage,
+    pub blocks: Vec<Block>,
+}
+
+impl Change {
+    /// Roughly what it costs to send or hold.
+    pub fn weight(&self) -> usize {
+        let data = self.blocks.iter().filter(|block| matches!(block.content, Content::Data(_))).count();
+        64 + self.blocks.len() * 24 + data * BLOCK_SIZE
+    }
+}
+
+/// What one inode needs of an object: these blocks, as of this version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub version: Position,
+    pub blocks: BlockMask,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Slot;
+
+    #[test]
+    fn a_block_is_intact_only_at_its_own_address() {
+        let object = ObjectId::default();
+        let data = BlockData::new(object, 7, vec![1; BLOCK_SIZE].into());
+        assert!(data.is_intact(object, 7));
+        assert!(!data.is_intact(object, 8));
+        assert!(!data.is_intact(ObjectId { slot: Slot(1), ..object }, 7));
+        assert!(!BlockData { bytes: vec![2; BLOCK_SIZE].into(), ..data }.is_intact(object, 7));
+    }
+}

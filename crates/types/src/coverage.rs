@@ -1,0 +1,105 @@
+//! Which stretches of a disk's log a copy of an object accounts for.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Position;
+
+type Spans = SmallVec<[(Position, Position); 1]>;
+
+/// A set of log positions, as spans `(from, to]`.
+///
+/// The span that starts at zero ends at the copy's *version*. Any other span is a *patch*.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Spans")]
+pub struct Coverage(Spans);
+
+impl From<Spans> for Coverage {
+    fn from(spans: Spans) -> Self {
+        let mut coverage = Self::default();
+        spans.into_iter().for_each(|(from, to)| coverage.add(from, to));
+        coverage
+    }
+}
+
+impl Coverage {
+    /// The positions after `from`, up to and including `to`.
+    pub fn span(from: Position, to: Position) -> Self {
+        let mut coverage = Self::default();
+        coverage.add(from, to);
+        coverage
+    }
+
+    pub fn up_to(version: Position) -> Self {
+        Self::span(Position::ZERO, version)
+    }
+
+    /// The spans in order. They neither touch nor overlap.
+    pub fn spans(&self) -> &[(Position, Position)] {
+        &self.0
+    }
+
+    /// The position up to which nothing is missing.
+    pub fn version(&self) -> Position {
+        match self.0.first() {
+            Some(&(Position::ZERO, to)) => to,
+            _ => Position::ZERO,
+        }
+    }
+
+    /// Whether there is a version, and no patch beyond it.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.0[..], [(Position::ZERO, _)])
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        self.0.iter().any(|&(from, to)| from < position && position <= to)
+    }
+
+    pub fn includes(&self, other: &Self) -> bool {
+        other.0.iter().all(|&(start, end)| self.0.iter().any(|&(from, to)| from <= start && end <= to))
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|&(from, to)| self.add(from, to));
+    }
+
+    fn add(&mut self, mut from: Position, mut to: Position) {
+        if from >= to {
+            return;
+        }
+        let first = self.0.partition_point(|span| span.1 < from);
+        let end = self.0.partition_point(|span| span.0 <= to);
+        if first < end {
+            from = from.min(self.0[first].0);
+            to = to.max(self.0[end - 1].1);
+            self.0.drain(first..end);
+        }
+        self.0.insert(first, (from, to));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn behaves_like_a_set_of_positions(spans in prop::collection::vec((0..30u64, 0..30u64), 0..8)) {
+            let mut coverage = Coverage::default();
+            for &(from, to) in &spans {
+                coverage.merge(&Coverage::span(Position(from), Position(to)));
+            }
+            let has = |p: u64| spans.iter().any(|&(from, to)| from < p && p <= to);
+            for p in 0..32 {
+                prop_assert_eq!(coverage.contains(Position(p)), has(p));
+            }
+            let version = (1..).take_while(|&p| has(p)).count() as u64;
+            prop_assert_eq!(coverage.version(), Position(version));
+            prop_assert!(coverage.includes(&Coverage::up_to(Position(version))));
+            prop_assert!(!coverage.includes(&Coverage::up_to(Position(version + 1))));
+        }
+    }
+}

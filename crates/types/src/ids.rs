@@ -1,0 +1,125 @@
+//! A type for each kind of number, so that they can't be mixed up.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+id!(
+    /// Drawn at random when a cluster is founded.
+    ClusterId(u64), "{:016x}"
+);
+id!(
+    /// The identity of a data folder. An empty folder draws a new one.
+    NodeId(u64), "{:016x}"
+);
+id!(
+    /// One run of a node's process, drawn at random at every start.
+    Life(u64), "{:016x}"
+);
+id!(
+    /// A disk. Its catalog shard hands out each id once, and never one below 256.
+    DiskId(u64), "d{:x}"
+);
+id!(
+    /// A replicated log: a catalog shard's number, or a disk's id.
+    LogId(u64), "log{:x}"
+);
+id!(
+    /// A place in a log. The first record is at 1, so 0 means "before everything".
+    Position(u64), "@{}"
+);
+id!(
+    /// The number of a 4 MiB stretch of a disk. Inode pages use numbers beyond any disk's end.
+    Slot(u32), "s{}"
+);
+id!(
+    /// The unit of placement and of recovery.
+    Partition(u32), "p{}"
+);
+
+impl Position {
+    pub const ZERO: Self = Self(0);
+
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl From<DiskId> for LogId {
+    fn from(disk: DiskId) -> Self {
+        Self(disk.0)
+    }
+}
+
+impl LogId {
+    /// The disk that this log belongs to, unless it is a catalog shard's.
+    pub fn disk(self) -> Option<DiskId> {
+        (self.0 >= 256).then_some(DiskId(self.0))
+    }
+
+    pub fn partition(self) -> Partition {
+        Partition::of(&self.0.to_le_bytes())
+    }
+}
+
+impl Partition {
+    /// Enough for 600 hosts to fill evenly; see `journal/placement.md`.
+    pub const COUNT: u32 = 1 << 18;
+
+    fn of(key: &[u8]) -> Self {
+        Self((xxh3_64(key) % u64::from(Self::COUNT)) as u32)
+    }
+}
+
+/// An object: up to 4 MiB of one disk, or one inode page.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub disk: DiskId,
+    pub slot: Slot,
+    /// The position, in the disk's log, of the record that gave birth to it.
+    pub birth: Position,
+}
+
+impl ObjectId {
+    /// Depends on disk and slot alone, so a slot stays with its holders through every rebirth.
+    pub fn partition(&self) -> Partition {
+        let mut key = [0; 12];
+        key[..8].copy_from_slice(&self.disk.0.to_le_bytes());
+        key[8..].copy_from_slice(&self.slot.0.to_le_bytes());
+        Partition::of(&key)
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}{}", self.disk, self.slot, self.birth)
+    }
+}
+
+impl fmt::Debug for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

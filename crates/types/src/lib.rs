@@ -1,0 +1,22 @@
+//! Identifiers, units and small value types shared by every layer. Nothing here does I/O.
+
+mod block;
+pub mod codec;
+mod coverage;
+mod ids;
+mod mask;
+
+pub use block::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, OBJECT_SIZE, Pin, crc32c};
+pub use coverage::Coverage;
+pub use ids::{ClusterId, DiskId, Life, LogId, NodeId, ObjectId, Partition, Position, Slot};
+pub use mask::BlockMask;
+
+/// A hash map with a fixed hasher, so that iteration order repeats when a simulation is replayed.
+pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
+/// A hash set with a fixed hasher; see [`Map`].
+pub type Set<K> = rustc_hash::FxHashSet<K>;
+
+/// How many hosts hold something before it counts as saved.
+pub const COPIES: usize = 3;
+/// How many hosts keep each log.
+pub const KEEPERS: usize = 5;
