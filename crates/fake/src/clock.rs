@@ -1,0 +1,88 @@
+//! A machine's own clock, which starts anywhere and may run fast or slow.
+
+use std::cell::Cell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use kelpie_env::Instant;
+
+use crate::executor::{Event, Executor, TimerId};
+
+const MILLION: u64 = 1_000_000;
+
+pub(crate) struct Clock {
+    executor: Rc<Executor>,
+    /// True time and this clock's reading, when the rate last changed.
+    origin: Cell<(u64, u64)>,
+    /// Its nanoseconds in a true millisecond.
+    rate: Cell<u64>,
+}
+
+impl Clock {
+    pub fn new(executor: Rc<Executor>, reading: u64) -> Rc<Self> {
+        Rc::new(Self { origin: Cell::new((executor.now(), reading)), rate: Cell::new(MILLION), executor })
+    }
+
+    pub fn now(&self) -> Instant {
+        let (time, reading) = self.origin.get();
+        let passed = self.executor.now() - time;
+        let rate = self.rate.get();
+        Instant(reading + passed / MILLION * rate + passed % MILLION * rate / MILLION)
+    }
+
+    pub fn set_drift(&self, parts_per_million: i64) {
+        assert!(parts_per_million > -(MILLION as i64), "a clock must go forward");
+        self.origin.set((self.executor.now(), self.now().0));
+        self.rate.set(MILLION.saturating_add_signed(parts_per_million));
+    }
+
+    pub fn sleep_until(self: &Rc<Self>, deadline: Instant) -> Sleep {
+        Sleep { clock: self.clone(), deadline, timer: None }
+    }
+
+    /// The true time of a reading still to come, unless it is centuries away.
+    fn time_of(&self, deadline: Instant) -> Option<u64> {
+        let (time, reading) = self.origin.get();
+        let wait = (u128::from(deadline.0 - reading) * u128::from(MILLION)).div_ceil(self.rate.get().into());
+        i64::try_from(u128::from(time) + wait).ok().map(i64::unsigned_abs)
+    }
+}
+
+pub(crate) struct Sleep {
+    clock: Rc<Clock>,
+    deadline: Instant,
+    timer: Option<(TimerId, std::task::Waker)>,
+}
+
+impl Sleep {
+    fn disarm(&mut self) {
+        if let Some((id, _)) = self.timer.take() {
+            self.clock.executor.cancel(id);
+        }
+    }
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        if self.clock.now() >= self.deadline {
+            return Poll::Ready(());
+        }
+        let (now, waker) = (self.clock.executor.now(), context.waker());
+        if !self.timer.as_ref().is_some_and(|((due, _), armed)| *due > now && armed.will_wake(waker)) {
+            self.disarm();
+            if let Some(time) = self.clock.time_of(self.deadline) {
+                self.timer = Some((self.clock.executor.at(time, Event::Wake(waker.clone())), waker.clone()));
+            }
+        }
+        Poll::Pending
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        self.disarm();
+    }
+}

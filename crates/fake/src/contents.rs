@@ -1,0 +1,224 @@
+//! What a file holds, as the page cache shows it and as the drive has it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
+use kelpie_env::ALIGNMENT;
+
+use crate::Random;
+
+pub(crate) const PAGE: u64 = ALIGNMENT as u64;
+const SECTOR: usize = 512;
+static ZEROS: [u8; ALIGNMENT] = [0; ALIGNMENT];
+
+/// By offset. Pages of zeros are left out.
+type Pages = BTreeMap<u64, Bytes>;
+
+pub(crate) enum Edit {
+    Write(Range<u64>, Pages),
+    Reserve(Range<u64>),
+    Punch(Range<u64>),
+    Truncate(u64),
+}
+
+impl Edit {
+    /// Shares the caller's buffers wherever a page lies within one part.
+    pub fn write(offset: u64, parts: Vec<Bytes>) -> Self {
+        let (mut pages, mut end) = (Pages::new(), offset);
+        let mut joined = Vec::new();
+        for mut part in parts {
+            while !part.is_empty() {
+                let page = if joined.is_empty() && part.len() >= ALIGNMENT {
+                    part.split_to(ALIGNMENT)
+                } else {
+                    let length = part.len().min(ALIGNMENT - joined.len());
+                    joined.reserve_exact(ALIGNMENT - joined.len());
+                    joined.extend_from_slice(&part[..length]);
+                    part.advance(length);
+                    if joined.len() < ALIGNMENT {
+                        continue;
+                    }
+                    std::mem::take(&mut joined).into()
+                };
+                if page != ZEROS[..] {
+                    pages.insert(end, page);
+                }
+                end += PAGE;
+            }
+        }
+        assert!(offset.is_multiple_of(PAGE) && joined.is_empty(), "a write at {offset} is not aligned");
+        Self::Write(offset..end, pages)
+    }
+
+    /// The range that must have space on the drive afterwards.
+    pub fn claim(&self) -> Range<u64> {
+        match self {
+            Self::Write(range, _) | Self::Reserve(range) => range.clone(),
+            Self::Punch(_) | Self::Truncate(_) => 0..0,
+        }
+    }
+
+    /// As far as it got before it was interrupted.
+    pub fn cut_short(self, random: &Random) -> Self {
+        let Self::Write(range, mut pages) = self else { return self };
+        let end = range.start + random.below((range.end - range.start) / PAGE + 1) * PAGE;
+        pages.split_off(&end);
+        Self::Write(range.start..end, pages)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Contents {
+    pub size: u64,
+    pub pages: Pages,
+    /// The stretches that take space, as start and end. None touches another.
+    extents: BTreeMap<u64, u64>,
+}
+
+impl Contents {
+    pub fn read(&self, offset: u64, length: usize) -> Bytes {
+        if length == ALIGNMENT {
+            return self.pages.get(&offset).cloned().unwrap_or(Bytes::from_static(&ZEROS));
+        }
+        let mut bytes = vec![0; length];
+        for (at, page) in self.pages.range(offset..offset + length as u64) {
+            bytes[(at - offset) as usize..][..ALIGNMENT].copy_from_slice(page);
+        }
+        bytes.into()
+    }
+
+    pub fn space_within(&self, range: Range<u64>) -> u64 {
+        self.extents_touching(&range).map(|(start, end)| end.min(range.end) - start.max(range.start)).sum()
+    }
+
+    fn extents_touching(&self, range: &Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        let before = self.extents.range(..=range.end).rev().map(|(&start, &end)| (start, end));
+        before.take_while(|&(_, end)| end >= range.start)
+    }
+
+    fn allocate(&mut self, range: &Range<u64>) {
+        if range.is_empty() {
+            return;
+        }
+        let mut merged = range.clone();
+        for (start, end) in self.extents_touching(range).collect::<Vec<_>>() {
+            self.extents.remove(&start);
+            merged = merged.start.min(start)..merged.end.max(end);
+        }
+        self.extents.insert(merged.start, merged.end);
+        self.size = self.size.max(range.end);
+    }
+
+    fn zero(&mut self, range: &Range<u64>) {
+        self.pages.extract_if(range.clone(), |_, _| true).for_each(drop);
+    }
+
+    fn release(&mut self, range: &Range<u64>) {
+        self.zero(range);
+        for (start, end) in self.extents_touching(range).collect::<Vec<_>>() {
+            self.extents.remove(&start);
+            let rest = [(start, range.start), (range.end, end)];
+            self.extents.extend(rest.into_iter().filter(|(start, end)| start < end));
+        }
+    }
+
+    fn apply(&mut self, edit: &Edit) {
+        match edit {
+            Edit::Write(range, pages) => {
+                self.allocate(range);
+                self.zero(range);
+                self.pages.extend(pages.iter().map(|(&at, page)| (at, page.clone())));
+            }
+            Edit::Reserve(range) => self.allocate(range),
+            Edit::Punch(range) if range.is_empty() => {}
+            Edit::Punch(range) => self.release(range),
+            Edit::Truncate(size) => {
+                self.release(&(*size..u64::MAX));
+                self.size = *size;
+            }
+        }
+    }
+
+    /// Puts `pages` in `range`, but only some of their sectors.
+    fn tear(&mut self, range: &Range<u64>, pages: &Pages, random: &Random) {
+        let chance = *random.pick(&[0.1, 0.5, 0.9, 0.99]);
+        let mut changing: Vec<u64> =
+            self.pages.range(range.clone()).chain(pages).map(|(&at, _)| at).collect();
+        changing.sort_unstable();
+        changing.dedup();
+        for at in changing {
+            let mut page = self.read(at, ALIGNMENT).to_vec();
+            let new = pages.get(&at).map_or(&ZEROS[..], |page| page);
+            for (old, new) in page.chunks_mut(SECTOR).zip(new.chunks(SECTOR)) {
+                if random.chance(chance) {
+                    old.copy_from_slice(new);
+                }
+            }
+            match page == ZEROS {
+                true => self.pages.remove(&at),
+                false => self.pages.insert(at, page.into()),
+            };
+        }
+    }
+
+    /// An edit that wasn't synced meets a power cut.
+    fn gamble(&mut self, edit: &Edit, random: &Random) {
+        let size_before = self.size;
+        match (random.below(3), edit) {
+            (0, _) => {}
+            (1, Edit::Write(range, pages)) => {
+                self.allocate(range);
+                self.tear(range, pages, random);
+                if random.chance(0.25) {
+                    self.apply(&Edit::Truncate(size_before));
+                }
+            }
+            (1, Edit::Punch(range)) => self.tear(range, &Pages::new(), random),
+            _ => self.apply(edit),
+        }
+    }
+}
+
+pub(crate) struct Inode {
+    pub fingerprint: u64,
+    pub cached: Contents,
+    durable: Contents,
+    /// What leads from `durable` to `cached`, each with its serial number.
+    unsynced: VecDeque<(u64, Edit)>,
+}
+
+impl Inode {
+    pub fn new(fingerprint: u64, contents: Contents) -> Self {
+        Self { fingerprint, cached: contents.clone(), durable: contents, unsynced: VecDeque::new() }
+    }
+
+    pub fn edit(&mut self, serial: u64, edit: Edit) {
+        self.cached.apply(&edit);
+        self.unsynced.push_back((serial, edit));
+    }
+
+    pub fn sync_before(&mut self, serial: u64) {
+        while let Some((_, edit)) = self.unsynced.pop_front_if(|(made, _)| *made < serial) {
+            self.durable.apply(&edit);
+        }
+    }
+
+    pub fn lose_cache(&mut self, random: &Random) {
+        if !self.unsynced.is_empty() {
+            self.unsynced.drain(..).for_each(|(_, edit)| self.durable.gamble(&edit, random));
+            self.cached = self.durable.clone();
+        }
+    }
+
+    pub fn flip_bit(&mut self, offset: u64, bit: u8) {
+        let at = offset - offset % PAGE;
+        for contents in [&mut self.cached, &mut self.durable] {
+            if offset < contents.size {
+                let mut page = contents.read(at, ALIGNMENT).to_vec();
+                page[(offset - at) as usize] ^= 1 << bit;
+                contents.pages.insert(at, page.into());
+            }
+        }
+    }
+}

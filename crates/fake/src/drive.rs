@@ -1,0 +1,270 @@
+//! A machine's drive, and the faults that a test can give it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::Folder;
+
+use crate::contents::{Contents, Edit, Inode, PAGE};
+use crate::executor::{Executor, Group};
+use crate::folder::Mount;
+
+pub(crate) type SharedInode = Rc<RefCell<Inode>>;
+type Names = BTreeMap<String, SharedInode>;
+
+/// An atomic change of names: one is removed, one is added, or both.
+pub(crate) struct Renaming {
+    pub from: Option<String>,
+    pub to: Option<(String, SharedInode)>,
+}
+
+impl Renaming {
+    fn apply(&self, names: &mut Names) {
+        if let Some(name) = &self.from {
+            names.remove(name);
+        }
+        names.extend(self.to.clone());
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    pub cached: Names,
+    durable: Names,
+    unsynced: VecDeque<(u64, Renaming)>,
+}
+
+impl Directory {
+    pub fn change(&mut self, serial: u64, renaming: Renaming) {
+        renaming.apply(&mut self.cached);
+        self.unsynced.push_back((serial, renaming));
+    }
+
+    pub fn sync_before(&mut self, serial: u64) {
+        while let Some((_, renaming)) = self.unsynced.pop_front_if(|(made, _)| *made < serial) {
+            renaming.apply(&mut self.durable);
+        }
+    }
+}
+
+/// How an operation that was under way comes to its end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ending {
+    Completed,
+    /// Its process died, after it had begun to take effect.
+    Interrupted,
+}
+
+type Operation = Box<dyn FnOnce(Ending)>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DriveCounters {
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+    pub syncs: u64,
+}
+
+pub(crate) struct Device {
+    pub executor: Rc<Executor>,
+    pub directory: RefCell<Directory>,
+    pub counters: RefCell<DriveCounters>,
+    pub failing_reads: Cell<f64>,
+    pub failing_writes: Cell<f64>,
+    pub failing_syncs: Cell<f64>,
+    capacity: Cell<u64>,
+    latency: RefCell<RangeInclusive<Duration>>,
+    bytes_per_second: Cell<u64>,
+    busy_until: Cell<u64>,
+    under_way: RefCell<BTreeMap<u64, Operation>>,
+}
+
+impl Device {
+    fn used_space(&self) -> u64 {
+        let directory = self.directory.borrow();
+        directory.cached.values().map(|inode| inode.borrow().cached.space_within(0..u64::MAX)).sum()
+    }
+
+    pub fn free_space(&self) -> u64 {
+        self.capacity.get().saturating_sub(self.used_space())
+    }
+
+    /// Transfers take turns, and a random latency on top lets them finish out of order.
+    pub fn start(self: &Rc<Self>, bytes: u64, operation: impl FnOnce(Ending) + 'static) {
+        let (executor, device) = (&self.executor, self.clone());
+        let transfer = bytes * 1_000_000_000 / self.bytes_per_second.get();
+        self.busy_until.set(self.busy_until.get().max(executor.now()) + transfer);
+        let queueing = Duration::from_nanos(self.busy_until.get() - executor.now());
+        let id = executor.serial();
+        self.under_way.borrow_mut().insert(id, Box::new(operation));
+        executor.after(queueing + executor.random.duration(&self.latency.borrow()), move || {
+            let Some(operation) = device.under_way.borrow_mut().remove(&id) else { return };
+            operation(Ending::Completed);
+        });
+    }
+}
+
+/// A copy of a folder, as `cp` would have seen it.
+#[derive(Clone, Default)]
+pub struct DriveImage(BTreeMap<String, (u64, Contents)>);
+
+/// A handle on a drive that holds one folder. It starts empty and healthy, with room for 1 TiB.
+#[derive(Clone)]
+pub struct Drive(Rc<Device>);
+
+impl Drive {
+    pub(crate) fn new(executor: Rc<Executor>) -> Self {
+        Self(Rc::new(Device {
+            executor,
+            directory: RefCell::default(),
+            counters: RefCell::default(),
+            failing_reads: Cell::default(),
+            failing_writes: Cell::default(),
+            failing_syncs: Cell::default(),
+            capacity: Cell::new(1 << 40),
+            latency: RefCell::new(Duration::from_micros(20)..=Duration::from_micros(300)),
+            bytes_per_second: Cell::new(2 << 30),
+            busy_until: Cell::default(),
+            under_way: RefCell::default(),
+        }))
+    }
+
+    pub(crate) fn folder(&self, owner: Rc<Group>) -> Rc<dyn Folder> {
+        Rc::new(Mount { device: self.0.clone(), owner })
+    }
+
+    pub(crate) fn abandon_operations(&self) {
+        self.0.busy_until.set(0);
+        for operation in self.0.under_way.take().into_values() {
+            if self.0.executor.random.chance(0.6) {
+                operation(Ending::Interrupted);
+            }
+        }
+    }
+
+    pub(crate) fn lose_power(&self) {
+        let random = &self.0.executor.random;
+        let directory = &mut *self.0.directory.borrow_mut();
+        for (_, renaming) in directory.unsynced.drain(..).filter(|_| random.chance(0.5)) {
+            renaming.apply(&mut directory.durable);
+        }
+        directory.cached = directory.durable.clone();
+        directory.cached.values().for_each(|inode| inode.borrow_mut().lose_cache(random));
+    }
+
+    /// Empties the folder. Kill the process first.
+    pub fn wipe(&self) {
+        self.0.directory.take();
+    }
+
+    /// Cheap: the pages are shared.
+    pub fn copy(&self) -> DriveImage {
+        let directory = self.0.directory.borrow();
+        let files = directory.cached.iter().map(|(name, inode)| (name.clone(), inode.borrow()));
+        DriveImage(files.map(|(name, inode)| (name, (inode.fingerprint, inode.cached.clone()))).collect())
+    }
+
+    /// Replaces the folder, durably. Kill the process first. With `same_fingerprints` it is like a
+    /// rollback of the whole volume, which nothing on the machine can detect.
+    pub fn restore(&self, image: &DriveImage, same_fingerprints: bool) {
+        let mut names = Names::new();
+        for (name, (fingerprint, contents)) in &image.0 {
+            let fingerprint = if same_fingerprints { *fingerprint } else { self.0.executor.random.u64() };
+            names.insert(name.clone(), Rc::new(RefCell::new(Inode::new(fingerprint, contents.clone()))));
+        }
+        self.0.directory.replace(Directory { cached: names.clone(), durable: names, ..Directory::default() });
+    }
+
+    /// The names, sorted.
+    pub fn files(&self) -> Vec<String> {
+        self.0.directory.borrow().cached.keys().cloned().collect()
+    }
+
+    pub fn read_file(&self, name: &str) -> Option<Bytes> {
+        let inode = self.0.directory.borrow().cached.get(name)?.clone();
+        let contents = &inode.borrow().cached;
+        Some(contents.read(0, contents.size as usize))
+    }
+
+    /// Creates or replaces a file, durably, padding it with zeros to a whole number of pages.
+    pub fn write_file(&self, name: &str, mut bytes: Vec<u8>) {
+        bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
+        let mut inode = Inode::new(self.0.executor.random.u64(), Contents::default());
+        inode.edit(0, Edit::write(0, vec![bytes.into()]));
+        inode.sync_before(1);
+        self.rename_durably(&Renaming { from: None, to: Some((name.into(), Rc::new(RefCell::new(inode)))) });
+    }
+
+    pub fn remove_file(&self, name: &str) {
+        self.rename_durably(&Renaming { from: Some(name.into()), to: None });
+    }
+
+    fn rename_durably(&self, renaming: &Renaming) {
+        let directory = &mut *self.0.directory.borrow_mut();
+        renaming.apply(&mut directory.cached);
+        renaming.apply(&mut directory.durable);
+    }
+
+    /// Flips a bit of a random byte that isn't zero, in a file whose name starts with `prefix`.
+    /// Gives the file and the offset, unless there is no such byte.
+    pub fn flip_bit(&self, prefix: &str) -> Option<(String, u64)> {
+        let random = &self.0.executor.random;
+        let directory = self.0.directory.borrow();
+        let mut pages = Vec::new();
+        for (name, inode) in directory.cached.iter().filter(|(name, _)| name.starts_with(prefix)) {
+            pages.extend(inode.borrow().cached.pages.keys().map(|&at| (name, at)));
+        }
+        let (name, at) = *pages.get(random.below(pages.len() as u64) as usize)?;
+        let page = directory.cached[name].borrow().cached.read(at, PAGE as usize);
+        let bytes: Vec<u64> = (0..PAGE).filter(|&index| page[index as usize] != 0).collect();
+        let offset = at + bytes.get(random.below(bytes.len() as u64) as usize)?;
+        self.flip_bit_at(name, offset);
+        Some((name.clone(), offset))
+    }
+
+    pub fn flip_bit_at(&self, name: &str, offset: u64) {
+        let bit = self.0.executor.random.below(8) as u8;
+        self.0.directory.borrow().cached[name].borrow_mut().flip_bit(offset, bit);
+    }
+
+    /// It may be less than is used already.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.capacity.set(bytes);
+    }
+
+    pub fn used_space(&self) -> u64 {
+        self.0.used_space()
+    }
+
+    /// For each operation. It starts as 20 to 300 µs.
+    pub fn set_latency(&self, latency: RangeInclusive<Duration>) {
+        self.0.latency.replace(latency);
+    }
+
+    /// For reads and writes together. It starts as 2 GiB/s.
+    pub fn set_bandwidth(&self, bytes_per_second: u64) {
+        self.0.bytes_per_second.set(bytes_per_second);
+    }
+
+    /// Makes each read fail with this chance.
+    pub fn fail_reads(&self, chance: f64) {
+        self.0.failing_reads.set(chance);
+    }
+
+    /// Makes each write fail with this chance, part of the way through.
+    pub fn fail_writes(&self, chance: f64) {
+        self.0.failing_writes.set(chance);
+    }
+
+    /// Makes each sync fail with this chance, tearing what it should have saved.
+    pub fn fail_syncs(&self, chance: f64) {
+        self.0.failing_syncs.set(chance);
+    }
+
+    pub fn counters(&self) -> DriveCounters {
+        *self.0.counters.borrow()
+    }
+}

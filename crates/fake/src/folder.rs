@@ -1,0 +1,215 @@
+//! A drive as one process sees it. Each operation takes effect at the moment that it completes.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::{File, FileError, Folder, Local};
+
+use crate::contents::{Contents, Edit, Inode, PAGE};
+use crate::drive::{Device, Ending, Renaming, SharedInode};
+use crate::executor::Group;
+use crate::promise::Promise;
+
+type Outcome<T> = Local<'static, Result<T, FileError>>;
+
+#[derive(Clone)]
+pub(crate) struct Mount {
+    pub device: Rc<Device>,
+    pub owner: Rc<Group>,
+}
+
+impl Mount {
+    fn start(&self, bytes: u64, operation: impl FnOnce(Ending) + 'static) {
+        if self.owner.is_alive() {
+            self.device.start(bytes, operation);
+        }
+    }
+
+    fn perform<T: 'static>(
+        &self,
+        bytes: u64,
+        effect: impl FnOnce(&Self, Ending) -> Result<T, FileError> + 'static,
+    ) -> Outcome<T> {
+        let (mount, (promise, outcome)) = (self.clone(), Promise::new());
+        self.start(bytes, move |ending| {
+            let result = effect(&mount, ending);
+            if ending == Ending::Completed {
+                promise.keep(result);
+            }
+        });
+        outcome
+    }
+
+    fn fault(&self, chance: f64) -> Result<(), FileError> {
+        match self.device.executor.random.chance(chance) {
+            true => Err(FileError::Failed("input/output error".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn find(&self, name: &str) -> Result<SharedInode, FileError> {
+        let inode = self.device.directory.borrow().cached.get(name).cloned();
+        inode.ok_or_else(|| FileError::Failed(format!("{name}: no such file")))
+    }
+
+    fn change(&self, renaming: Renaming) {
+        self.device.directory.borrow_mut().change(self.device.executor.serial(), renaming);
+    }
+
+    fn edit(&self, inode: &SharedInode, mut edit: Edit, ending: Ending) -> Result<(), FileError> {
+        let executor = &self.device.executor;
+        let claim = edit.claim();
+        let needed = claim.end - claim.start - inode.borrow().cached.space_within(claim.clone());
+        if needed > 0 && needed > self.device.free_space() {
+            return Err(FileError::Full);
+        }
+        let result = self.fault(self.device.failing_writes.get());
+        if result.is_err() || (ending == Ending::Interrupted && executor.random.chance(0.3)) {
+            edit = edit.cut_short(&executor.random);
+        }
+        if let Edit::Write(range, _) = &edit {
+            self.device.counters.borrow_mut().bytes_written += range.end - range.start;
+        }
+        inode.borrow_mut().edit(executor.serial(), edit);
+        result
+    }
+
+    fn sync_before(&self, inode: &SharedInode, serial: u64) -> Result<(), FileError> {
+        self.device.counters.borrow_mut().syncs += 1;
+        let result = self.fault(self.device.failing_syncs.get());
+        match result {
+            Ok(()) => inode.borrow_mut().sync_before(serial),
+            Err(_) => inode.borrow_mut().lose_cache(&self.device.executor.random),
+        }
+        result
+    }
+}
+
+impl Folder for Mount {
+    fn open(&self, name: &str) -> Outcome<Rc<dyn File>> {
+        let name = name.to_owned();
+        self.perform(0, move |mount, _| {
+            let inode = mount.find(&name).unwrap_or_else(|_| {
+                let fingerprint = mount.device.executor.random.u64();
+                let inode = Rc::new(RefCell::new(Inode::new(fingerprint, Contents::default())));
+                mount.change(Renaming { from: None, to: Some((name, inode.clone())) });
+                inode
+            });
+            Ok(Rc::new(OpenFile { mount: mount.clone(), inode }) as Rc<dyn File>)
+        })
+    }
+
+    fn list(&self) -> Outcome<Vec<String>> {
+        self.perform(0, |mount, _| Ok(mount.device.directory.borrow().cached.keys().cloned().collect()))
+    }
+
+    fn remove(&self, name: &str) -> Outcome<()> {
+        let name = name.to_owned();
+        self.perform(0, move |mount, _| {
+            mount.find(&name).map(|_| mount.change(Renaming { from: Some(name), to: None }))
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Outcome<()> {
+        let (from, to) = (from.to_owned(), to.to_owned());
+        self.perform(0, move |mount, _| {
+            mount.find(&from).map(|inode| mount.change(Renaming { from: Some(from), to: Some((to, inode)) }))
+        })
+    }
+
+    fn sync(&self) -> Outcome<()> {
+        let serial = self.device.executor.serial();
+        self.perform(0, move |mount, _| {
+            mount.fault(mount.device.failing_syncs.get())?;
+            mount.device.directory.borrow_mut().sync_before(serial);
+            Ok(())
+        })
+    }
+
+    fn free_space(&self) -> u64 {
+        self.device.free_space()
+    }
+}
+
+struct OpenFile {
+    mount: Mount,
+    inode: SharedInode,
+}
+
+fn aligned(offset: u64, length: u64) -> Range<u64> {
+    assert!((offset | length).is_multiple_of(PAGE), "{length} bytes at {offset} are not aligned");
+    offset..offset + length
+}
+
+fn total_length(parts: &[Bytes]) -> u64 {
+    parts.iter().map(|part| part.len() as u64).sum()
+}
+
+impl OpenFile {
+    fn edit(&self, bytes: u64, edit: Edit) -> Outcome<()> {
+        let inode = self.inode.clone();
+        self.mount.perform(bytes, move |mount, ending| mount.edit(&inode, edit, ending))
+    }
+}
+
+impl File for OpenFile {
+    fn size(&self) -> u64 {
+        self.inode.borrow().cached.size
+    }
+
+    fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {
+        let (inode, range) = (self.inode.clone(), aligned(offset, length as u64));
+        self.mount.perform(length as u64, move |mount, _| {
+            mount.fault(mount.device.failing_reads.get())?;
+            mount.device.counters.borrow_mut().bytes_read += length as u64;
+            Ok(inode.borrow().cached.read(range.start, length))
+        })
+    }
+
+    fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
+        self.edit(total_length(&parts), Edit::write(offset, parts))
+    }
+
+    fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
+        let (mount, inode, (promise, outcome)) = (self.mount.clone(), self.inode.clone(), Promise::new());
+        self.mount.start(total_length(&parts), move |ending| {
+            match (mount.edit(&inode, Edit::write(offset, parts), ending), ending) {
+                (_, Ending::Interrupted) => {}
+                (Err(error), _) => promise.keep(Err(error)),
+                (Ok(()), _) => {
+                    let serial = mount.device.executor.serial();
+                    mount.clone().start(0, move |ending| {
+                        let result = mount.sync_before(&inode, serial);
+                        if ending == Ending::Completed {
+                            promise.keep(result);
+                        }
+                    });
+                }
+            }
+        });
+        outcome
+    }
+
+    fn sync(&self) -> Outcome<()> {
+        let (inode, serial) = (self.inode.clone(), self.mount.device.executor.serial());
+        self.mount.perform(0, move |mount, _| mount.sync_before(&inode, serial))
+    }
+
+    fn reserve(&self, offset: u64, length: u64) -> Outcome<()> {
+        self.edit(0, Edit::Reserve(aligned(offset, length)))
+    }
+
+    fn punch(&self, offset: u64, length: u64) -> Outcome<()> {
+        self.edit(0, Edit::Punch(aligned(offset, length)))
+    }
+
+    fn truncate(&self, size: u64) -> Outcome<()> {
+        self.edit(0, Edit::Truncate(aligned(0, size).end))
+    }
+
+    fn fingerprint(&self) -> u64 {
+        self.inode.borrow().fingerprint
+    }
+}

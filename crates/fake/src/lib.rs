@@ -1,0 +1,35 @@
+//! A seeded world of clocks, networks and drives, for running a whole cluster on one thread.
+//!
+//! Time is virtual: it jumps to the next event whenever no task is ready. Every choice comes from the
+//! seed, so a failure replays exactly, which [`World::trace`] can prove.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! let world = kelpie_fake::World::new(7);
+//! let process = world.machine("a:1").boot();
+//! let rt = process.env().rt;
+//! let nap = process.spawn(async move { rt.sleep(Duration::from_secs(3600)).await });
+//! assert_eq!(world.run(nap), Some(()));
+//! assert_eq!(world.elapsed(), Duration::from_secs(3600));
+//! ```
+
+mod clock;
+mod contents;
+mod drive;
+mod executor;
+mod folder;
+mod link;
+mod machine;
+mod network;
+mod process;
+mod promise;
+mod random;
+mod world;
+
+pub use drive::{Drive, DriveCounters, DriveImage};
+pub use machine::Machine;
+pub use network::{Conditions, Traffic};
+pub use process::{Join, Process};
+pub use random::Random;
+pub use world::World;

@@ -1,0 +1,146 @@
+//! A host: an address, a clock and a drive, which outlast the processes that run on it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Address;
+
+use crate::clock::Clock;
+use crate::link::Link;
+use crate::network::Fabric;
+use crate::{Drive, Process, Traffic};
+
+pub(crate) struct Host {
+    pub id: u64,
+    pub fabric: Rc<Fabric>,
+    pub address: RefCell<Address>,
+    pub clock: Rc<Clock>,
+    pub drive: Drive,
+    /// The process that is alive, if any.
+    pub process: RefCell<Option<Process>>,
+    pub isolated: Cell<bool>,
+    pub extra_latency: Cell<Duration>,
+    pub outbound: Rc<Link>,
+    pub inbound: Rc<Link>,
+    pub sent: RefCell<Traffic>,
+    pub received: RefCell<Traffic>,
+}
+
+impl Host {
+    pub fn process(&self) -> Option<Process> {
+        self.process.borrow().clone()
+    }
+
+    /// Breaks the reference cycles that pass through this host.
+    pub fn scrap(&self) {
+        if let Some(process) = self.process() {
+            process.kill();
+        }
+        self.outbound.clear();
+        self.inbound.clear();
+    }
+}
+
+/// A handle on a host.
+#[derive(Clone)]
+pub struct Machine(pub(crate) Rc<Host>);
+
+impl Machine {
+    pub(crate) fn new(fabric: &Rc<Fabric>, address: Address, clock_reading: u64) -> Self {
+        let executor = &fabric.executor;
+        let machine = Self(Rc::new(Host {
+            id: executor.serial(),
+            fabric: fabric.clone(),
+            address: RefCell::new(address.clone()),
+            clock: Clock::new(executor.clone(), clock_reading),
+            drive: Drive::new(executor.clone()),
+            process: RefCell::default(),
+            isolated: Cell::default(),
+            extra_latency: Cell::default(),
+            outbound: Link::new(executor.clone()),
+            inbound: Link::new(executor.clone()),
+            sent: RefCell::default(),
+            received: RefCell::default(),
+        }));
+        machine.set_address(address);
+        machine
+    }
+
+    /// Starts a process, after killing the last one if it is still alive.
+    pub fn boot(&self) -> Process {
+        self.kill();
+        let process = Process::new(self.0.clone());
+        self.0.process.replace(Some(process.clone()));
+        process
+    }
+
+    /// The process that is alive, if any.
+    pub fn process(&self) -> Option<Process> {
+        self.0.process()
+    }
+
+    /// See [`Process::kill`].
+    pub fn kill(&self) {
+        if let Some(process) = self.process() {
+            process.kill();
+        }
+    }
+
+    /// Kills the process, and loses or tears whatever wasn't synced, by it or by earlier ones.
+    /// Peers see the connections break; to have the machine fall silent instead, isolate it first.
+    pub fn power_cut(&self) {
+        self.kill();
+        self.0.drive.lose_power();
+    }
+
+    pub fn drive(&self) -> Drive {
+        self.0.drive.clone()
+    }
+
+    pub fn address(&self) -> Address {
+        self.0.address.borrow().clone()
+    }
+
+    /// Gives up the old address, and takes the new one from whoever has it.
+    pub fn set_address(&self, address: impl Into<Address>) {
+        let address = address.into();
+        let old = self.0.address.replace(address.clone());
+        let mut addresses = self.0.fabric.addresses.borrow_mut();
+        if addresses.get(&old).is_some_and(|host| host.id == self.0.id) {
+            addresses.remove(&old);
+        }
+        addresses.insert(address, self.0.clone());
+    }
+
+    /// Makes the clock gain (or, if negative, lose) this much from now on.
+    pub fn set_drift(&self, parts_per_million: i64) {
+        self.0.clock.set_drift(parts_per_million);
+    }
+
+    /// Cuts it off from every other machine, or ends that.
+    pub fn set_isolated(&self, isolated: bool) {
+        self.0.isolated.set(isolated);
+    }
+
+    /// Delays all that it sends and all that it receives.
+    pub fn set_extra_latency(&self, latency: Duration) {
+        self.0.extra_latency.set(latency);
+    }
+
+    /// Limits each direction, sharing it evenly between connections. There is no limit at first.
+    pub fn set_bandwidth(&self, bytes_per_second: Option<u64>) {
+        self.0.outbound.set_rate(bytes_per_second);
+        self.0.inbound.set_rate(bytes_per_second);
+    }
+
+    /// What it has sent to other machines.
+    pub fn sent(&self) -> Traffic {
+        *self.0.sent.borrow()
+    }
+
+    /// What has reached it from other machines.
+    pub fn received(&self) -> Traffic {
+        *self.0.received.borrow()
+    }
+}

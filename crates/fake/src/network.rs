@@ -1,0 +1,253 @@
+//! Calls and datagrams, and all that can go wrong with them.
+//!
+//! A message passes through the sender's outbound link, the fabric and the receiver's inbound link.
+//! A call whose request or reply is lost or cut off never ends.
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{Address, Datagrams, Lane, Local, MESSAGE_SIZE_MAX, NetError, Network};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+
+use crate::executor::Executor;
+use crate::link::Connection;
+use crate::machine::Host;
+use crate::process::Running;
+use crate::promise::Promise;
+
+const DATAGRAM_SIZE_MAX: usize = 1200;
+/// A socket's buffer: more are dropped.
+const INBOX_DATAGRAMS_MAX: usize = 1024;
+/// A request that finds more than this queued on its connection is refused.
+const QUEUE_BYTES_MAX: usize = 2 * MESSAGE_SIZE_MAX;
+
+/// How the network treats each request, reply and datagram. Chances are from 0 to 1.
+#[derive(Clone, Debug)]
+pub struct Conditions {
+    /// One way. It is drawn for each message, so messages overtake each other.
+    pub latency: RangeInclusive<Duration>,
+    pub loss: f64,
+    pub duplication: f64,
+    /// The chance that a call fails as unreachable, though it may well be carried out.
+    pub reset: f64,
+    /// The chance that a message is held up, for anything up to `straggle_max`.
+    pub straggle: f64,
+    pub straggle_max: Duration,
+}
+
+impl Default for Conditions {
+    /// A healthy data centre.
+    fn default() -> Self {
+        Self {
+            latency: Duration::from_micros(100)..=Duration::from_micros(500),
+            loss: 0.0,
+            duplication: 0.0,
+            reset: 0.0,
+            straggle: 0.0,
+            straggle_max: Duration::from_secs(5),
+        }
+    }
+}
+
+impl Conditions {
+    /// Every fault, each with the same chance.
+    pub fn faulty(chance: f64) -> Self {
+        Self { loss: chance, duplication: chance, reset: chance, straggle: chance, ..Self::default() }
+    }
+}
+
+/// Totals for one machine in one direction. A reply counts on its request's lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    lane_bytes: [u64; 4],
+    pub datagram_bytes: u64,
+    /// Requests, replies and datagrams.
+    pub messages: u64,
+}
+
+impl Traffic {
+    pub fn lane_bytes(&self, lane: Lane) -> u64 {
+        self.lane_bytes[lane as usize]
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.lane_bytes.iter().sum::<u64>() + self.datagram_bytes
+    }
+
+    fn count(&mut self, lane: Option<Lane>, bytes: usize) {
+        *lane.map_or(&mut self.datagram_bytes, |lane| &mut self.lane_bytes[lane as usize]) += bytes as u64;
+        self.messages += 1;
+    }
+}
+
+pub(crate) struct Fabric {
+    pub executor: Rc<Executor>,
+    pub conditions: RefCell<Conditions>,
+    pub addresses: RefCell<FxHashMap<Address, Rc<Host>>>,
+    /// The ids of sender and receiver.
+    pub cuts: RefCell<FxHashSet<(u64, u64)>>,
+}
+
+impl Fabric {
+    pub fn new(executor: Rc<Executor>) -> Self {
+        let (conditions, addresses, cuts) = Default::default();
+        Self { executor, conditions, addresses, cuts }
+    }
+
+    fn find(&self, address: &Address) -> Option<Rc<Host>> {
+        self.addresses.borrow().get(address).cloned()
+    }
+
+    fn delay(&self) -> Duration {
+        let (conditions, random) = (self.conditions.borrow(), &self.executor.random);
+        let mut delay = random.duration(&conditions.latency);
+        if random.chance(conditions.straggle) {
+            delay += random.duration(&(Duration::ZERO..=conditions.straggle_max));
+        }
+        delay
+    }
+
+    fn copies_delivered(&self) -> usize {
+        let (conditions, random) = (self.conditions.borrow(), &self.executor.random);
+        if random.chance(conditions.loss) {
+            0
+        } else {
+            1 + usize::from(random.chance(conditions.duplication))
+        }
+    }
+}
+
+/// The way from one host to another. Datagrams have no lane.
+#[derive(Clone)]
+struct Route {
+    from: Rc<Host>,
+    to: Rc<Host>,
+    lane: Option<Lane>,
+}
+
+impl Route {
+    fn reversed(&self) -> Self {
+        Self { from: self.to.clone(), to: self.from.clone(), lane: self.lane }
+    }
+
+    fn is_cut(&self) -> bool {
+        self.from.isolated.get()
+            || self.to.isolated.get()
+            || self.from.fabric.cuts.borrow().contains(&(self.from.id, self.to.id))
+    }
+
+    /// The queue that it waits in, on a link that is limited.
+    fn connection(&self, peer: &Host) -> Option<Connection> {
+        if broken(Rule::SharedHeartbeatPath) {
+            return Some((0, Lane::Bulk));
+        }
+        self.lane.filter(|&lane| lane != Lane::Control).map(|lane| (peer.id, lane))
+    }
+
+    /// Calls `arrive` for each copy of `message` that gets through.
+    fn send(self, message: &[u8], arrive: impl FnOnce() + Clone + 'static) {
+        let (fabric, bytes) = (self.from.fabric.clone(), message.len());
+        // The start is enough to tell messages apart, and hashing all of them would be slow.
+        fabric.executor.note(FxBuildHasher.hash_one((self.to.id, bytes, &message[..bytes.min(128)])));
+        if self.from.id == self.to.id {
+            return fabric.executor.after(Duration::from_micros(10), arrive);
+        }
+        self.from.sent.borrow_mut().count(self.lane, bytes);
+        self.from.outbound.clone().carry(self.connection(&self.to), bytes, move || {
+            if self.is_cut() {
+                return;
+            }
+            let extra = self.from.extra_latency.get() + self.to.extra_latency.get();
+            for (route, arrive) in std::iter::repeat_n((self, arrive), fabric.copies_delivered()) {
+                fabric.executor.after(fabric.delay() + extra, move || route.land(bytes, arrive));
+            }
+        });
+    }
+
+    fn land(self, bytes: usize, arrive: impl FnOnce() + 'static) {
+        if !self.is_cut() {
+            self.to.received.borrow_mut().count(self.lane, bytes);
+            self.to.inbound.carry(self.connection(&self.from), bytes, arrive);
+        }
+    }
+}
+
+/// Sends the reply when dropped. If there is none by then, the process is dead or not listening.
+struct Answer {
+    route: Route,
+    promise: Rc<Promise<Result<Bytes, NetError>>>,
+    reply: Option<Bytes>,
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        let (promise, reply) = (self.promise.clone(), self.reply.take());
+        let message = reply.clone().unwrap_or_default();
+        self.route.clone().send(&message, move || promise.keep(reply.ok_or(NetError::Unreachable)));
+    }
+}
+
+impl Answer {
+    async fn work_out(mut self, server: Rc<Running>, request: Bytes) {
+        let Some(service) = server.service.borrow().clone() else { return };
+        let reply = service.handle(request).await;
+        assert!(reply.len() <= MESSAGE_SIZE_MAX, "a reply of {} bytes is too large", reply.len());
+        self.reply = server.group.is_alive().then_some(reply);
+    }
+}
+
+impl Network for Running {
+    fn call(&self, to: &Address, lane: Lane, request: Bytes) -> Local<'static, Result<Bytes, NetError>> {
+        assert!(request.len() <= MESSAGE_SIZE_MAX, "a request of {} bytes is too large", request.len());
+        let fabric = &self.host.fabric;
+        let (promise, outcome) = Promise::new();
+        if !self.group.is_alive() {
+            return outcome;
+        }
+        let target = fabric.find(to);
+        if target.is_none() || fabric.executor.random.chance(fabric.conditions.borrow().reset) {
+            let promise = promise.clone();
+            fabric.executor.after(fabric.delay(), move || promise.keep(Err(NetError::Unreachable)));
+        }
+        let Some(target) = target else { return outcome };
+        let route = Route { from: self.host.clone(), to: target, lane: Some(lane) };
+        if route.connection(&route.to).is_some_and(|it| self.host.outbound.queued_bytes(it) > QUEUE_BYTES_MAX)
+        {
+            promise.keep(Err(NetError::Congested));
+            return outcome;
+        }
+        let back = route.reversed();
+        route.send(&request.clone(), move || {
+            let server = back.from.process();
+            let answer = Answer { route: back, promise, reply: None };
+            if let Some(server) = server {
+                server.rt().spawn(answer.work_out(server.0, request));
+            }
+        });
+        outcome
+    }
+}
+
+impl Datagrams for Running {
+    fn send(&self, to: &Address, datagram: &[u8]) {
+        assert!(datagram.len() <= DATAGRAM_SIZE_MAX, "a datagram of {} bytes is too large", datagram.len());
+        let Some(target) = self.host.fabric.find(to).filter(|_| self.group.is_alive()) else { return };
+        let copy = Bytes::copy_from_slice(datagram);
+        Route { from: self.host.clone(), to: target.clone(), lane: None }.send(datagram, move || {
+            let Some(receiver) = target.process() else { return };
+            if receiver.0.inbox.borrow().len() < INBOX_DATAGRAMS_MAX {
+                receiver.0.inbox.borrow_mut().push_back(copy);
+                receiver.0.inbox_filled.notify();
+            }
+        });
+    }
+
+    fn receive(&self) -> Local<'_, Bytes> {
+        Box::pin(self.inbox_filled.until(|| self.inbox.borrow_mut().pop_front()))
+    }
+}

@@ -1,0 +1,169 @@
+//! One run of a program on a machine.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use kelpie_env::{Datagrams, Env, Instant, Local, Rt, Runtime, Service, Signal};
+
+use crate::executor::{Executor, Group};
+use crate::machine::Host;
+use crate::promise::Promise;
+
+/// When every world begins: the start of 2030.
+const UNIX_TIME_AT_START: u64 = 1_893_456_000;
+
+pub(crate) struct Running {
+    pub host: Rc<Host>,
+    pub group: Rc<Group>,
+    pub service: RefCell<Option<Rc<dyn Service>>>,
+    pub inbox: RefCell<VecDeque<Bytes>>,
+    pub inbox_filled: Signal,
+    halt_reason: RefCell<Option<String>>,
+}
+
+impl Running {
+    pub fn executor(&self) -> &Executor {
+        &self.host.fabric.executor
+    }
+
+    fn kill(&self) {
+        if self.group.is_alive() {
+            self.host.process.take();
+            self.executor().kill(&self.group);
+            self.host.drive.abandon_operations();
+            self.inbox.take();
+            // Dropped by the event loop, as the caller may be inside it.
+            let service = self.service.take();
+            self.executor().after(std::time::Duration::ZERO, || drop(service));
+        }
+    }
+}
+
+impl Runtime for Running {
+    fn now(&self) -> Instant {
+        self.host.clock.now()
+    }
+
+    fn unix_time(&self) -> u64 {
+        UNIX_TIME_AT_START + self.executor().now() / 1_000_000_000
+    }
+
+    fn random(&self) -> u64 {
+        self.executor().random.u64()
+    }
+
+    fn spawn(&self, task: Local<'static, ()>) {
+        self.executor().spawn(&self.group, task);
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Local<'static, ()> {
+        Box::pin(self.host.clock.sleep_until(deadline))
+    }
+
+    fn halt(&self, reason: &str) {
+        self.halt_reason.borrow_mut().get_or_insert_with(|| reason.to_owned());
+        self.kill();
+    }
+}
+
+/// A handle on a process. Dropping it leaves the process running.
+///
+/// Once the process is dead, its [`Env`] is inert: nothing is sent or stored, and nothing completes.
+#[derive(Clone)]
+pub struct Process(pub(crate) Rc<Running>);
+
+/// Tells the joiner when a task is dropped unfinished.
+struct Joined<T: 'static>(Rc<Promise<Option<T>>>);
+
+impl<T> Drop for Joined<T> {
+    fn drop(&mut self) {
+        self.0.keep(None);
+    }
+}
+
+impl Process {
+    pub(crate) fn new(host: Rc<Host>) -> Self {
+        Self(Rc::new(Running {
+            host,
+            group: Rc::default(),
+            service: RefCell::default(),
+            inbox: RefCell::default(),
+            inbox_filled: Signal::default(),
+            halt_reason: RefCell::default(),
+        }))
+    }
+
+    pub fn env(&self) -> Env {
+        let folder = self.0.host.drive.folder(self.0.group.clone());
+        Env { rt: self.rt(), network: self.0.clone(), folder }
+    }
+
+    pub fn rt(&self) -> Rt {
+        Rt(self.0.clone())
+    }
+
+    pub fn datagrams(&self) -> Rc<dyn Datagrams> {
+        self.0.clone()
+    }
+
+    /// Starts answering calls. Until then they fail as unreachable.
+    pub fn serve(&self, service: Rc<dyn Service>) {
+        if self.is_alive() {
+            self.0.service.replace(Some(service));
+        }
+    }
+
+    /// Starts a task. The returned future, which may be dropped, gives `None` if the process dies first.
+    pub fn spawn<T: 'static>(&self, future: impl Future<Output = T> + 'static) -> Join<T> {
+        let (promise, outcome) = Promise::new();
+        let joined = Joined(promise);
+        self.0.spawn(Box::pin(async move {
+            let joined = joined;
+            joined.0.keep(Some(future.await));
+        }));
+        Join(outcome)
+    }
+
+    /// Drops its tasks and breaks its connections. What it wrote stays in the page cache, unsynced,
+    /// and each file operation under way happens wholly, partly or not at all.
+    pub fn kill(&self) {
+        self.0.kill();
+    }
+
+    /// Stops its tasks. Its clock goes on, and messages wait for it.
+    pub fn pause(&self) {
+        self.0.group.pause();
+    }
+
+    pub fn resume(&self) {
+        self.0.executor().resume(&self.0.group);
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.0.group.is_alive()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.0.group.is_paused()
+    }
+
+    /// Why it ended itself, if it did.
+    pub fn halt_reason(&self) -> Option<String> {
+        self.0.halt_reason.borrow().clone()
+    }
+}
+
+/// The outcome of [`Process::spawn`].
+pub struct Join<T>(Local<'static, Option<T>>);
+
+impl<T> Future for Join<T> {
+    type Output = Option<T>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<T>> {
+        self.0.as_mut().poll(context)
+    }
+}
