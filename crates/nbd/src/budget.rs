@@ -1,0 +1,91 @@
+//! Shares out the memory for requests under way and replies not yet sent.
+//!
+//! A connection may hold an eighth of what the others leave, and never less than a small floor. So
+//! stalled clients take ever smaller shares, and a connection only ever waits for its own requests.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+const FLOOR: usize = 64 << 10;
+const SHARE_DIVISOR: usize = 8;
+
+pub struct Budget {
+    total: usize,
+    used: Cell<usize>,
+}
+
+impl Budget {
+    pub fn new(total: usize) -> Rc<Self> {
+        Rc::new(Self { total, used: Cell::new(0) })
+    }
+}
+
+/// What one connection holds.
+pub struct Account {
+    budget: Rc<Budget>,
+    held: usize,
+}
+
+impl Account {
+    pub fn new(budget: Rc<Budget>) -> Self {
+        Self { budget, held: 0 }
+    }
+
+    pub fn held(&self) -> usize {
+        self.held
+    }
+
+    pub fn allowance(&self) -> usize {
+        let others = self.budget.used.get() - self.held;
+        (self.budget.total.saturating_sub(others) / SHARE_DIVISOR).max(FLOOR)
+    }
+
+    /// Always succeeds on an empty account; callers cut their work to the allowance.
+    pub fn try_take(&mut self, bytes: usize) -> bool {
+        let fits = self.held == 0 || self.held + bytes <= self.allowance();
+        if fits {
+            self.held += bytes;
+            self.budget.used.set(self.budget.used.get() + bytes);
+        }
+        fits
+    }
+
+    pub fn give_back(&mut self, bytes: usize) {
+        self.held -= bytes;
+        self.budget.used.set(self.budget.used.get() - bytes);
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.give_back(self.held);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn greedy(budget: &Rc<Budget>) -> Account {
+        let mut account = Account::new(budget.clone());
+        while account.try_take(4096) {}
+        account
+    }
+
+    #[test]
+    fn ten_stalled_clients_leave_a_good_share() {
+        let budget = Budget::new(64 << 20);
+        let stalled: Vec<_> = (0..10).map(|_| greedy(&budget)).collect();
+        assert!(greedy(&budget).held >= 2 << 20);
+        drop(stalled);
+        assert_eq!(greedy(&budget).held, 8 << 20);
+    }
+
+    #[test]
+    fn a_crowd_gets_only_the_floor() {
+        let budget = Budget::new(64 << 20);
+        let stalled: Vec<_> = (0..1000).map(|_| greedy(&budget)).collect();
+        assert_eq!(stalled[999].held, FLOOR);
+        assert!(budget.used.get() <= (64 << 20) + 1000 * FLOOR);
+    }
+}

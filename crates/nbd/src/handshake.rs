@@ -1,0 +1,279 @@
+//! Fixed newstyle negotiation. It never reads ahead, so no plain text can slip into a TLS session.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use kelpie_front::{Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, Volume, VolumeInfo};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use crate::Hangup;
+use crate::option::{ALLOCATION_CONTEXT, ALLOCATION_CONTEXT_ID, ClientOption, EXPORT_NAME, Reply};
+use crate::request::Agreement;
+
+const GREETING: &[u8] = b"NBDMAGICIHAVEOPT\0\x03";
+const OPTION_MAGIC: u64 = u64::from_be_bytes(*b"IHAVEOPT");
+const REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
+const FIXED_NEWSTYLE: u32 = 1;
+const NO_ZEROES: u32 = 2;
+const INFO_EXPORT: u16 = 0;
+const INFO_BLOCK_SIZE: u16 = 3;
+const PREFERRED_BLOCK_SIZE: u32 = 4096;
+const OPTION_SIZE_MAX: usize = 16 << 10;
+
+/// How long a client may yet keep the handshake waiting. The server's own delays don't count.
+pub struct Patience(Duration);
+
+impl Patience {
+    pub async fn spend<T, E: Into<Hangup>>(
+        &mut self,
+        on: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Hangup> {
+        let start = Instant::now();
+        let result = timeout(self.0, on).await.map_err(|_| Hangup::TooSlow)?;
+        self.0 = self.0.saturating_sub(start.elapsed());
+        result.map_err(Into::into)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Encryption {
+    Unavailable,
+    Optional,
+    Required,
+    Active,
+}
+
+pub enum Outcome<V> {
+    Open { volume: V, export: String, agreement: Agreement },
+    StartTls,
+    Aborted,
+}
+
+pub struct Handshake<'a, E> {
+    pub patience: Patience,
+    exports: &'a E,
+    /// A fleet's list runs to megabytes, so only a few clients are sent one at a time.
+    listings: &'a Semaphore,
+    no_zeroes: bool,
+    structured: bool,
+    /// The export for which `base:allocation` was selected.
+    allocation: Option<String>,
+    /// The option being answered, and the replies to it so far.
+    code: u32,
+    replies: Vec<u8>,
+}
+
+impl<'a, E: Exports> Handshake<'a, E> {
+    pub fn new(exports: &'a E, listings: &'a Semaphore, patience: Duration) -> Self {
+        let patience = Patience(patience);
+        let replies = Vec::new();
+        Self {
+            patience,
+            exports,
+            listings,
+            no_zeroes: false,
+            structured: false,
+            allocation: None,
+            code: 0,
+            replies,
+        }
+    }
+
+    pub async fn greet(&mut self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<(), Hangup> {
+        self.patience.spend(stream.write_all(GREETING)).await?;
+        let flags = self.patience.spend(stream.read_u32()).await?;
+        self.no_zeroes = flags & NO_ZEROES != 0;
+        if flags & !(FIXED_NEWSTYLE | NO_ZEROES) == 0 {
+            Ok(())
+        } else {
+            Err(Hangup::Protocol("unknown client flags"))
+        }
+    }
+
+    /// Starts afresh each time, since nothing said before STARTTLS can be trusted after it.
+    pub async fn negotiate(
+        &mut self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        encryption: Encryption,
+    ) -> Result<Outcome<E::Volume>, Hangup> {
+        (self.structured, self.allocation) = (false, None);
+        loop {
+            let data = self.receive(stream).await?;
+            let option = ClientOption::parse(self.code, &data);
+            let listings = self.listings;
+            let _turn = if option == ClientOption::List { listings.acquire().await.ok() } else { None };
+            let outcome = self.answer(option, encryption).await?;
+            self.send(stream).await?;
+            if let Some(outcome) = outcome {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    async fn receive(
+        &mut self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> Result<Vec<u8>, Hangup> {
+        let mut header = [0; 16];
+        self.patience.spend(stream.read_exact(&mut header)).await?;
+        let mut header = &header[..];
+        if header.get_u64() != OPTION_MAGIC {
+            return Err(Hangup::Protocol("bad option magic"));
+        }
+        self.code = header.get_u32();
+        let length = header.get_u32() as usize;
+        if length > OPTION_SIZE_MAX {
+            if self.code != EXPORT_NAME {
+                self.reply(Reply::TooBig, b"the option is too long");
+                self.send(stream).await?;
+            }
+            return Err(Hangup::Protocol("an option is too long"));
+        }
+        let mut data = vec![0; length];
+        self.patience.spend(stream.read_exact(&mut data)).await?;
+        Ok(data)
+    }
+
+    async fn send(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<(), Hangup> {
+        self.patience.spend(stream.write_all(&std::mem::take(&mut self.replies))).await?;
+        self.patience.spend(stream.flush()).await
+    }
+
+    async fn answer(
+        &mut self,
+        option: ClientOption<'_>,
+        encryption: Encryption,
+    ) -> Result<Option<Outcome<E::Volume>>, Hangup> {
+        match option {
+            ClientOption::Abort => {
+                self.reply(Reply::Ack, &[]);
+                return Ok(Some(Outcome::Aborted));
+            }
+            ClientOption::StartTls => match encryption {
+                Encryption::Unavailable => {
+                    self.reply(Reply::Policy, b"this node was started without --nbd-tls-psk")
+                }
+                Encryption::Active => self.reply(Reply::Invalid, b"TLS is already on"),
+                Encryption::Optional | Encryption::Required => {
+                    self.reply(Reply::Ack, &[]);
+                    return Ok(Some(Outcome::StartTls));
+                }
+            },
+            // NBD_OPT_EXPORT_NAME has no way to say no but to hang up.
+            _ if encryption == Encryption::Required && self.code == EXPORT_NAME => return Err(Hangup::NoTls),
+            _ if encryption == Encryption::Required => {
+                self.reply(Reply::TlsRequired, b"this node requires TLS with a pre-shared key");
+            }
+            ClientOption::Malformed if self.code == EXPORT_NAME => {
+                return Err(Hangup::Protocol("bad export name"));
+            }
+            ClientOption::Malformed => self.reply(Reply::Invalid, b"the option is malformed"),
+            ClientOption::Unsupported => self.reply(Reply::Unsupported, &[]),
+            ClientOption::List => self.list().await,
+            ClientOption::StructuredReply => {
+                self.structured = true;
+                self.reply(Reply::Ack, &[]);
+            }
+            ClientOption::MetaContext { export, allocation, set } => {
+                self.meta_context(export, allocation, set)
+            }
+            ClientOption::Info { export, go: false } => match self.exports.describe(export).await {
+                Ok(info) => self.describe(info),
+                Err(error) => self.refuse(&error),
+            },
+            ClientOption::Info { export, go: true } => match self.exports.open(export).await {
+                Ok(volume) => {
+                    self.describe(volume.info());
+                    return Ok(Some(self.opened(volume, export)));
+                }
+                Err(error) => self.refuse(&error),
+            },
+            ClientOption::ExportName(export) => {
+                let volume = self.exports.open(export).await.map_err(Hangup::Refused)?;
+                self.replies = self.size_and_flags(volume.info());
+                self.replies.put_bytes(0, if self.no_zeroes { 0 } else { 124 });
+                return Ok(Some(self.opened(volume, export)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn opened(&self, volume: E::Volume, export: &str) -> Outcome<E::Volume> {
+        let allocation = self.allocation.as_deref() == Some(export);
+        let agreement = Agreement { structured: self.structured, allocation };
+        Outcome::Open { volume, export: export.to_owned(), agreement }
+    }
+
+    async fn list(&mut self) {
+        match self.exports.names().await {
+            Ok(names) => {
+                for name in names {
+                    self.reply(
+                        Reply::Server,
+                        &[&(name.len() as u32).to_be_bytes(), name.as_bytes()].concat(),
+                    );
+                }
+                self.reply(Reply::Ack, &[]);
+            }
+            Err(error) => self.refuse(&error),
+        }
+    }
+
+    fn meta_context(&mut self, export: &str, allocation: bool, set: bool) {
+        if set && !self.structured {
+            return self.reply(Reply::Invalid, b"ask for structured replies first");
+        }
+        if set {
+            self.allocation = allocation.then(|| export.to_owned());
+        }
+        if allocation {
+            let id = if set { ALLOCATION_CONTEXT_ID } else { 0 };
+            self.reply(Reply::MetaContext, &[&id.to_be_bytes(), ALLOCATION_CONTEXT.as_bytes()].concat());
+        }
+        self.reply(Reply::Ack, &[]);
+    }
+
+    fn describe(&mut self, info: VolumeInfo) {
+        self.reply(Reply::Info, &[&INFO_EXPORT.to_be_bytes()[..], &self.size_and_flags(info)].concat());
+        let sizes = [SECTOR_SIZE as u32, PREFERRED_BLOCK_SIZE, REQUEST_SIZE_MAX as u32].map(u32::to_be_bytes);
+        self.reply(Reply::Info, &[&INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()].concat());
+        self.reply(Reply::Ack, &[]);
+    }
+
+    fn size_and_flags(&self, info: VolumeInfo) -> Vec<u8> {
+        const HAS_FLAGS: u16 = 1 << 0;
+        const READ_ONLY: u16 = 1 << 1;
+        const FLUSH: u16 = 1 << 2;
+        const FUA: u16 = 1 << 3;
+        const TRIM: u16 = 1 << 5;
+        const WRITE_ZEROES: u16 = 1 << 6;
+        const DF: u16 = 1 << 7;
+        const MULTI_CONN: u16 = 1 << 8;
+        const CACHE: u16 = 1 << 10;
+        const FAST_ZERO: u16 = 1 << 11;
+
+        let access = if info.read_only { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | FAST_ZERO };
+        let flags = HAS_FLAGS | FLUSH | MULTI_CONN | CACHE | access | if self.structured { DF } else { 0 };
+        [&info.size.to_be_bytes()[..], &flags.to_be_bytes()].concat()
+    }
+
+    fn refuse(&mut self, error: &Error) {
+        let reply = match error {
+            Error::Refused(Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::BadName { .. }) => {
+                Reply::UnknownExport
+            }
+            _ => Reply::Policy,
+        };
+        self.reply(reply, error.to_string().as_bytes());
+    }
+
+    fn reply(&mut self, reply: Reply, data: &[u8]) {
+        self.replies.put_u64(REPLY_MAGIC);
+        self.replies.put_u32(self.code);
+        self.replies.put_u32(reply as u32);
+        self.replies.put_u32(data.len() as u32);
+        self.replies.put_slice(data);
+    }
+}

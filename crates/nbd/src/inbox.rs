@@ -1,0 +1,132 @@
+//! Reads many requests with one system call, through a buffer that idle connections don't keep.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use bytes::BufMut;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::Hangup;
+
+const BUFFER_SIZE: usize = 64 << 10;
+/// From this size on, a system call of its own costs less than copying the payload.
+const DIRECT_SIZE_MIN: usize = 32 << 10;
+/// A client that never stops sending has to let the thread's other work in.
+const READS_PER_TURN: u32 = 8;
+
+/// The one buffer that all connections pass around.
+pub type Spare = Rc<Cell<Vec<u8>>>;
+
+pub struct Inbox {
+    spare: Spare,
+    buffer: Vec<u8>,
+    consumed: usize,
+    reads_left: u32,
+}
+
+impl Inbox {
+    pub fn new(spare: Spare) -> Self {
+        Self { spare, buffer: Vec::new(), consumed: 0, reads_left: READS_PER_TURN }
+    }
+
+    pub fn end_turn(&mut self) {
+        self.reads_left = READS_PER_TURN;
+        if self.unread().is_empty() && self.buffer.capacity() > 0 {
+            self.buffer.clear();
+            self.consumed = 0;
+            self.spare.set(std::mem::take(&mut self.buffer));
+        }
+    }
+
+    pub fn poll_array<const N: usize>(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Poll<Result<[u8; N], Hangup>> {
+        loop {
+            if let Some(&array) = self.unread().first_chunk() {
+                self.consumed += N;
+                return Poll::Ready(Ok(array));
+            }
+            ready!(self.poll_refill(cx, stream))?;
+        }
+    }
+
+    /// Extends `payload` to `length` bytes.
+    pub fn poll_payload(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+        payload: &mut Vec<u8>,
+        length: usize,
+    ) -> Poll<Result<(), Hangup>> {
+        loop {
+            payload.extend_from_slice(self.take(length - payload.len()));
+            match length - payload.len() {
+                0 => return Poll::Ready(Ok(())),
+                missing @ DIRECT_SIZE_MIN.. => {
+                    ready!(poll_read(cx, stream, payload, missing, &mut self.reads_left))?
+                }
+                _ => ready!(self.poll_refill(cx, stream))?,
+            }
+        }
+    }
+
+    /// Throws away bytes until `left` is zero.
+    pub fn poll_skip(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+        left: &mut usize,
+    ) -> Poll<Result<(), Hangup>> {
+        loop {
+            *left -= self.take(*left).len();
+            if *left == 0 {
+                return Poll::Ready(Ok(()));
+            }
+            ready!(self.poll_refill(cx, stream))?;
+        }
+    }
+
+    fn unread(&self) -> &[u8] {
+        &self.buffer[self.consumed..]
+    }
+
+    fn take(&mut self, at_most: usize) -> &[u8] {
+        let start = self.consumed;
+        self.consumed += at_most.min(self.unread().len());
+        &self.buffer[start..self.consumed]
+    }
+
+    fn poll_refill(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Poll<Result<(), Hangup>> {
+        if self.buffer.capacity() == 0 {
+            self.buffer = self.spare.take();
+            self.buffer.reserve_exact(BUFFER_SIZE);
+        }
+        self.buffer.drain(..std::mem::take(&mut self.consumed));
+        let room = BUFFER_SIZE - self.buffer.len();
+        poll_read(cx, stream, &mut self.buffer, room, &mut self.reads_left)
+    }
+}
+
+fn poll_read(
+    cx: &mut Context<'_>,
+    stream: &mut (impl AsyncRead + Unpin),
+    onto: &mut Vec<u8>,
+    at_most: usize,
+    reads_left: &mut u32,
+) -> Poll<Result<(), Hangup>> {
+    if *reads_left == 0 {
+        cx.waker().wake_by_ref();
+        return Poll::Pending;
+    }
+    *reads_left -= 1;
+    let count = ready!(pin!(stream.read_buf(&mut onto.limit(at_most))).poll(cx))?;
+    Poll::Ready(if count == 0 { Err(Hangup::Left) } else { Ok(()) })
+}

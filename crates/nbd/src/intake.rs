@@ -1,0 +1,187 @@
+//! Turns the client's bytes into pieces, in order, as fast as the connection's account allows.
+//!
+//! Long reads and writes are cut up so that no client needs 32 MiB at once in order to make progress.
+//! Cuts fall between blocks, which are the unit of atomicity.
+
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use kelpie_front::{IoError, Volume};
+use tokio::io::AsyncRead;
+
+use crate::Hangup;
+use crate::budget::Account;
+use crate::inbox::Inbox;
+use crate::piece::{EXTENTS_SIZE_MAX, OVERHEAD, Piece, Verdict};
+use crate::request::{Agreement, Command, DONT_FRAGMENT, Failure, Request};
+
+const PIECE_SIZE_MAX: usize = 1 << 20;
+const BLOCK_SIZE: u64 = 4096;
+const RUNNING_MAX: usize = 256;
+
+pub enum Next {
+    /// With a write's payload, or the reason to refuse the request.
+    Piece(Piece, Result<Bytes, Failure>),
+    /// Nothing more can start until a piece finishes or a reply is sent.
+    Full,
+    Closed,
+}
+
+/// The request being taken in.
+struct Current {
+    request: Request,
+    refusal: Option<Failure>,
+    /// The rest of a refused write's payload.
+    to_skip: usize,
+    /// How much of it earlier pieces covered.
+    done: usize,
+    verdict: Option<Verdict>,
+    /// The next piece, once it is paid for, and its payload so far.
+    filling: Option<(Piece, Vec<u8>)>,
+}
+
+pub struct Intake {
+    pub inbox: Inbox,
+    agreement: Agreement,
+    current: Option<Current>,
+    /// The last piece handed out must finish before another starts.
+    alone: bool,
+    closed: bool,
+    fenced: bool,
+}
+
+impl Intake {
+    pub fn new(inbox: Inbox, agreement: Agreement) -> Self {
+        Self { inbox, agreement, current: None, alone: false, closed: false, fenced: false }
+    }
+
+    /// Reads no more. A long read that has begun is still seen through.
+    pub fn close(&mut self) {
+        self.closed = true;
+        let cut_short = self.current.take_if(|current| current.request.command == Command::Write);
+        if let Some(verdict) = cut_short.and_then(|current| current.verdict) {
+            // Otherwise the pieces that did arrive would answer for the whole write.
+            verdict.set(Some(IoError::ShuttingDown.into()));
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
+    pub fn fence(&mut self) {
+        self.fenced = true;
+    }
+
+    pub fn poll_next(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+        volume: &impl Volume,
+        account: &mut Account,
+        running: usize,
+    ) -> Poll<Result<Next, Hangup>> {
+        self.current.take_if(|current| current.is_abandoned(self.agreement));
+        if self.current.is_none() && !self.closed {
+            let request = Request::parse(&ready!(self.inbox.poll_array(cx, stream))?)?;
+            self.begin(request, volume);
+        }
+        let Some(current) = &mut self.current else { return Poll::Ready(Ok(Next::Closed)) };
+
+        ready!(self.inbox.poll_skip(cx, stream, &mut current.to_skip))?;
+        self.alone &= running > 0;
+        if current.filling.is_none() && !self.alone {
+            current.filling = current.cut(self.agreement, account, running).map(|piece| (piece, Vec::new()));
+        }
+        let Some((piece, payload)) = &mut current.filling else { return Poll::Ready(Ok(Next::Full)) };
+        if current.request.command == Command::Write {
+            payload.reserve_exact(piece.length - payload.len());
+            ready!(self.inbox.poll_payload(cx, stream, payload, piece.length))?;
+        }
+
+        let (mut piece, payload) = current.filling.take().expect("it was just filled");
+        let input = current.refusal.map_or(Ok(payload.into()), Err);
+        self.alone = current.must_run_alone(self.agreement, piece.length);
+        current.done += piece.length;
+        if current.is_divisible() && current.done < current.request.length as usize {
+            piece.verdict = Some(current.verdict.get_or_insert_default().clone());
+        } else {
+            piece.verdict = current.verdict.take();
+            self.current = None;
+        }
+        Poll::Ready(Ok(Next::Piece(piece, input)))
+    }
+
+    fn begin(&mut self, request: Request, volume: &impl Volume) {
+        if request.command == Command::Disconnect {
+            self.closed = true;
+            return;
+        }
+        let refusal = if self.fenced {
+            Some(IoError::Fenced.into())
+        } else {
+            request.check(self.agreement, volume.info()).err()
+        };
+        let mut to_skip = 0;
+        if request.command == Command::Write && request.is_oversized() {
+            // More likely garbage than the start of gigabytes worth waiting for.
+            self.closed = true;
+        } else if request.command == Command::Write && refusal.is_some() {
+            to_skip = request.length as usize;
+        }
+        self.current = Some(Current { request, refusal, to_skip, done: 0, verdict: None, filling: None });
+    }
+}
+
+impl Current {
+    fn is_divisible(&self) -> bool {
+        self.refusal.is_none() && matches!(self.request.command, Command::Read | Command::Write)
+    }
+
+    /// An unbroken read whose first piece failed has had its answer.
+    fn is_abandoned(&self, agreement: Agreement) -> bool {
+        is_unbroken_read(&self.request, agreement)
+            && self.verdict.as_ref().is_some_and(|verdict| verdict.get().is_some())
+    }
+
+    /// No other reply may come between the pieces of an unbroken read.
+    fn must_run_alone(&self, agreement: Agreement, length: usize) -> bool {
+        self.refusal.is_none()
+            && is_unbroken_read(&self.request, agreement)
+            && length < self.request.length as usize
+    }
+
+    /// Sizes the next piece and pays for it, if it can start now.
+    fn cut(&self, agreement: Agreement, account: &mut Account, running: usize) -> Option<Piece> {
+        let request = self.request;
+        let offset = request.offset + self.done as u64;
+        let unbroken = is_unbroken_read(&request, agreement);
+        let left = request.length as usize - self.done;
+        let limit = if unbroken { account.allowance() } else { account.allowance().min(PIECE_SIZE_MAX) };
+        let length = match request.command {
+            _ if self.refusal.is_some() => 0,
+            Command::Read | Command::Write | Command::Cache if left <= limit => left,
+            Command::Read | Command::Write | Command::Cache => {
+                let limit = limit.min(PIECE_SIZE_MAX);
+                limit - ((offset + limit as u64) % BLOCK_SIZE) as usize
+            }
+            Command::BlockStatus => EXTENTS_SIZE_MAX,
+            _ => 0,
+        };
+        let may_start =
+            if self.must_run_alone(agreement, length) { running == 0 } else { running < RUNNING_MAX };
+        let cost = length + OVERHEAD;
+        (may_start && account.try_take(cost)).then_some(Piece {
+            request,
+            offset,
+            length,
+            cost,
+            verdict: None,
+        })
+    }
+}
+
+/// Whether the data must go out as one run of bytes behind one header.
+pub fn is_unbroken_read(request: &Request, agreement: Agreement) -> bool {
+    request.command == Command::Read && (!agreement.structured || request.has(DONT_FRAGMENT))
+}

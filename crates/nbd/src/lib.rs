@@ -1,0 +1,55 @@
+//! The NBD front end: serves any [`kelpie_front::Exports`] on the node's own thread.
+//!
+//! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
+//! from `intake` through `piece` to `outbox`, within the memory that `budget` allows.
+
+mod budget;
+mod handshake;
+mod inbox;
+mod intake;
+mod listener;
+mod option;
+mod outbox;
+mod piece;
+mod request;
+mod server;
+mod tls;
+mod transmission;
+
+pub use listener::{BindError, Endpoint, EndpointError, Listener};
+pub use server::{Options, Server};
+pub use tls::{PskError, Tls};
+
+/// Why a connection ended other than by agreement.
+#[derive(Debug, thiserror::Error)]
+enum Hangup {
+    #[error("the client left")]
+    Left,
+    #[error("the client took too long")]
+    TooSlow,
+    #[error("the client broke the protocol: {0}")]
+    Protocol(&'static str),
+    #[error("the client was refused: {0}")]
+    Refused(kelpie_front::Error),
+    #[error("the client did not use TLS, which is required")]
+    NoTls,
+    #[error("TLS failed; does the client have the right name and key? {0}")]
+    Tls(openssl::ssl::Error),
+    #[error("the node has too many connections, or is stopping")]
+    NoRoom,
+    #[error("a read failed after its reply had begun")]
+    BrokenReply,
+    #[error(transparent)]
+    Io(std::io::Error),
+}
+
+impl From<std::io::Error> for Hangup {
+    fn from(error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) {
+            Self::Left
+        } else {
+            Self::Io(error)
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Frames replies, and sends all that are ready with one vectored write. Data is never copied.
+
+use std::collections::VecDeque;
+use std::io::IoSlice;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use kelpie_front::IoError;
+use tokio::io::AsyncWrite;
+
+use crate::Hangup;
+use crate::budget::Account;
+use crate::intake::is_unbroken_read;
+use crate::option::ALLOCATION_CONTEXT_ID;
+use crate::piece::{Finished, OVERHEAD, Piece};
+use crate::request::{Agreement, Command, Failure, Request};
+
+const SIMPLE_MAGIC: u32 = 0x6744_6698;
+const CHUNK_MAGIC: u32 = 0x668e_33ef;
+const CHUNK_DATA: u16 = 1;
+const CHUNK_BLOCK_STATUS: u16 = 5;
+const CHUNK_ERROR: u16 = 1 << 15 | 1;
+
+const HEAD_SIZE_MAX: usize = 28;
+/// Linux's IOV_MAX.
+const SLICES_MAX: usize = 1024;
+/// A client that reads as fast as we write has to let the thread's other work in.
+const BYTES_PER_TURN: usize = 1 << 20;
+
+enum Part {
+    /// Held inline, at the end of the array, to save an allocation for each reply.
+    Head {
+        bytes: [u8; HEAD_SIZE_MAX],
+        start: usize,
+    },
+    Data(Bytes),
+    /// Goes back to the account when everything before it has been sent.
+    Refund(usize),
+}
+
+impl Part {
+    fn unsent(&self) -> &[u8] {
+        match self {
+            Self::Head { bytes, start } => &bytes[*start..],
+            Self::Data(data) => data,
+            Self::Refund(_) => &[],
+        }
+    }
+}
+
+pub struct Outbox {
+    agreement: Agreement,
+    parts: VecDeque<Part>,
+}
+
+impl Outbox {
+    pub fn new(agreement: Agreement) -> Self {
+        Self { agreement, parts: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, (mut piece, result): Finished, account: &mut Account) -> Result<(), Hangup> {
+        let mut failure = result.as_ref().err().copied();
+        let mut last = true;
+        if let Some(verdict) = piece.verdict.take() {
+            failure = verdict.get().or(failure);
+            verdict.set(failure);
+            last = Rc::strong_count(&verdict) == 1;
+        }
+        let request = piece.request;
+        let unbroken = is_unbroken_read(&request, self.agreement);
+        let mut data = result.unwrap_or_default();
+        match failure {
+            Some(_) if unbroken && piece.offset != request.offset => return Err(Hangup::BrokenReply),
+            Some(failure) => {
+                data.clear();
+                if last || unbroken {
+                    self.push_failure(&request, failure);
+                }
+            }
+            None => self.push_success_head(&piece, &data, last),
+        }
+        let kept = if data.is_empty() { OVERHEAD } else { piece.cost };
+        account.give_back(piece.cost - kept);
+        self.parts.extend(data.into_iter().map(Part::Data));
+        self.parts.push_back(Part::Refund(kept));
+        Ok(())
+    }
+
+    fn push_success_head(&mut self, piece: &Piece, data: &[Bytes], last: bool) {
+        let request = &piece.request;
+        let offset = piece.offset.to_be_bytes();
+        match request.command {
+            Command::Read if !is_unbroken_read(request, self.agreement) => {
+                self.push_chunk_head(request, CHUNK_DATA, last, &offset, piece.length);
+            }
+            Command::Read if piece.offset != request.offset => {}
+            Command::Read if self.agreement.structured => {
+                self.push_chunk_head(request, CHUNK_DATA, true, &offset, request.length as usize);
+            }
+            Command::Read => self.push_simple(request, 0),
+            Command::BlockStatus => {
+                let context = ALLOCATION_CONTEXT_ID.to_be_bytes();
+                self.push_chunk_head(request, CHUNK_BLOCK_STATUS, true, &context, data[0].len());
+            }
+            _ if last => self.push_simple(request, 0),
+            _ => {}
+        }
+    }
+
+    fn push_failure(&mut self, request: &Request, failure: Failure) {
+        // An error would reach the guest, but an unanswered request is sent again on reconnecting.
+        if failure == Failure::Volume(IoError::ShuttingDown) {
+            return;
+        }
+        let errno = failure.errno(request.command);
+        if !self.agreement.structured {
+            return self.push_simple(request, errno);
+        }
+        let text = failure.to_string();
+        let fields = [&errno.to_be_bytes()[..], &(text.len() as u16).to_be_bytes()].concat();
+        self.push_chunk_head(request, CHUNK_ERROR, true, &fields, text.len());
+        self.parts.push_back(Part::Data(text.into()));
+    }
+
+    fn push_simple(&mut self, request: &Request, errno: u32) {
+        self.push_head(&[&SIMPLE_MAGIC.to_be_bytes(), &errno.to_be_bytes(), &request.cookie.to_be_bytes()]);
+    }
+
+    fn push_chunk_head(
+        &mut self,
+        request: &Request,
+        kind: u16,
+        last: bool,
+        fields: &[u8],
+        data_length: usize,
+    ) {
+        self.push_head(&[
+            &CHUNK_MAGIC.to_be_bytes(),
+            &u16::from(last).to_be_bytes(),
+            &kind.to_be_bytes(),
+            &request.cookie.to_be_bytes(),
+            &((fields.len() + data_length) as u32).to_be_bytes(),
+            fields,
+        ]);
+    }
+
+    fn push_head(&mut self, fields: &[&[u8]]) {
+        let (mut bytes, mut start) = ([0; HEAD_SIZE_MAX], HEAD_SIZE_MAX);
+        for field in fields.iter().rev() {
+            start -= field.len();
+            bytes[start..][..field.len()].copy_from_slice(field);
+        }
+        self.parts.push_back(Part::Head { bytes, start });
+    }
+
+    /// Ready once everything is sent.
+    pub fn poll_send(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncWrite + Unpin),
+        account: &mut Account,
+    ) -> Poll<Result<(), Hangup>> {
+        self.advance(0, account);
+        let mut sent = 0;
+        while !self.parts.is_empty() {
+            if sent >= BYTES_PER_TURN {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let mut slices = Vec::with_capacity(self.parts.len().min(SLICES_MAX));
+            let unsent = self.parts.iter().map(Part::unsent).filter(|bytes| !bytes.is_empty());
+            slices.extend(unsent.take(SLICES_MAX).map(IoSlice::new));
+            let count = ready!(Pin::new(&mut *stream).poll_write_vectored(cx, &slices))?;
+            if count == 0 {
+                return Poll::Ready(Err(Hangup::Left));
+            }
+            self.advance(count, account);
+            sent += count;
+        }
+        // One burst shouldn't make a connection costly for as long as it lives.
+        self.parts.shrink_to(128);
+        Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
+    }
+
+    fn advance(&mut self, mut count: usize, account: &mut Account) {
+        while let Some(part) = self.parts.front_mut() {
+            let length = part.unsent().len();
+            match part {
+                Part::Head { start, .. } if count < length => return *start += count,
+                Part::Data(data) if count < length => return data.advance(count),
+                Part::Refund(cost) => account.give_back(*cost),
+                _ => count -= length,
+            }
+            self.parts.pop_front();
+        }
+    }
+}

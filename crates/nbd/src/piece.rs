@@ -1,0 +1,84 @@
+//! A piece is the unit of work and of memory: a whole request, or a stretch of a long read or write.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bytes::{BufMut, Bytes};
+use kelpie_front::{Extent, Volume};
+
+use crate::request::{Command, FUA, Failure, ONE_EXTENT, Request};
+
+/// Stands for a piece's bookkeeping, here and in the volume.
+pub const OVERHEAD: usize = 1024;
+/// The most bytes of extents in one reply. The client asks again for the rest.
+pub const EXTENTS_SIZE_MAX: usize = 8 << 10;
+
+/// The first failure among a request's pieces. Whoever holds the last reference sends the verdict.
+pub type Verdict = Rc<Cell<Option<Failure>>>;
+
+pub struct Piece {
+    pub request: Request,
+    pub offset: u64,
+    pub length: usize,
+    /// What was taken from the connection's account.
+    pub cost: usize,
+    /// Unset if this is the request's only piece.
+    pub verdict: Option<Verdict>,
+}
+
+/// A piece, with the data for its reply.
+pub type Finished = (Piece, Result<Vec<Bytes>, Failure>);
+
+impl Piece {
+    /// `input` is a write's payload, or the reason to refuse the request.
+    pub async fn run(self, volume: &impl Volume, input: Result<Bytes, Failure>) -> Finished {
+        let result = self.execute(volume, input).await;
+        (self, result)
+    }
+
+    async fn execute(
+        &self,
+        volume: &impl Volume,
+        input: Result<Bytes, Failure>,
+    ) -> Result<Vec<Bytes>, Failure> {
+        let payload = input?;
+        let Self { request, offset, length, .. } = self;
+        match request.command {
+            Command::Read => {
+                let parts = volume.read(*offset, *length).await?;
+                assert_eq!(
+                    parts.iter().map(Bytes::len).sum::<usize>(),
+                    *length,
+                    "a read has the wrong length"
+                );
+                return Ok(parts);
+            }
+            Command::BlockStatus => {
+                let extents = volume.extents(*offset, request.length.into()).await?;
+                let count_max = if request.has(ONE_EXTENT) { 1 } else { EXTENTS_SIZE_MAX / 8 };
+                return Ok(vec![encode_extents(&extents, count_max)]);
+            }
+            Command::Write => volume.write(*offset, payload, request.has(FUA)).await?,
+            Command::Trim | Command::WriteZeroes => {
+                volume.zero(*offset, request.length.into(), request.has(FUA)).await?
+            }
+            Command::Flush => volume.flush().await?,
+            // It is only a hint, so warming the cache with the first piece will do.
+            Command::Cache => drop(volume.read(*offset, *length).await?),
+            Command::Disconnect | Command::Unknown => unreachable!("intake lets neither through"),
+        }
+        Ok(Vec::new())
+    }
+}
+
+fn encode_extents(extents: &[Extent], count_max: usize) -> Bytes {
+    const HOLE_OF_ZEROS: u32 = 0b11;
+
+    let mut out = Vec::new();
+    for run in extents.chunk_by(|one, next| one.hole == next.hole).take(count_max) {
+        let length: u64 = run.iter().map(|extent| extent.length).sum();
+        out.put_u32(length.try_into().expect("extents stay within the request"));
+        out.put_u32(if run[0].hole { HOLE_OF_ZEROS } else { 0 });
+    }
+    out.into()
+}

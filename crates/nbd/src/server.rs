@@ -1,0 +1,248 @@
+//! Accepts connections, keeps their number in bounds, and ends them on request.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_front::Exports;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, UnixListener};
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+use tracing::{debug, info, warn};
+
+use crate::budget::{Account, Budget};
+use crate::handshake::{Encryption, Handshake, Outcome};
+use crate::inbox::{Inbox, Spare};
+use crate::transmission::{Dismissal, transmit};
+use crate::{Endpoint, Hangup, Listener, Tls};
+
+/// A little longer than any request takes.
+const STOP_TIME_MAX: Duration = Duration::from_secs(30);
+const FAREWELL_TIME_MAX: Duration = Duration::from_millis(500);
+const ACCEPT_RETRY: Duration = Duration::from_millis(250);
+const LISTINGS_MAX: usize = 8;
+
+#[derive(Clone)]
+pub struct Options {
+    /// Makes TLS required over TCP, and possible over Unix sockets.
+    pub tls: Option<Tls>,
+    /// Bytes for requests and replies. When they run out, each connection still gets 64 KiB.
+    pub memory: usize,
+    pub connections_max: usize,
+    /// How long in all a client may keep its handshake waiting.
+    pub handshake_time_max: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            tls: None,
+            memory: 64 << 20,
+            connections_max: 4096,
+            handshake_time_max: Duration::from_secs(20),
+        }
+    }
+}
+
+/// One for the node, however many listeners it has. It must be used inside a `LocalSet`.
+pub struct Server<E> {
+    exports: Rc<E>,
+    options: Options,
+    budget: Rc<Budget>,
+    spare: Spare,
+    listings: Semaphore,
+    /// Connections by age. Dropping a sender dismisses its connection.
+    negotiating: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
+    transmitting: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
+    next_id: Cell<u64>,
+    stopping: watch::Sender<bool>,
+    /// Each connection holds a receiver, so that `stop` can wait for the last.
+    alive: watch::Sender<()>,
+}
+
+/// A connection's place in the server.
+struct Seat<'a, E> {
+    server: &'a Server<E>,
+    id: u64,
+    _alive: watch::Receiver<()>,
+}
+
+impl<E> Drop for Seat<'_, E> {
+    fn drop(&mut self) {
+        self.server.negotiating.borrow_mut().remove(&self.id);
+        self.server.transmitting.borrow_mut().remove(&self.id);
+    }
+}
+
+impl<E: Exports> Server<E> {
+    pub fn new(exports: Rc<E>, options: Options) -> Rc<Self> {
+        Rc::new(Self {
+            exports,
+            budget: Budget::new(options.memory),
+            options,
+            spare: Spare::default(),
+            listings: Semaphore::new(LISTINGS_MAX),
+            negotiating: RefCell::default(),
+            transmitting: RefCell::default(),
+            next_id: Cell::new(0),
+            stopping: watch::Sender::new(false),
+            alive: watch::Sender::new(()),
+        })
+    }
+
+    /// Accepts clients until [`Server::stop`]. It can only fail at the start.
+    pub fn serve(self: &Rc<Self>, listener: Listener) -> impl Future<Output = io::Result<()>> + use<E> {
+        let server = self.clone();
+        async move {
+            let mut stopping = server.stopping.subscribe();
+            tokio::select! {
+                biased;
+                _ = stopping.wait_for(|&stopping| stopping) => Ok(()),
+                result = server.accept_from(&listener) => result,
+            }
+        }
+    }
+
+    /// Serves one client on any stream, as if it had come through a Unix socket.
+    pub async fn serve_stream(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        report("stream", self.converse(stream, Encryption::Optional).await);
+    }
+
+    /// Stops accepting and reading, answers what is under way, and returns once every volume is dropped.
+    pub async fn stop(&self) {
+        self.stopping.send_replace(true);
+        self.negotiating.borrow_mut().clear();
+        self.transmitting.borrow_mut().clear();
+        if timeout(STOP_TIME_MAX, self.alive.closed()).await.is_err() {
+            warn!("gave up waiting for NBD clients to take their last replies");
+        }
+    }
+
+    async fn accept_from(self: &Rc<Self>, listener: &Listener) -> io::Result<()> {
+        let socket = listener.socket().try_clone()?;
+        match listener.endpoint() {
+            Endpoint::Tcp(address) => {
+                if self.options.tls.is_none() && !address.ip().to_canonical().is_loopback() {
+                    warn!(%address, "NBD has no TLS: anyone who can reach it can read and write every disk; see --nbd-tls-psk");
+                }
+                let socket = TcpListener::from_std(socket.into())?;
+                loop {
+                    let accepted = socket.accept().await.map(|(stream, client)| (stream, client.to_string()));
+                    self.welcome(accepted, Encryption::Required).await;
+                }
+            }
+            endpoint @ Endpoint::Unix(_) => {
+                let socket = UnixListener::from_std(socket.into())?;
+                loop {
+                    let accepted = socket.accept().await.map(|(stream, _)| (stream, endpoint.to_string()));
+                    self.welcome(accepted, Encryption::Optional).await;
+                }
+            }
+        }
+    }
+
+    async fn welcome<S>(self: &Rc<Self>, accepted: io::Result<(S, String)>, with_keys: Encryption)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + 'static,
+    {
+        match accepted {
+            Ok((stream, client)) => {
+                let server = self.clone();
+                spawn_local(async move { report(&client, server.converse(stream, with_keys).await) });
+            }
+            Err(error) => {
+                // Most likely the process is out of file descriptors, so free one.
+                warn!(%error, "cannot accept an NBD client");
+                self.negotiating.borrow_mut().pop_first();
+                sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+
+    /// A full server gives up its oldest handshake, so that silent strangers can't lock clients out.
+    fn admit(&self) -> Option<(Seat<'_, E>, Dismissal)> {
+        let mut negotiating = self.negotiating.borrow_mut();
+        if *self.stopping.borrow() {
+            return None;
+        }
+        if negotiating.len() + self.transmitting.borrow().len() >= self.options.connections_max {
+            negotiating.pop_first()?;
+        }
+        let id = self.next_id.replace(self.next_id.get() + 1);
+        let (sender, dismissal) = oneshot::channel();
+        negotiating.insert(id, sender);
+        Some((Seat { server: self, id, _alive: self.alive.subscribe() }, dismissal))
+    }
+
+    /// `with_keys` applies if the server has any.
+    async fn converse(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        with_keys: Encryption,
+    ) -> Result<(), Hangup> {
+        let (seat, mut dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
+        let mut handshake = Handshake::new(&*self.exports, &self.listings, self.options.handshake_time_max);
+        let encryption = if self.options.tls.is_some() { with_keys } else { Encryption::Unavailable };
+        let plain = async {
+            handshake.greet(&mut stream).await?;
+            handshake.negotiate(&mut stream, encryption).await
+        };
+        let outcome = unless_dismissed(&mut dismissal, plain).await?;
+        let (Outcome::StartTls, Some(tls)) = (&outcome, &self.options.tls) else {
+            return self.proceed(stream, outcome, seat, dismissal).await;
+        };
+        let mut stream =
+            unless_dismissed(&mut dismissal, handshake.patience.spend(tls.accept(stream))).await?;
+        let outcome =
+            unless_dismissed(&mut dismissal, handshake.negotiate(&mut stream, Encryption::Active)).await?;
+        self.proceed(stream, outcome, seat, dismissal).await
+    }
+
+    async fn proceed(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        outcome: Outcome<E::Volume>,
+        seat: Seat<'_, E>,
+        dismissal: Dismissal,
+    ) -> Result<(), Hangup> {
+        if let Outcome::Open { volume, export, agreement } = outcome {
+            let sender = self.negotiating.borrow_mut().remove(&seat.id).ok_or(Hangup::NoRoom)?;
+            self.transmitting.borrow_mut().insert(seat.id, sender);
+            debug!(export, "an NBD client connected");
+            let (inbox, account) = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()));
+            transmit(&mut stream, volume, agreement, inbox, account, dismissal).await?;
+        }
+        // Closing on unread input resets the connection, which could destroy the last replies.
+        let farewell = async {
+            stream.shutdown().await?;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        };
+        let _ = timeout(FAREWELL_TIME_MAX, farewell).await;
+        Ok(())
+    }
+}
+
+/// Boxed, so that a connection doesn't carry the room for its handshake all its life.
+fn unless_dismissed<T>(
+    dismissal: &mut Dismissal,
+    step: impl Future<Output = Result<T, Hangup>>,
+) -> impl Future<Output = Result<T, Hangup>> {
+    Box::pin(async move {
+        tokio::select! {
+            biased;
+            _ = dismissal => Err(Hangup::NoRoom),
+            result = step => result,
+        }
+    })
+}
+
+fn report(client: &str, result: Result<(), Hangup>) {
+    match result {
+        Ok(()) | Err(Hangup::Left) => debug!(client, "an NBD client left"),
+        Err(reason) => info!(client, %reason, "closed an NBD connection"),
+    }
+}

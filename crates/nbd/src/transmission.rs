@@ -1,0 +1,84 @@
+//! The life of a connection after its handshake. Each turn takes in, runs and answers all that it can.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use kelpie_front::{IoError, Volume};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
+use tokio::time::{Sleep, sleep};
+
+use crate::Hangup;
+use crate::budget::Account;
+use crate::inbox::Inbox;
+use crate::intake::{Intake, Next};
+use crate::outbox::Outbox;
+use crate::request::{Agreement, Failure};
+
+/// How long a closing connection waits for a client that isn't taking its replies.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// Resolves when the server wants the connection to end.
+pub type Dismissal = oneshot::Receiver<()>;
+
+pub async fn transmit(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    volume: impl Volume,
+    agreement: Agreement,
+    inbox: Inbox,
+    mut account: Account,
+    mut dismissal: Dismissal,
+) -> Result<(), Hangup> {
+    let mut intake = Intake::new(inbox, agreement);
+    let mut outbox = Outbox::new(agreement);
+    // It first polls its futures in the order given, so requests start in the order received.
+    let mut running = FuturesUnordered::new();
+    let mut linger: Option<Pin<Box<Sleep>>> = None;
+
+    let turn = |cx: &mut Context<'_>| {
+        if !intake.is_closed() && Pin::new(&mut dismissal).poll(cx).is_ready() {
+            intake.close();
+        }
+        let stopped_at = loop {
+            match intake.poll_next(cx, stream, &volume, &mut account, running.len())? {
+                Poll::Ready(Next::Piece(piece, input)) => running.push(piece.run(&volume, input)),
+                other => break other,
+            }
+        };
+        intake.inbox.end_turn();
+
+        let before = (running.len(), account.held());
+        while let Poll::Ready(Some(finished)) = running.poll_next_unpin(cx) {
+            match finished.1 {
+                Err(Failure::Volume(IoError::ShuttingDown)) => {
+                    intake.close();
+                    cx.waker().wake_by_ref();
+                }
+                Err(Failure::Volume(IoError::Fenced)) => intake.fence(),
+                _ => {}
+            }
+            outbox.push(finished, &mut account)?;
+        }
+        let all_sent = outbox.poll_send(cx, stream, &mut account)?.is_ready();
+
+        match stopped_at {
+            Poll::Ready(Next::Closed) if running.is_empty() && all_sent => return Poll::Ready(Ok(())),
+            Poll::Ready(Next::Full) if before != (running.len(), account.held()) => cx.waker().wake_by_ref(),
+            _ => {}
+        }
+        if intake.is_closed() && running.is_empty() {
+            return linger
+                .get_or_insert_with(|| Box::pin(sleep(LINGER)))
+                .as_mut()
+                .poll(cx)
+                .map(|()| Err(Hangup::TooSlow));
+        }
+        linger = None;
+        Poll::Pending
+    };
+    // A turn bounds its own work. Tokio's budget would put off some pieces' first steps, out of order.
+    tokio::task::unconstrained(poll_fn(turn)).await
+}

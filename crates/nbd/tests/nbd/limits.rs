@@ -1,0 +1,72 @@
+//! Clients that stall or flood.
+
+use kelpie_nbd::Options;
+use kelpie_ramdisk::Call;
+
+use crate::client::*;
+use crate::{MIB, SIZE, run, settle};
+
+#[test]
+fn clients_that_never_read_hold_bounded_memory_and_starve_nobody() {
+    run(Options::default(), async |rig| {
+        let mut stalled = Vec::new();
+        for index in 0..100 {
+            let mut client = rig.open("disk", index % 2 == 0).await;
+            client.send(&request(READ, 0, 0, 32 * MIB).repeat(100)).await;
+            stalled.push(client);
+        }
+        settle().await;
+        let length = |call| if let Call::Read { length, .. } = call { length } else { 0 };
+        let read: u64 = rig.disk.calls().into_iter().map(length).sum();
+        // Each has its floor, and what its pipe holds.
+        assert!(read <= 64 * MIB + 100 * (65_536 + 100_000), "{read}");
+
+        rig.disks.add("other", SIZE);
+        let mut client = rig.open("other", false).await;
+        assert_eq!(client.ask(WRITE, 0, 0, 32 * MIB).await.errno, 0);
+        assert!(client.ask(READ, 0, 0, 32 * MIB).await.data == vec![1; 32 << 20]);
+    });
+}
+
+#[test]
+fn a_flood_waits_in_the_socket() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        rig.disk.hold(0..SIZE);
+        client.send(&request(FLUSH, 0, 0, 0).repeat(3000)).await;
+        settle().await;
+        assert_eq!(rig.disk.calls().len(), 256);
+        rig.disk.hold(0..0);
+        assert_eq!(client.take(3000 * 16).await.len(), 3000 * 16);
+    });
+}
+
+#[test]
+fn a_dawdling_handshake_is_cut_off() {
+    let options = Options::default();
+    let pause = options.handshake_time_max * 2 / 5;
+    run(options, async |rig| {
+        let mut client = rig.greeted().await;
+        for _ in 0..2 {
+            tokio::time::sleep(pause).await;
+            assert_eq!(client.option(3, &[]).await.0, ACK);
+        }
+        assert_eq!(tokio::time::timeout(pause, client.rest()).await, Ok(vec![]));
+    });
+}
+
+#[test]
+fn a_full_server_drops_its_oldest_handshake() {
+    run(Options { connections_max: 3, ..Options::default() }, async |rig| {
+        let mut first = rig.open("disk", false).await;
+        let (mut oldest, mut younger) = (rig.greeted().await, rig.greeted().await);
+        let _second = rig.open("disk", false).await;
+        assert_eq!(tokio::time::timeout(std::time::Duration::from_secs(1), oldest.rest()).await, Ok(vec![]));
+        younger.open("disk", false).await;
+
+        let (mut ours, theirs) = tokio::io::duplex(100);
+        rig.server.serve_stream(theirs).await;
+        assert_eq!(tokio::io::copy(&mut ours, &mut tokio::io::sink()).await.unwrap(), 0);
+        assert_eq!(first.ask(FLUSH, 0, 0, 0).await.errno, 0);
+    });
+}

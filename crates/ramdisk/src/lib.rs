@@ -1,0 +1,220 @@
+//! Disks in memory behind the [`Exports`] trait, for testing front ends.
+//!
+//! A test can hold requests up, make them fail, and see which were started in what order.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_front::{Error, Exports, Extent, IoError, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo};
+use tokio::sync::watch;
+
+const BLOCK: u64 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    Read { offset: u64, length: u64 },
+    Write { offset: u64, length: u64, fua: bool },
+    Zero { offset: u64, length: u64, fua: bool },
+    Flush,
+    Extents { offset: u64, length: u64 },
+}
+
+#[derive(Default)]
+pub struct RamDisks {
+    disks: RefCell<BTreeMap<String, Rc<RamDisk>>>,
+}
+
+impl RamDisks {
+    /// A name with an `@` makes a read-only disk.
+    pub fn add(&self, name: &str, size: u64) -> Rc<RamDisk> {
+        let disk =
+            Rc::new(RamDisk { size: Cell::new(size), read_only: name.contains('@'), ..RamDisk::default() });
+        self.disks.borrow_mut().insert(name.to_owned(), disk.clone());
+        disk
+    }
+
+    fn find(&self, name: &str) -> Result<Rc<RamDisk>, Error> {
+        self.disks.borrow().get(name).cloned().ok_or(Refusal::NoSuchDisk.into())
+    }
+}
+
+impl Exports for RamDisks {
+    type Volume = RamVolume;
+
+    async fn names(&self) -> Result<Vec<String>, Error> {
+        Ok(self.disks.borrow().keys().cloned().collect())
+    }
+
+    async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
+        Ok(self.find(export)?.info())
+    }
+
+    async fn open(&self, export: &str) -> Result<RamVolume, Error> {
+        let disk = self.find(export)?;
+        if let Some(error) = disk.refusal.borrow().clone() {
+            return Err(error);
+        }
+        disk.clients.send_modify(|count| *count += 1);
+        Ok(RamVolume(disk))
+    }
+}
+
+#[derive(Default)]
+pub struct RamDisk {
+    size: Cell<u64>,
+    read_only: bool,
+    blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
+    clients: watch::Sender<usize>,
+    calls: watch::Sender<Vec<Call>>,
+    held: watch::Sender<Range<u64>>,
+    failure: RefCell<Option<(Range<u64>, IoError)>>,
+    refusal: RefCell<Option<Error>>,
+}
+
+impl RamDisk {
+    pub fn resize(&self, size: u64) {
+        self.size.set(size);
+    }
+
+    /// Requests that start in `offsets` wait, until another call leaves them out. A flush starts at 0.
+    pub fn hold(&self, offsets: Range<u64>) {
+        self.held.send_replace(offsets);
+    }
+
+    /// Requests that start in `offsets` fail.
+    pub fn fail(&self, offsets: Range<u64>, error: IoError) {
+        self.failure.replace(Some((offsets, error)));
+    }
+
+    pub fn refuse_clients(&self, error: Option<Error>) {
+        self.refusal.replace(error);
+    }
+
+    /// Every request so far, in the order that they were started.
+    pub fn calls(&self) -> Vec<Call> {
+        self.calls.borrow().clone()
+    }
+
+    pub async fn until_calls(&self, enough: impl Fn(&[Call]) -> bool) {
+        self.calls.subscribe().wait_for(|calls| enough(calls)).await.expect("the sender is in self");
+    }
+
+    pub fn clients(&self) -> usize {
+        *self.clients.borrow()
+    }
+
+    pub async fn until_clients(&self, count: usize) {
+        self.clients.subscribe().wait_for(|&now| now == count).await.expect("the sender is in self");
+    }
+
+    pub fn contents(&self, offset: u64, length: usize) -> Vec<u8> {
+        let blocks = self.blocks.borrow();
+        let mut data = Vec::with_capacity(length);
+        for (block, within) in spans(offset, length as u64) {
+            match blocks.get(&block) {
+                Some(stored) => data.extend_from_slice(&stored[within]),
+                None => data.resize(data.len() + within.len(), 0),
+            }
+        }
+        data
+    }
+
+    pub fn store(&self, offset: u64, mut data: &[u8]) {
+        let mut blocks = self.blocks.borrow_mut();
+        for (block, within) in spans(offset, data.len() as u64) {
+            let (now, later) = data.split_at(within.len());
+            blocks.entry(block).or_insert_with(|| vec![0; BLOCK as usize])[within].copy_from_slice(now);
+            data = later;
+        }
+    }
+
+    fn info(&self) -> VolumeInfo {
+        VolumeInfo { size: self.size.get(), read_only: self.read_only }
+    }
+
+    async fn admit(&self, call: Call, offset: u64, length: u64) -> Result<(), IoError> {
+        self.calls.send_modify(|calls| calls.push(call));
+        self.held.subscribe().wait_for(|held| !held.contains(&offset)).await.expect("the sender is in self");
+        if let Some((offsets, error)) = &*self.failure.borrow()
+            && offsets.contains(&offset)
+        {
+            return Err(*error);
+        }
+        let too_long =
+            matches!(call, Call::Read { .. } | Call::Write { .. }) && length > REQUEST_SIZE_MAX as u64;
+        if too_long || offset.checked_add(length).is_none_or(|end| end > self.size.get()) {
+            return Err(IoError::OutOfRange);
+        }
+        if self.read_only && matches!(call, Call::Write { .. } | Call::Zero { .. }) {
+            return Err(IoError::ReadOnly);
+        }
+        Ok(())
+    }
+}
+
+/// The blocks that a range touches, with the part of each.
+fn spans(offset: u64, length: u64) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let end = offset + length;
+    (offset / BLOCK..end.div_ceil(BLOCK)).map(move |block| {
+        let start = block * BLOCK;
+        (block, offset.saturating_sub(start) as usize..(end - start).min(BLOCK) as usize)
+    })
+}
+
+pub struct RamVolume(Rc<RamDisk>);
+
+impl Drop for RamVolume {
+    fn drop(&mut self) {
+        self.0.clients.send_modify(|count| *count -= 1);
+    }
+}
+
+impl Volume for RamVolume {
+    fn info(&self) -> VolumeInfo {
+        self.0.info()
+    }
+
+    async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
+        self.0.admit(Call::Read { offset, length: length as u64 }, offset, length as u64).await?;
+        // In uneven parts, since a front end mustn't count on their sizes.
+        let mut rest = Bytes::from(self.0.contents(offset, length));
+        Ok(vec![rest.split_to(length / 3), rest])
+    }
+
+    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
+        let length = data.len() as u64;
+        self.0.admit(Call::Write { offset, length, fua }, offset, length).await?;
+        self.0.store(offset, &data);
+        Ok(())
+    }
+
+    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
+        self.0.admit(Call::Zero { offset, length, fua }, offset, length).await?;
+        let mut blocks = self.0.blocks.borrow_mut();
+        for (block, within) in spans(offset, length) {
+            if within.len() == BLOCK as usize {
+                blocks.remove(&block);
+            } else if let Some(stored) = blocks.get_mut(&block) {
+                stored[within].fill(0);
+            }
+        }
+        Ok(())
+    }
+
+    async fn flush(&self) -> Result<(), IoError> {
+        self.0.admit(Call::Flush, 0, 0).await
+    }
+
+    async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        self.0.admit(Call::Extents { offset, length }, offset, length).await?;
+        let blocks = self.0.blocks.borrow();
+        let extent = |(block, within): (u64, Range<usize>)| Extent {
+            length: within.len() as u64,
+            hole: !blocks.contains_key(&block),
+        };
+        Ok(spans(offset, length).take(16_384).map(extent).collect())
+    }
+}
