@@ -1,0 +1,84 @@
+//! Page-aligned buffers for direct I/O, reused because fresh pages cost a fault each.
+
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Mutex, MutexGuard};
+
+use kelpie_env::ALIGNMENT;
+
+const SPARE_BYTES_MAX: usize = 16 << 20;
+
+/// Global because a buffer that was read into becomes a `Bytes`, which any thread may drop.
+static SPARE: Mutex<Spare> = Mutex::new(Spare { by_pages: BTreeMap::new(), bytes: 0 });
+
+struct Spare {
+    by_pages: BTreeMap<usize, Vec<Box<[Page]>>>,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, align(4096))]
+struct Page([u8; ALIGNMENT]);
+
+const _: () = assert!(align_of::<Page>() == ALIGNMENT && size_of::<Page>() == ALIGNMENT);
+
+pub struct Aligned {
+    pages: Box<[Page]>,
+    length: usize,
+}
+
+fn spare() -> MutexGuard<'static, Spare> {
+    SPARE.lock().expect("nothing panics under this lock")
+}
+
+impl Aligned {
+    /// A buffer that holds whatever its last user left.
+    pub fn new(length: usize) -> Self {
+        // Four sizes to each doubling: few enough to be reused, and never a quarter too big.
+        let needed = length.div_ceil(ALIGNMENT).max(1);
+        let count = needed.next_multiple_of(1 << needed.ilog2().saturating_sub(2));
+        let mut spare = spare();
+        let reused = spare.by_pages.get_mut(&count).and_then(Vec::pop);
+        spare.bytes -= reused.as_deref().map_or(0, size_of_val);
+        drop(spare);
+        Self { pages: reused.unwrap_or_else(|| vec![Page([0; ALIGNMENT]); count].into()), length }
+    }
+}
+
+impl Drop for Aligned {
+    fn drop(&mut self) {
+        let pages = std::mem::take(&mut self.pages);
+        let mut spare = spare();
+        spare.bytes += size_of_val(&*pages);
+        spare.by_pages.entry(pages.len()).or_default().push(pages);
+        // Evicting from the size that holds most keeps a past workload's sizes from filling the pool.
+        while spare.bytes > SPARE_BYTES_MAX {
+            let fullest = spare.by_pages.iter_mut().max_by_key(|(count, buffers)| *count * buffers.len());
+            let evicted =
+                fullest.and_then(|(_, buffers)| buffers.pop()).expect("the bytes counted are somewhere");
+            spare.bytes -= size_of_val(&*evicted);
+        }
+    }
+}
+
+impl Deref for Aligned {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: pages are initialised bytes with no padding, and `new` made at least `length` of them.
+        unsafe { std::slice::from_raw_parts(self.pages.as_ptr().cast(), self.length) }
+    }
+}
+
+impl DerefMut for Aligned {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as for `deref`, and `&mut self` makes the borrow exclusive.
+        unsafe { std::slice::from_raw_parts_mut(self.pages.as_mut_ptr().cast(), self.length) }
+    }
+}
+
+impl AsRef<[u8]> for Aligned {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}

@@ -1,0 +1,255 @@
+//! A node's data folder, and the two engines that move its data.
+//!
+//! Names and space are always handled on the thread pool. The engines differ in reads, writes and syncs.
+
+mod aligned;
+mod file;
+mod pool;
+mod ring;
+mod stored;
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::rc::{Rc, Weak};
+use std::str::FromStr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use file::DataFile;
+use futures::TryFutureExt;
+use kelpie_env::{File, FileError, Folder, Local, Rt};
+use pool::Pool;
+use ring::Ring;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+use stored::Stored;
+
+/// How long a process that was killed may take to let go of the folder.
+const FOLDER_LOCK_WAIT: Duration = Duration::from_secs(2);
+/// How long its last writes may take to leave the drive's queue.
+const FILE_LOCK_WAIT: Duration = Duration::from_secs(60);
+const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// How data moves between memory and the drive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Engine {
+    /// Blocking calls on a pool of threads, through the page cache.
+    #[default]
+    Threads,
+    /// io_uring and direct I/O, driven by the event loop. Gives way to threads where the kernel
+    /// forbids the one or the file system refuses the other.
+    Uring,
+}
+
+impl FromStr for Engine {
+    type Err = FolderError;
+
+    fn from_str(name: &str) -> Result<Self, FolderError> {
+        match name {
+            "threads" => Ok(Self::Threads),
+            "uring" => Ok(Self::Uring),
+            _ => Err(FolderError::UnknownEngine(name.to_owned())),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    #[error("the data folder {0} is in use by another process")]
+    InUse(PathBuf),
+    #[error("can't open the data folder {0}: {1}")]
+    Failed(PathBuf, io::Error),
+    #[error("there is no I/O engine `{0}`: choose `uring` or `threads`")]
+    UnknownEngine(String),
+}
+
+/// A folder that stays locked until it, its files and their operations are all gone.
+pub struct DataFolder {
+    directory: Arc<Directory>,
+    pool: Pool,
+    ring: Option<Rc<Ring>>,
+    free_space: Cell<u64>,
+}
+
+/// The part of a folder that the pool's threads use.
+struct Directory {
+    handle: Arc<fs::File>,
+    /// By inode, so that opening a file twice gives two views of one size.
+    open: Mutex<HashMap<u64, std::sync::Weak<Stored>>>,
+}
+
+impl DataFolder {
+    /// Creates the folder if need be, and locks it. The variable `KELPIE_IO_ENGINE` may name the engine.
+    ///
+    /// Unlike the folder's operations this blocks, for up to two seconds if the lock is taken.
+    pub fn open(rt: Rt, path: impl AsRef<Path>) -> Result<Rc<Self>, FolderError> {
+        let named = std::env::var("KELPIE_IO_ENGINE").ok().filter(|name| !name.is_empty());
+        Self::open_with(rt, path, named.map_or(Ok(Engine::default()), |name| name.parse())?)
+    }
+
+    /// As [`open`](Self::open), with the given engine.
+    pub fn open_with(rt: Rt, path: impl AsRef<Path>, engine: Engine) -> Result<Rc<Self>, FolderError> {
+        let path = path.as_ref();
+        let directory = Directory::open(path).map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => FolderError::InUse(path.to_owned()),
+            _ => FolderError::Failed(path.to_owned(), error),
+        })?;
+        let free_space =
+            directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?.into();
+        let ring = match engine {
+            Engine::Threads => None,
+            Engine::Uring => Ring::start(&rt)
+                .inspect_err(|error| tracing::info!(%error, "no io_uring, so using threads"))
+                .ok(),
+        };
+        let folder =
+            Rc::new(Self { directory: Arc::new(directory), pool: Pool::default(), ring, free_space });
+        rt.spawn(watch_free_space(rt.clone(), Rc::downgrade(&folder)));
+        Ok(folder)
+    }
+
+    /// The engine in use, which is threads if io_uring was asked for but forbidden.
+    pub fn engine(&self) -> Engine {
+        if self.ring.is_some() { Engine::Uring } else { Engine::Threads }
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+    ) -> Local<'static, Result<T, FileError>> {
+        let directory = self.directory.clone();
+        self.pool.run(&*self.directory.handle, move || work(&directory).map_err(file_error))
+    }
+}
+
+impl Folder for DataFolder {
+    fn open(&self, name: &str) -> Local<'static, Result<Rc<dyn File>, FileError>> {
+        let (name, pool, ring) = (name.to_owned(), self.pool.clone(), self.ring.clone());
+        let direct = ring.is_some();
+        let opened = self.run(move |directory| directory.open_file(&name, direct));
+        Box::pin(opened.map_ok(|stored| Rc::new(DataFile::new(stored, pool, ring)) as Rc<dyn File>))
+    }
+
+    fn list(&self) -> Local<'static, Result<Vec<String>, FileError>> {
+        self.run(Directory::list)
+    }
+
+    fn remove(&self, name: &str) -> Local<'static, Result<(), FileError>> {
+        let name = name.to_owned();
+        self.run(move |directory| match rustix::fs::unlinkat(&directory.handle, name, AtFlags::empty()) {
+            Err(rustix::io::Errno::NOENT) => Ok(()),
+            outcome => Ok(outcome?),
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>> {
+        let (from, to) = (from.to_owned(), to.to_owned());
+        self.run(move |directory| Ok(rustix::fs::renameat(&directory.handle, from, &directory.handle, to)?))
+    }
+
+    fn sync(&self) -> Local<'static, Result<(), FileError>> {
+        let handle = self.directory.handle.clone();
+        self.pool.run(&*self.directory.handle, move || handle.sync_all().map_err(sync_error))
+    }
+
+    fn free_space(&self) -> u64 {
+        self.free_space.get()
+    }
+}
+
+async fn watch_free_space(rt: Rt, folder: Weak<DataFolder>) {
+    loop {
+        rt.sleep(FREE_SPACE_PERIOD).await;
+        let Some(folder) = folder.upgrade() else { return };
+        if let Ok(free_space) = folder.run(Directory::free_space).await {
+            folder.free_space.set(free_space);
+        }
+    }
+}
+
+impl Directory {
+    fn open(path: &Path) -> io::Result<Self> {
+        create_durably(&std::path::absolute(path)?)?;
+        let handle = fs::File::open(path)?;
+        // The lock is on the folder itself: there is no lock file to go stale, or to be deleted.
+        lock(&handle, FOLDER_LOCK_WAIT)?;
+        // A predecessor that was killed may have left names that we can see but a power cut would undo.
+        handle.sync_all()?;
+        Ok(Self { handle: Arc::new(handle), open: Mutex::default() })
+    }
+
+    fn open_file(&self, name: &str, direct: bool) -> io::Result<Arc<Stored>> {
+        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
+        let file = fs::File::from(rustix::fs::openat(&self.handle, name, flags, Mode::RUSR | Mode::WUSR)?);
+        let inode = file.metadata()?.ino();
+        let mut open = self.open.lock().expect("nothing panics under this lock");
+        open.retain(|_, stored| stored.strong_count() > 0);
+        if let Some(stored) = open.get(&inode).and_then(std::sync::Weak::upgrade) {
+            return Ok(stored);
+        }
+        // Writes given to io_uring can outlive their process, and so its lock on the folder. They
+        // keep their own file open, though, so once we hold this lock none can still land.
+        lock(&file, FILE_LOCK_WAIT)?;
+        let stored = Arc::new(Stored::new(file, direct, self.handle.clone())?);
+        open.insert(inode, Arc::downgrade(&stored));
+        Ok(stored)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in rustix::fs::Dir::read_from(&self.handle)? {
+            let entry = entry?;
+            // A folder at the top of a drive holds `lost+found`. Some file systems give no types.
+            if entry.file_type() != FileType::Directory
+                && let Ok(name) = entry.file_name().to_str()
+                && !matches!(name, "." | "..")
+            {
+                names.push(name.to_owned());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn free_space(&self) -> io::Result<u64> {
+        let drive = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(drive.f_bavail.saturating_mul(drive.f_frsize))
+    }
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    match fs::create_dir(path) {
+        Err(error) if !path.is_dir() => Err(error),
+        _ => fs::File::open(parent)?.sync_all(),
+    }
+}
+
+/// Fails with `WouldBlock` if somebody else still has the lock after `patience`.
+fn lock(file: &fs::File, patience: Duration) -> io::Result<()> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(10))
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+fn file_error(error: io::Error) -> FileError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => FileError::Full,
+        _ => FileError::Failed(error.to_string()),
+    }
+}
+
+/// Never `Full`: whatever the cause, a failed sync may have lost data, and waiting for space won't help.
+fn sync_error(error: io::Error) -> FileError {
+    FileError::Failed(format!("sync: {error}"))
+}

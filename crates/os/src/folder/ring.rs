@@ -1,0 +1,309 @@
+//! Reads, writes and syncs through io_uring, on files opened for direct I/O.
+//!
+//! Operations are queued in memory. One task hands the kernel all that a turn of the event loop has
+//! queued in a single system call, and collects the results when the ring's descriptor is readable.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, AsRawFd};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use io_uring::{IoUring, opcode, squeue, types};
+use kelpie_env::{ALIGNMENT, FileError, Local, Rt};
+use rustc_hash::FxHashMap;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::oneshot;
+
+use super::aligned::Aligned;
+use super::stored::Stored;
+use super::{file_error, sync_error};
+
+/// The most operations in the kernel at once. The rings have room for them all, so they never overflow.
+const DEPTH: usize = 256;
+/// The most of those for one file, so that a log's write never queues behind a flood of write-back.
+const DEPTH_PER_FILE: usize = 64;
+
+/// The handle that files hold. The ring closes once this is gone and its operations have ended.
+pub struct Ring(Rc<RefCell<Queues>>);
+
+#[derive(Default)]
+struct Queues {
+    by_file: FxHashMap<i32, Queue>,
+    driver: Option<Waker>,
+    closed: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Operation>,
+    running: usize,
+}
+
+struct Operation {
+    file: Arc<Stored>,
+    step: Step,
+    /// Gets the bytes read, or none.
+    caller: oneshot::Sender<Result<Bytes, FileError>>,
+}
+
+enum Step {
+    Read(Transfer),
+    Write(Transfer, Durability),
+    Sync { changes: u64 },
+}
+
+struct Transfer {
+    offset: u64,
+    buffer: Aligned,
+    done: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Durability {
+    None,
+    /// Nothing else in the file needs a sync, so the write can see to its own, with no worker thread.
+    Alone,
+    ThenSync,
+}
+
+impl Ring {
+    pub fn start(rt: &Rt) -> io::Result<Rc<Self>> {
+        let ring = IoUring::new(DEPTH as u32)?;
+        // The kernel's own limit follows the number of cores, and a few slow syncs would fill it.
+        // Kernels too old for this call (before 5.15) are left to the thread pool.
+        ring.submitter().register_iowq_max_workers(&mut [DEPTH as u32, 0])?;
+        let queues = Rc::<RefCell<Queues>>::default();
+        // SAFETY: the ring owns its descriptor, and is never replaced inside the `AsyncFd`.
+        let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
+        let mut driver =
+            Driver { ring, queues: queues.clone(), running: FxHashMap::default(), last_ticket: 0 };
+        rt.spawn(poll_fn(move |context| driver.poll(context)));
+        Ok(Rc::new(Self(queues)))
+    }
+
+    pub fn read(
+        &self,
+        file: &Arc<Stored>,
+        offset: u64,
+        length: usize,
+    ) -> Local<'static, Result<Bytes, FileError>> {
+        Box::pin(self.queue(file, Step::Read(Transfer { offset, buffer: Aligned::new(length), done: 0 })))
+    }
+
+    pub fn write(
+        &self,
+        file: &Arc<Stored>,
+        offset: u64,
+        parts: &[Bytes],
+        synced: bool,
+    ) -> Local<'static, Result<(), FileError>> {
+        let mut buffer = Aligned::new(parts.iter().map(Bytes::len).sum());
+        let mut filled = 0;
+        for part in parts {
+            buffer[filled..][..part.len()].copy_from_slice(part);
+            filled += part.len();
+        }
+        let durability = match (synced, file.is_synced()) {
+            (false, _) => Durability::None,
+            (true, true) => Durability::Alone,
+            (true, false) => Durability::ThenSync,
+        };
+        let outcome = self.queue(file, Step::Write(Transfer { offset, buffer, done: 0 }, durability));
+        Box::pin(async { outcome.await.map(drop) })
+    }
+
+    pub fn sync(&self, file: &Arc<Stored>) -> Local<'static, Result<(), FileError>> {
+        let outcome = self.queue(file, Step::Sync { changes: file.changes() });
+        Box::pin(async { outcome.await.map(drop) })
+    }
+
+    fn queue(
+        &self,
+        file: &Arc<Stored>,
+        step: Step,
+    ) -> impl Future<Output = Result<Bytes, FileError>> + use<> {
+        let (caller, outcome) = oneshot::channel();
+        let operation = Operation { file: file.clone(), step, caller };
+        let mut queues = self.0.borrow_mut();
+        queues.by_file.entry(operation.descriptor()).or_default().waiting.push_back(operation);
+        queues.driver.take().into_iter().for_each(Waker::wake);
+        async { outcome.await.expect("the ring runs for as long as its event loop") }
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        let mut queues = self.0.borrow_mut();
+        queues.closed = true;
+        queues.driver.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Operation {
+    fn descriptor(&self) -> i32 {
+        self.file.as_fd().as_raw_fd()
+    }
+
+    fn entry(&mut self) -> squeue::Entry {
+        let file = types::Fd(self.descriptor());
+        match &mut self.step {
+            Step::Read(transfer) => {
+                let (address, length, offset) = transfer.rest();
+                opcode::Read::new(file, address, length).offset(offset).build()
+            }
+            Step::Write(transfer, durability) => {
+                let (address, length, offset) = transfer.rest();
+                let flags = if *durability == Durability::Alone { libc::RWF_DSYNC } else { 0 };
+                opcode::Write::new(file, address, length).offset(offset).rw_flags(flags).build()
+            }
+            Step::Sync { .. } => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
+        }
+    }
+
+    /// Takes the kernel's result, and either answers the caller or returns what is left to do.
+    fn advance(self, result: i32) -> Option<Self> {
+        let Self { file, step, caller } = self;
+        let result = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
+        let outcome = match (step, result) {
+            (step, Err(error)) if error.kind() == ErrorKind::Interrupted => {
+                return Some(Self { file, step, caller });
+            }
+            (Step::Sync { .. }, Err(error)) => Err(sync_error(error)),
+            (_, Err(error)) => Err(file_error(error)),
+            (Step::Sync { changes }, Ok(_)) => {
+                file.synced(changes);
+                Ok(Bytes::new())
+            }
+            (Step::Read(mut transfer), Ok(count)) => {
+                transfer.done += count;
+                let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
+                if !at_end_of_file && transfer.done < transfer.buffer.len() {
+                    return Some(Self { file, step: Step::Read(transfer), caller });
+                }
+                transfer.buffer[transfer.done..].fill(0);
+                Ok(Bytes::from_owner(transfer.buffer))
+            }
+            (Step::Write(transfer, _), Ok(0)) if !transfer.buffer.is_empty() => {
+                Err(file_error(ErrorKind::WriteZero.into()))
+            }
+            (Step::Write(mut transfer, durability), Ok(count)) => {
+                transfer.done += count;
+                if count > 0 {
+                    file.grew_to(transfer.offset + transfer.done as u64);
+                }
+                if durability != Durability::Alone {
+                    file.changed();
+                }
+                if transfer.done < transfer.buffer.len() {
+                    return Some(Self { file, step: Step::Write(transfer, durability), caller });
+                }
+                if durability == Durability::ThenSync {
+                    return Some(Self { step: Step::Sync { changes: file.changes() }, file, caller });
+                }
+                Ok(Bytes::new())
+            }
+        };
+        let _ = caller.send(outcome);
+        None
+    }
+}
+
+impl Transfer {
+    /// The address, length and file offset of what is still to be moved.
+    fn rest(&mut self) -> (*mut u8, u32, u64) {
+        let rest = &mut self.buffer[self.done..];
+        (rest.as_mut_ptr(), rest.len().min(1 << 30) as u32, self.offset + self.done as u64)
+    }
+}
+
+struct Driver {
+    ring: AsyncFd<IoUring>,
+    queues: Rc<RefCell<Queues>>,
+    /// Keeps each operation's buffer and file alive while the kernel uses them.
+    running: FxHashMap<u64, Operation>,
+    last_ticket: u64,
+}
+
+impl Driver {
+    fn poll(&mut self, context: &mut Context) -> Poll<()> {
+        // Readiness is cleared before the ring is looked at, so a later completion raises it again.
+        while let Poll::Ready(Ok(mut readiness)) = self.ring.poll_read_ready(context) {
+            readiness.clear_ready();
+        }
+        self.collect();
+        while self.fill() {
+            match self.ring.get_ref().submit() {
+                Ok(_) => {}
+                // The kernel is short of memory. The entries stay in the ring for the next turn.
+                Err(error)
+                    if matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EBUSY | libc::EINTR)) =>
+                {
+                    context.waker().wake_by_ref();
+                    break;
+                }
+                Err(error) => panic!("io_uring refused a submission: {error}"),
+            }
+            self.collect();
+        }
+        let mut queues = self.queues.borrow_mut();
+        if queues.closed && self.running.is_empty() {
+            return Poll::Ready(());
+        }
+        queues.driver = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    /// Moves waiting operations into the ring, and says whether it has any for the kernel.
+    fn fill(&mut self) -> bool {
+        let mut submissions = self.ring.get_mut().submission();
+        for queue in self.queues.borrow_mut().by_file.values_mut() {
+            while self.running.len() < DEPTH
+                && queue.running < DEPTH_PER_FILE
+                && let Some(mut operation) = queue.waiting.pop_front()
+            {
+                self.last_ticket += 1;
+                let entry = operation.entry().user_data(self.last_ticket);
+                self.running.insert(self.last_ticket, operation);
+                queue.running += 1;
+                // SAFETY: the entry points at a heap buffer and a descriptor that the operation owns. It
+                // stays untouched in `running` until the kernel is done, even if the driver is dropped.
+                unsafe { submissions.push(&entry) }.expect("the ring has room for every running operation");
+            }
+        }
+        !submissions.is_empty()
+    }
+
+    fn collect(&mut self) {
+        let mut queues = self.queues.borrow_mut();
+        for completion in self.ring.get_mut().completion() {
+            let operation =
+                self.running.remove(&completion.user_data()).expect("each operation completes once");
+            // An emptied queue is kept: descriptors are reused, so there are never many.
+            let queue = queues.by_file.entry(operation.descriptor()).or_default();
+            queue.running -= 1;
+            if let Some(unfinished) = operation.advance(completion.result()) {
+                queue.waiting.push_front(unfinished);
+            }
+        }
+    }
+}
+
+impl Drop for Driver {
+    /// The event loop is ending, and the kernel may still be using buffers.
+    fn drop(&mut self) {
+        while self.fill() || !self.running.is_empty() {
+            match self.ring.get_ref().submit_and_wait(1) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => {
+                    return std::mem::forget(std::mem::take(&mut self.running));
+                }
+                _ => self.collect(),
+            }
+        }
+    }
+}

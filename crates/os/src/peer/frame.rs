@@ -1,0 +1,95 @@
+//! Messages inside the TLS stream: the body's length (4 bytes), the call's number (8), and the body.
+//! Numbers are little-endian. A reply repeats its request's number.
+
+use bytes::Bytes;
+use kelpie_env::MESSAGE_SIZE_MAX;
+
+pub const HEADER_SIZE: usize = 12;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub call: u64,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a message of {0} bytes is over the limit")]
+pub struct Oversized(pub usize);
+
+pub fn header(call: u64, length: u32) -> [u8; HEADER_SIZE] {
+    let mut header = [0; HEADER_SIZE];
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..].copy_from_slice(&call.to_le_bytes());
+    header
+}
+
+/// Puts frames together from a stream that arrives in pieces of any size.
+///
+/// Each body gets an allocation of its own, so keeping a small one never pins a large buffer.
+#[derive(Default)]
+pub struct Decoder {
+    header: [u8; HEADER_SIZE],
+    header_filled: usize,
+    body: Vec<u8>,
+}
+
+impl Decoder {
+    /// Consumes `input` up to the end of the next frame, or all of it if no frame ends there.
+    pub fn decode(&mut self, input: &mut &[u8]) -> Result<Option<Frame>, Oversized> {
+        let piece = take(input, HEADER_SIZE - self.header_filled);
+        self.header[self.header_filled..][..piece.len()].copy_from_slice(piece);
+        self.header_filled += piece.len();
+        if self.header_filled < HEADER_SIZE {
+            return Ok(None);
+        }
+        let [a, b, c, d, call @ ..] = self.header;
+        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        if length > MESSAGE_SIZE_MAX {
+            return Err(Oversized(length));
+        }
+        let missing = length - self.body.len();
+        self.body.reserve_exact(missing);
+        self.body.extend_from_slice(take(input, missing));
+        if self.body.len() < length {
+            return Ok(None);
+        }
+        self.header_filled = 0;
+        Ok(Some(Frame { call: u64::from_le_bytes(call), body: std::mem::take(&mut self.body).into() }))
+    }
+}
+
+fn take<'a>(input: &mut &'a [u8], at_most: usize) -> &'a [u8] {
+    let (piece, rest) = input.split_at(at_most.min(input.len()));
+    *input = rest;
+    piece
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn frames_survive_any_cutting(sent in vec((any::<u64>(), vec(any::<u8>(), 0..40)), 0..8), cut in 1..64usize) {
+            let stream: Vec<u8> =
+                sent.iter().flat_map(|(call, body)| [&header(*call, body.len() as u32)[..], body].concat()).collect();
+            let (mut decoder, mut received) = (Decoder::default(), Vec::new());
+            for mut piece in stream.chunks(cut) {
+                while let Some(frame) = decoder.decode(&mut piece).unwrap() {
+                    received.push((frame.call, frame.body.to_vec()));
+                }
+            }
+            prop_assert_eq!(received, sent);
+        }
+    }
+
+    #[test]
+    fn the_size_limit_is_exact() {
+        let decode = |length: usize| Decoder::default().decode(&mut &header(1, length as u32)[..]);
+        assert_eq!(decode(MESSAGE_SIZE_MAX), Ok(None));
+        assert_eq!(decode(MESSAGE_SIZE_MAX + 1), Err(Oversized(MESSAGE_SIZE_MAX + 1)));
+    }
+}

@@ -1,0 +1,116 @@
+//! The messages that wait for their turn on a connection.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Write};
+use std::task::Waker;
+
+use bytes::Bytes;
+use kelpie_env::MESSAGE_SIZE_MAX;
+
+use super::frame::{self, HEADER_SIZE};
+
+/// Roughly what keeping track of a message costs, so that tiny ones can't pile up without limit.
+const MESSAGE_OVERHEAD: usize = 256;
+
+struct Queued {
+    call: u64,
+    header: [u8; HEADER_SIZE],
+    body: Bytes,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    queue: VecDeque<Queued>,
+    /// How much of the first message, header included, has been written.
+    written: usize,
+    weight: usize,
+    writer: Option<Waker>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, call: u64, body: Bytes) {
+        assert!(body.len() <= MESSAGE_SIZE_MAX, "a message of {} bytes is too long", body.len());
+        self.weight += body.len() + MESSAGE_OVERHEAD;
+        self.queue.push_back(Queued { call, header: frame::header(call, body.len() as u32), body });
+        if let Some(writer) = &self.writer {
+            writer.wake_by_ref();
+        }
+    }
+
+    /// Names the task to wake for every new message.
+    pub fn set_writer(&mut self, writer: &Waker) {
+        self.writer.get_or_insert_with(|| writer.clone()).clone_from(writer);
+    }
+
+    /// Drops a message unless part of it has left. Messages must have been pushed in call order.
+    pub fn withdraw(&mut self, call: u64) {
+        if let Ok(index) = self.queue.binary_search_by_key(&call, |queued| queued.call)
+            && (index > 0 || self.written == 0)
+        {
+            self.remove(index);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// About how much memory the queue holds.
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn shrink(&mut self) {
+        self.queue.shrink_to_fit();
+    }
+
+    /// Gives `sink` up to `limit` bytes in a single call.
+    pub fn write_to(&mut self, sink: &mut impl Write, limit: usize) -> io::Result<()> {
+        let mut slices = Vec::with_capacity(2 * self.queue.len().min(64));
+        let (mut skip, mut room) = (self.written, limit);
+        for part in self.queue.iter().flat_map(|queued| [&queued.header[..], &queued.body]) {
+            let start = skip.min(part.len());
+            let length = room.min(part.len() - start);
+            slices.push(IoSlice::new(&part[start..][..length]));
+            (skip, room) = (skip - start, room - length);
+            if room == 0 {
+                break;
+            }
+        }
+        self.written += sink.write_vectored(&slices)?;
+        while let Some(first) = self.queue.front()
+            && let Some(beyond) = self.written.checked_sub(HEADER_SIZE + first.body.len())
+        {
+            self.written = beyond;
+            self.remove(0);
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, index: usize) {
+        if let Some(queued) = self.queue.remove(index) {
+            self.weight -= queued.body.len() + MESSAGE_OVERHEAD;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_untouched_messages_can_be_withdrawn() {
+        let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
+        for (call, body) in [(1, "begun"), (2, "withdrawn"), (3, "")] {
+            outbox.push(call, body.into());
+        }
+        outbox.write_to(&mut stream, 5).unwrap();
+        outbox.withdraw(1);
+        outbox.withdraw(2);
+        while !outbox.is_empty() {
+            outbox.write_to(&mut stream, 5).unwrap();
+        }
+        assert_eq!(stream, [&frame::header(1, 5)[..], b"begun", &frame::header(3, 0)].concat());
+        assert_eq!(outbox.weight(), 0);
+    }
+}

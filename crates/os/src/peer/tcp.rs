@@ -1,0 +1,71 @@
+//! Socket options, and asking the kernel whether the path to a peer has died.
+//!
+//! TCP doubles its wait after every loss, so a connection that sat through a partition would stay
+//! quiet long after the network healed. It is better replaced. `TCP_USER_TIMEOUT` would do that, but
+//! it also cuts a peer that is alive and has merely stopped reading, so it guards only the handshake.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+
+const HANDSHAKE_SILENCE_MAX: Duration = Duration::from_secs(2);
+/// Timeouts in a row that condemn a path. That is 1.4 s on a fast network; on a slow or crowded one
+/// the kernel's timeout grows with the round trip, and so does this.
+const LOSSES_MAX: u8 = 3;
+const SILENCE_MIN_MS: u32 = 1200;
+/// Finds peers that vanished while we had nothing to send.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(4))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(3);
+
+pub fn prepare_for_handshake(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(socket).set_tcp_user_timeout(Some(HANDSHAKE_SILENCE_MAX))
+}
+
+pub fn prepare_for_calls(socket: &TcpStream) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_user_timeout(None)?;
+    SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// The peer's kernel has all that we sent.
+    Complete,
+    UnderWay,
+    /// The peer's kernel has stopped answering.
+    Dead,
+}
+
+pub fn delivery(socket: &TcpStream) -> io::Result<Delivery> {
+    let mut undelivered: libc::c_int = 0;
+    // SAFETY: this request writes one int, to a local that outlives the call.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut undelivered) })?;
+    if undelivered == 0 {
+        return Ok(Delivery::Complete);
+    }
+    // SAFETY: the struct holds only integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes, which is the size of `info`.
+    check(unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut size,
+        )
+    })?;
+    // Probes take the place of retransmissions while the peer's window is shut.
+    let lost = info.tcpi_retransmits.max(info.tcpi_probes) >= LOSSES_MAX;
+    Ok(if lost && info.tcpi_last_ack_recv >= SILENCE_MIN_MS { Delivery::Dead } else { Delivery::UnderWay })
+}
+
+fn check(result: libc::c_int) -> io::Result<()> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}

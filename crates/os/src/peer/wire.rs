@@ -1,0 +1,153 @@
+//! An authenticated connection: moves frames between a socket and memory, a bounded step at a time.
+
+use std::cell::RefCell;
+use std::io::{self, BufRead, ErrorKind, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::frame::{Decoder, Frame};
+use super::outbox::Outbox;
+use super::tcp::{self, Delivery};
+
+/// The most that is read or written before other tasks get a turn: about 100 µs of work.
+const STEP_SIZE: usize = 256 << 10;
+
+thread_local! {
+    /// Emptied before each step ends, so all connections share it and an idle one holds no buffer.
+    static CIPHERTEXT: RefCell<Box<[u8]>> = RefCell::new(vec![0; STEP_SIZE].into());
+}
+
+pub struct Wire {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    decoder: Decoder,
+    /// Something was sent that the peer's kernel isn't known to have.
+    undelivered: bool,
+}
+
+impl Wire {
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
+        tcp::prepare_for_calls(&socket)?;
+        // `send` encrypts one step at a time, which is limit enough.
+        tls.set_buffer_limit(None);
+        Ok(Self { socket, tls, decoder: Decoder::default(), undelivered: false })
+    }
+
+    /// Writes one step, in one system call, and says how many bytes left. Wakes the task when there is more to do.
+    pub fn send(&mut self, context: &mut Context, outbox: &mut Outbox) -> io::Result<usize> {
+        if !self.tls.wants_write() {
+            if outbox.is_empty() {
+                return Ok(0);
+            }
+            outbox.write_to(&mut self.tls.writer(), STEP_SIZE)?;
+        }
+        self.undelivered = true;
+        match self.tls.write_tls(&mut Sink { socket: &mut self.socket, context }) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            Ok(sent) if self.tls.wants_write() || !outbox.is_empty() => {
+                context.waker().wake_by_ref();
+                Ok(sent)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Reads one step, and delivers the frames that end in it. Wakes the task when there is more to do.
+    pub fn receive(&mut self, context: &mut Context, mut deliver: impl FnMut(Frame)) -> io::Result<()> {
+        // The first request can arrive along with the end of the handshake.
+        self.decode(&mut deliver)?;
+        CIPHERTEXT.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            if Pin::new(&mut self.socket).poll_read(context, &mut buffer)?.is_pending() {
+                return Ok(());
+            }
+            let mut ciphertext = buffer.filled();
+            loop {
+                if self.tls.read_tls(&mut ciphertext)? == 0 {
+                    return Err(ErrorKind::UnexpectedEof.into());
+                }
+                self.tls.process_new_packets().map_err(io::Error::other)?;
+                self.decode(&mut deliver)?;
+                if ciphertext.is_empty() {
+                    break;
+                }
+            }
+            // After a short read tokio knows that the socket is empty, so this makes no system call.
+            if self.socket.poll_read_ready(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            Ok(())
+        })
+    }
+
+    fn decode(&mut self, deliver: &mut impl FnMut(Frame)) -> io::Result<()> {
+        let mut reader = self.tls.reader();
+        loop {
+            let mut plaintext = match reader.fill_buf() {
+                Ok([]) => return Err(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                outcome => outcome?,
+            };
+            let length = plaintext.len();
+            while let Some(frame) = self.decoder.decode(&mut plaintext).map_err(io::Error::other)? {
+                deliver(frame);
+            }
+            reader.consume(length);
+        }
+    }
+
+    /// Fails if the path has died. To be called at every tick.
+    pub fn inspect(&mut self) -> io::Result<()> {
+        if !self.undelivered {
+            return Ok(());
+        }
+        match tcp::delivery(&self.socket)? {
+            Delivery::Dead => return Err(ErrorKind::TimedOut.into()),
+            Delivery::UnderWay => {}
+            Delivery::Complete => self.undelivered = false,
+        }
+        // Rustls shrinks its record buffer only as a read begins, so begin one that brings nothing.
+        let _ = self.tls.read_tls(&mut NothingYet);
+        Ok(())
+    }
+}
+
+struct NothingYet;
+
+impl io::Read for NothingYet {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
+    }
+}
+
+/// Lets rustls write straight to the socket.
+struct Sink<'a, 'b> {
+    socket: &'a mut TcpStream,
+    context: &'a mut Context<'b>,
+}
+
+impl io::Write for Sink<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let socket = Pin::new(&mut *self.socket);
+        let outcome = match slices {
+            // `send` skips the file layer that `writev` goes through.
+            [only] => socket.poll_write(self.context, only),
+            _ => socket.poll_write_vectored(self.context, slices),
+        };
+        match outcome {
+            Poll::Ready(outcome) => outcome,
+            Poll::Pending => Err(ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

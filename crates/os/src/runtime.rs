@@ -1,0 +1,98 @@
+//! The event loop: one tokio thread, and a clock that counts through suspend.
+
+use std::cell::RefCell;
+use std::io::Write;
+use std::rc::Rc;
+use std::time::{Duration, SystemTime};
+
+use kelpie_env::{Instant, Local, Rt, Runtime};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+/// `EX_SOFTWARE`, which no ordinary refusal or usage error exits with.
+const HALT_STATUS: i32 = 70;
+
+/// Runs `main` on an event loop on this thread. Tasks that are still running at its end are dropped.
+///
+/// Tokio's sockets, timers and `spawn_local` work inside. Ready tasks run first come, first served,
+/// and batching rests on that: the task that writes to a socket is woken by the first message
+/// queued, so it runs after every other task that was ready by then.
+///
+/// # Panics
+/// If the process is out of file descriptors.
+pub fn run<F: Future>(main: impl FnOnce(Rt) -> F) -> F::Output {
+    let event_loop = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_name("kelpie-lookup")
+        .max_blocking_threads(32)
+        .build_local(Default::default())
+        .expect("the event loop needs a few file descriptors");
+    let random = RefCell::new(blake3::Hasher::new_keyed(&entropy()).finalize_xof());
+    let rt = Rt(Rc::new(Host { random }));
+    let output = event_loop.block_on(async { main(rt).await });
+    // A name look-up can't be interrupted, and isn't worth waiting for.
+    event_loop.shutdown_background();
+    output
+}
+
+/// Lets the process have as many open files as it may, and says how many that is.
+pub fn raise_file_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "can't raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Random bytes from the kernel, fit for keys.
+pub(crate) fn entropy() -> [u8; 32] {
+    let mut bytes = [0; 32];
+    let filled = rustix::io::retry_on_intr(|| {
+        rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
+    });
+    assert_eq!(filled, Ok(32), "the kernel gave no random bytes");
+    bytes
+}
+
+struct Host {
+    random: RefCell<blake3::OutputReader>,
+}
+
+impl Runtime for Host {
+    fn now(&self) -> Instant {
+        let time = clock_gettime(ClockId::Boottime);
+        Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+    }
+
+    fn unix_time(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
+    }
+
+    fn random(&self) -> u64 {
+        let mut bytes = [0; 8];
+        self.random.borrow_mut().fill(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+
+    fn spawn(&self, task: Local<'static, ()>) {
+        tokio::task::spawn_local(task);
+    }
+
+    /// Tokio's clock stops during suspend, so a sleep can end late but never early.
+    fn sleep_until(&self, deadline: Instant) -> Local<'static, ()> {
+        match deadline - self.now() {
+            // Tokio would round this up to the next millisecond.
+            Duration::ZERO => Box::pin(kelpie_env::yield_now()),
+            wait => Box::pin(tokio::time::sleep(wait)),
+        }
+    }
+
+    fn halt(&self, reason: &str) {
+        if tracing::enabled!(tracing::Level::ERROR) {
+            tracing::error!("halting: {reason}");
+        } else {
+            let _ = writeln!(std::io::stderr(), "halting: {reason}");
+        }
+        std::process::exit(HALT_STATUS);
+    }
+}

@@ -1,0 +1,152 @@
+//! The data folder on a real file system, with each engine.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use kelpie_env::{FileError, Folder, Rt};
+use kelpie_os::{DataFolder, Engine, FolderError, run};
+
+const BLOCK: usize = 4096;
+const ENGINES: [Engine; 2] = [Engine::Threads, Engine::Uring];
+
+/// Also tries memory-backed storage, which on most kernels refuses direct I/O.
+fn on_each_engine(test: impl AsyncFn(Rt, Rc<DataFolder>, &Path)) {
+    for parent in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
+        for engine in ENGINES {
+            let scratch = tempfile::tempdir_in(parent).unwrap();
+            let path = scratch.path().join("new/data");
+            run(async |rt| test(rt.clone(), DataFolder::open_with(rt, &path, engine).unwrap(), &path).await);
+        }
+    }
+}
+
+fn blocks(byte: u8, count: usize) -> Bytes {
+    vec![byte; count * BLOCK].into()
+}
+
+fn at(block: usize) -> u64 {
+    (block * BLOCK) as u64
+}
+
+#[test]
+fn holes_and_the_space_past_the_end_read_as_zeros() {
+    on_each_engine(async |_, folder, _| {
+        let file = folder.open("a").await.unwrap();
+        // Leaves a used buffer for the read to pick up.
+        folder.open("b").await.unwrap().write(0, vec![blocks(9, 4)]).await.unwrap();
+        file.write_synced(at(1), vec![blocks(7, 1)]).await.unwrap();
+        assert_eq!(file.size(), at(2));
+        assert!(
+            file.read(0, 4 * BLOCK).await.unwrap() == [blocks(0, 1), blocks(7, 1), blocks(0, 2)].concat()
+        );
+        assert!(file.read(at(50), BLOCK).await.unwrap() == blocks(0, 1));
+    });
+}
+
+#[test]
+fn parts_of_any_size_and_number_are_joined() {
+    on_each_engine(async |_, folder, path| {
+        let file = folder.open("a").await.unwrap();
+        let whole: Bytes = (0..1024 * BLOCK).map(|index| (index % 251) as u8).collect();
+        let parts = whole.chunks(1001).flat_map(|part| [whole.slice_ref(part), Bytes::new()]).collect();
+        file.write(0, parts).await.unwrap();
+        file.write(at(5000), vec![]).await.unwrap();
+        file.sync().await.unwrap();
+        assert_eq!(file.size(), whole.len() as u64);
+        assert!(file.read(0, whole.len()).await.unwrap() == whole);
+        assert!(std::fs::read(path.join("a")).unwrap() == whole);
+    });
+}
+
+#[test]
+fn more_operations_than_any_queue_holds_all_finish() {
+    on_each_engine(async |_, folder, _| {
+        let files = try_join_all(["a", "b", "c", "d", "e"].map(|name| folder.open(name))).await.unwrap();
+        let write = |n: usize| match n % 50 {
+            0 => files[n % 5].write_synced(at(n / 5), vec![blocks(n as u8, 1)]),
+            _ => files[n % 5].write(at(n / 5), vec![blocks(n as u8, 1)]),
+        };
+        try_join_all((0..2000).map(write)).await.unwrap();
+        let read = try_join_all((0..2000).map(|n| files[n % 5].read(at(n / 5), BLOCK))).await.unwrap();
+        assert!(read.iter().enumerate().all(|(n, bytes)| *bytes == blocks(n as u8, 1)));
+    });
+}
+
+#[test]
+fn a_write_carries_on_when_its_future_and_file_are_dropped() {
+    on_each_engine(async |rt, folder, _| {
+        let (first, second) = (folder.open("a").await.unwrap(), folder.open("a").await.unwrap());
+        drop(first.write(0, vec![blocks(3, 2)]));
+        drop(first);
+        while second.size() < at(2) {
+            rt.sleep(Duration::from_millis(1)).await;
+        }
+        assert!(second.read(0, 2 * BLOCK).await.unwrap() == blocks(3, 2));
+    });
+}
+
+#[test]
+fn space_is_taken_and_given_back() {
+    on_each_engine(async |_, folder, path| {
+        let used = || std::fs::metadata(path.join("a")).unwrap().blocks() * 512;
+        let file = folder.open("a").await.unwrap();
+        file.reserve(0, at(256)).await.unwrap();
+        assert!(file.size() == at(256) && used() >= at(256));
+        file.write_synced(0, vec![blocks(5, 2)]).await.unwrap();
+        file.punch(at(1), at(300)).await.unwrap();
+        assert!(file.size() == at(256) && used() < at(128));
+        assert!(file.read(0, 2 * BLOCK).await.unwrap() == [blocks(5, 1), blocks(0, 1)].concat());
+        file.truncate(0).await.unwrap();
+        assert_eq!(file.size(), 0);
+        assert!(file.read(0, BLOCK).await.unwrap() == blocks(0, 1));
+        assert!(folder.free_space() > 0);
+    });
+}
+
+#[test]
+fn a_rename_keeps_the_fingerprint_and_a_copy_does_not() {
+    on_each_engine(async |_, folder, path| {
+        let fingerprint = async |name| folder.open(name).await.unwrap().fingerprint();
+        let original = fingerprint("b").await;
+        assert_ne!(fingerprint("c").await, original);
+        folder.rename("b", "c").await.unwrap();
+        folder.sync().await.unwrap();
+        assert_eq!(fingerprint("c").await, original);
+        std::fs::copy(path.join("c"), path.join("a")).unwrap();
+        assert_ne!(fingerprint("a").await, original);
+
+        std::fs::create_dir(path.join("lost+found")).unwrap();
+        assert_eq!(folder.list().await.unwrap(), ["a", "c"]);
+        folder.remove("a").await.unwrap();
+        assert_eq!(folder.list().await.unwrap(), ["c"]);
+        assert!(matches!(folder.rename("a", "d").await, Err(FileError::Failed(_))));
+    });
+}
+
+#[test]
+fn an_open_file_keeps_the_folder_locked() {
+    let scratch = tempfile::tempdir().unwrap();
+    run(async |rt| {
+        let open = || DataFolder::open(rt.clone(), scratch.path());
+        let file = open().unwrap().open("a").await.unwrap();
+        assert!(matches!(open(), Err(FolderError::InUse(_))));
+        drop(file);
+        assert!(open().is_ok());
+    });
+}
+
+#[test]
+fn either_engine_reads_what_the_other_wrote() {
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    for (round, engine) in (0..4).zip(ENGINES.into_iter().cycle()) {
+        run(async |rt| {
+            let file = DataFolder::open_with(rt, scratch.path(), engine).unwrap().open("a").await.unwrap();
+            assert!(file.read(0, BLOCK).await.unwrap() == blocks(round, 1));
+            file.write(0, vec![blocks(round + 1, 1)]).await.unwrap();
+        });
+    }
+}

@@ -1,0 +1,321 @@
+//! Calls over real sockets, between honest peers and against hostile or frozen ones.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use kelpie_env::{Address, Lane, Local, MESSAGE_SIZE_MAX, NetError, Network, Rt, Service, Signal};
+use kelpie_os::{BindError, PeerListener, PeerNetwork, Secret, frame, run};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
+
+const MIB: usize = 1 << 20;
+/// A request that starts with this byte is answered only once the gate is open.
+const GATED: u8 = b'!';
+
+#[derive(Default)]
+struct State {
+    seen: RefCell<Vec<Bytes>>,
+    gate_open: Cell<bool>,
+    changed: Signal,
+}
+
+struct Echo(Rc<State>);
+
+impl Service for Echo {
+    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+        let state = self.0.clone();
+        state.seen.borrow_mut().push(request.clone());
+        state.changed.notify();
+        Box::pin(async move {
+            if request.first() == Some(&GATED) {
+                state.changed.until(|| state.gate_open.get().then_some(())).await;
+            }
+            request
+        })
+    }
+}
+
+struct Pair {
+    secret: Secret,
+    address: SocketAddr,
+    state: Rc<State>,
+    network: Rc<PeerNetwork>,
+}
+
+fn listen() -> PeerListener {
+    PeerListener::bind(([127, 0, 0, 1], 0).into()).unwrap()
+}
+
+impl Pair {
+    /// The server's kernel takes connections, but nothing answers until `serve`.
+    fn frozen(rt: &Rt) -> (Self, PeerListener) {
+        let (secret, listener) = (Secret::generate(), listen());
+        let network = PeerNetwork::new(rt.clone(), &secret);
+        (Self { secret, address: listener.local_addr(), state: Rc::default(), network }, listener)
+    }
+
+    fn serve(&self, listener: PeerListener) {
+        listener.serve(&self.secret, Rc::new(Echo(self.state.clone())));
+    }
+
+    fn new(rt: &Rt) -> Self {
+        let (pair, listener) = Self::frozen(rt);
+        pair.serve(listener);
+        pair
+    }
+
+    fn to(&self) -> Address {
+        self.address.to_string().as_str().into()
+    }
+
+    fn call(&self, lane: Lane, request: impl Into<Bytes>) -> Local<'static, Result<Bytes, NetError>> {
+        self.network.call(&self.to(), lane, request.into())
+    }
+
+    fn open_gate(&self) {
+        self.state.gate_open.set(true);
+        self.state.changed.notify();
+    }
+
+    async fn raw(
+        &self,
+        mut config: rustls::ClientConfig,
+        protocol: &str,
+    ) -> std::io::Result<TlsStream<TcpStream>> {
+        config.alpn_protocols = vec![protocol.into()];
+        let socket = TcpStream::connect(self.address).await?;
+        tokio_rustls::TlsConnector::from(Arc::new(config)).connect(self.address.ip().into(), socket).await
+    }
+
+    async fn authenticated(&self) -> TlsStream<TcpStream> {
+        self.raw(self.secret.tls_client("peer"), "kelpie/1/guest").await.unwrap()
+    }
+}
+
+/// Waits for the other end to hang up, and says how much it sent first.
+async fn closed(mut stream: impl AsyncRead + Unpin) -> usize {
+    let mut received = Vec::new();
+    let _ = stream.read_to_end(&mut received).await;
+    received.len()
+}
+
+#[test]
+fn messages_of_every_size_come_back_on_every_lane() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let sizes = [0, 1, 4096, 16_372, 16_373, 256 << 10, MIB + 1, MESSAGE_SIZE_MAX];
+        let requests = sizes.map(|size| (0..size).map(|index| (index % 251) as u8).collect::<Bytes>());
+        for lane in [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair] {
+            let replies = try_join_all(requests.clone().map(|request| pair.call(lane, request))).await;
+            assert!(replies.unwrap() == requests);
+        }
+        assert!(pair.network.bytes_sent() > 4 * sizes.iter().sum::<usize>() as u64);
+    });
+}
+
+#[test]
+fn a_slow_request_is_overtaken() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let mut slow = pair.call(Lane::Guest, "!slow");
+        assert_eq!(pair.call(Lane::Guest, "quick").await.unwrap(), "quick");
+        assert_eq!((&mut slow).now_or_never(), None);
+        pair.open_gate();
+        assert_eq!(slow.await.unwrap(), "!slow");
+    });
+}
+
+#[test]
+fn a_turn_of_messages_shares_one_tls_record() {
+    run(async |rt| {
+        let pair = Rc::new(Pair::new(&rt));
+        pair.call(Lane::Guest, "").await.unwrap();
+        let before = pair.network.bytes_sent();
+        let tasks =
+            (0..100).map(|_| pair.clone()).map(|pair| async move { pair.call(Lane::Guest, "").await });
+        for reply in join_all(tasks.map(tokio::task::spawn_local)).await {
+            reply.unwrap().unwrap();
+        }
+        const RECORD_OVERHEAD: usize = 22;
+        assert_eq!(pair.network.bytes_sent() - before, (100 * frame::HEADER_SIZE + RECORD_OVERHEAD) as u64);
+    });
+}
+
+#[test]
+fn host_names_are_looked_up() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let named = format!("localhost:{}", pair.address.port());
+        assert_eq!(pair.network.call(&named.as_str().into(), Lane::Guest, "hi".into()).await.unwrap(), "hi");
+        let nonsense = pair.network.call(&"no port".into(), Lane::Guest, "hi".into());
+        assert_eq!(nonsense.await, Err(NetError::Unreachable));
+    });
+}
+
+#[test]
+fn a_taken_port_is_named() {
+    let first = listen();
+    let second = PeerListener::bind(first.local_addr());
+    assert!(matches!(second, Err(BindError::InUse(address)) if address == first.local_addr()));
+}
+
+#[test]
+fn calls_fail_while_a_peer_is_gone_and_work_when_it_returns() {
+    // An address of its own, so that no other test is given the port in between.
+    let listener = PeerListener::bind(([127, 0, 0, 77], 0).into()).unwrap();
+    run(async |rt| {
+        let pair = Pair { address: listener.local_addr(), ..Pair::frozen(&rt).0 };
+        let secret = pair.secret.clone();
+        let doomed = std::thread::spawn(move || {
+            run(async |_| {
+                let state = Rc::<State>::default();
+                listener.serve(&secret, Rc::new(Echo(state.clone())));
+                state.changed.until(|| state.seen.borrow().first().map(drop)).await;
+            })
+        });
+        assert_eq!(pair.call(Lane::Guest, "!last words").await, Err(NetError::Unreachable));
+        doomed.join().unwrap();
+        assert_eq!(pair.call(Lane::Guest, "refused").await, Err(NetError::Unreachable));
+        pair.serve(PeerListener::bind(pair.address).unwrap());
+        while pair.call(Lane::Guest, "again").await.is_err() {}
+        assert_eq!(*pair.state.seen.borrow(), ["again"]);
+    });
+}
+
+#[test]
+fn a_server_with_another_secret_is_rejected() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let stranger = PeerNetwork::new(rt, &Secret::generate());
+        assert_eq!(stranger.call(&pair.to(), Lane::Control, "hi".into()).await, Err(NetError::Rejected));
+        assert!(pair.state.seen.borrow().is_empty());
+    });
+}
+
+#[test]
+fn a_client_that_trusts_the_server_still_needs_the_secret() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        for other in [Secret::generate().tls_client("peer"), pair.secret.tls_client("api")] {
+            let mut config = pair.secret.tls_client("peer");
+            config.client_auth_cert_resolver = other.client_auth_cert_resolver;
+            let mut stream = pair.raw(config, "kelpie/1/guest").await.unwrap();
+            let _ = stream.write_all(&frame::header(1, 0)).await;
+            assert_eq!(closed(stream).await, 0);
+        }
+        assert!(pair.state.seen.borrow().is_empty());
+    });
+}
+
+#[test]
+fn another_wire_version_is_rejected() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        assert!(pair.raw(pair.secret.tls_client("peer"), "kelpie/2/guest").await.is_err());
+
+        let newer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut config = pair.secret.tls_server("peer");
+        config.alpn_protocols = vec!["kelpie/2/guest".into()];
+        let to = newer.local_addr().unwrap().to_string();
+        let call = pair.network.call(&to.as_str().into(), Lane::Guest, "hi".into());
+        let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+        assert!(acceptor.accept(newer.accept().await.unwrap().0).await.is_err());
+        assert_eq!(call.await, Err(NetError::Rejected));
+    });
+}
+
+#[test]
+fn garbage_and_oversized_frames_end_only_their_own_connection() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let bystander = pair.call(Lane::Guest, "!waiting");
+
+        let mut stranger = TcpStream::connect(pair.address).await.unwrap();
+        stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        closed(stranger).await;
+
+        let mut oversized = pair.authenticated().await;
+        oversized.write_all(&frame::header(1, MESSAGE_SIZE_MAX as u32 + 1)).await.unwrap();
+        assert_eq!(closed(oversized).await, 0);
+
+        let mut forged = pair.authenticated().await;
+        forged.get_mut().0.write_all(&[&[23, 3, 3, 0, 29][..], &[0; 29]].concat()).await.unwrap();
+        assert_eq!(closed(forged).await, 0);
+
+        pair.open_gate();
+        assert_eq!(bystander.await.unwrap(), "!waiting");
+        assert_eq!(*pair.state.seen.borrow(), ["!waiting"]);
+    });
+}
+
+#[test]
+fn silent_strangers_are_dropped_and_keep_nobody_out() {
+    kelpie_os::raise_file_limit();
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let mut strangers = Vec::new();
+        for _ in 0..600 {
+            let mut stranger = TcpStream::connect(pair.address).await.unwrap();
+            stranger.write_all(&[22, 3]).await.unwrap();
+            strangers.push(stranger);
+        }
+        assert_eq!(pair.call(Lane::Control, "hi").await.unwrap(), "hi");
+        assert_eq!(join_all(strangers.into_iter().map(closed)).await, [0; 600]);
+    });
+}
+
+#[test]
+fn a_frozen_peer_has_a_bounded_queue_and_never_sees_abandoned_requests() {
+    run(async |rt| {
+        let (pair, listener) = Pair::frozen(&rt);
+        let request = Bytes::from(vec![0; MIB]);
+        let queued: Vec<_> = (0..16).map(|_| pair.call(Lane::Bulk, request.clone())).collect();
+        assert_eq!(pair.call(Lane::Bulk, "one more").await, Err(NetError::Congested));
+        drop(queued);
+        let kept = pair.call(Lane::Bulk, "kept");
+        pair.serve(listener);
+        assert_eq!(kept.await.unwrap(), "kept");
+        assert_eq!(*pair.state.seen.borrow(), ["kept"]);
+    });
+}
+
+#[test]
+fn a_full_lane_stops_reading_without_blocking_control_or_being_cut() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let request = Bytes::from(vec![GATED; MIB]);
+        let taken = || pair.state.seen.borrow().len();
+        let mut calls = Vec::new();
+        for count in 1..=16 {
+            calls.push(pair.call(Lane::Repair, request.clone()));
+            pair.state.changed.until(|| (taken() == count).then_some(())).await;
+        }
+        calls.extend((0..8).map(|_| pair.call(Lane::Repair, request.clone())));
+        // Longer than a dead path is given.
+        rt.sleep(Duration::from_secs(4)).await;
+        assert_eq!(taken(), 16);
+        assert_eq!(pair.call(Lane::Control, "hi").await.unwrap(), "hi");
+        pair.open_gate();
+        assert!(try_join_all(calls).await.unwrap() == vec![request; 24]);
+    });
+}
+
+#[test]
+fn a_caller_that_never_reads_is_cut_off() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let mut frozen = pair.authenticated().await;
+        let message = [&frame::header(1, MIB as u32)[..], &vec![0; MIB]].concat();
+        while frozen.write_all(&message).await.is_ok() {
+            assert!(pair.state.seen.borrow().len() < 100, "unsent replies pile up without limit");
+        }
+        assert_eq!(pair.call(Lane::Guest, "hi").await.unwrap(), "hi");
+    });
+}
