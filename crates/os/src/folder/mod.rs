@@ -37,10 +37,10 @@ const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Engine {
     /// Blocking calls on a pool of threads, through the page cache.
-    #[default]
     Threads,
     /// io_uring and direct I/O, driven by the event loop. Gives way to threads where the kernel
     /// forbids the one or the file system refuses the other.
+    #[default]
     Uring,
 }
 

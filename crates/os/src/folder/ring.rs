@@ -171,7 +171,7 @@ impl Operation {
         let Self { file, step, caller } = self;
         let result = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
         let outcome = match (step, result) {
-            (step, Err(error)) if error.kind() == ErrorKind::Interrupted => {
+            (step, Err(error)) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {
                 return Some(Self { file, step, caller });
             }
             (Step::Sync { .. }, Err(error)) => Err(sync_error(error)),

@@ -75,6 +75,8 @@ impl Wire {
                     break;
                 }
             }
+            // Rustls shrinks its record buffer only as a read begins, so begin one that brings nothing.
+            let _ = self.tls.read_tls(&mut NothingYet);
             // After a short read tokio knows that the socket is empty, so this makes no system call.
             if self.socket.poll_read_ready(context).is_ready() {
                 context.waker().wake_by_ref();
@@ -109,8 +111,6 @@ impl Wire {
             Delivery::UnderWay => {}
             Delivery::Complete => self.undelivered = false,
         }
-        // Rustls shrinks its record buffer only as a read begins, so begin one that brings nothing.
-        let _ = self.tls.read_tls(&mut NothingYet);
         Ok(())
     }
 }
