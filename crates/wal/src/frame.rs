@@ -1,0 +1,240 @@
+//! The format of one commit.
+//!
+//! ```text
+//! stamp | table | bodies, end to end | padding | table | stamp
+//! ```
+//!
+//! A frame is a whole number of pages, so the next one never touches its sectors. The table lists the
+//! records. It is there twice, since losing it would leave us not knowing which keys were changed; the
+//! second copy mostly fits in what would be padding. A stamp starts with its segment's salt, a random
+//! number that guests never see, so neither their data nor a segment's earlier contents can pass for one.
+
+use std::ops::{Range, RangeInclusive};
+
+use bytes::{Buf, BufMut, Bytes};
+use kelpie_env::ALIGNMENT;
+use kelpie_types::{LogId, Position, codec, crc32c};
+use serde::{Deserialize, Serialize};
+
+use crate::Key;
+
+/// Bodies are cut into parts, so that any body fits in small segments and can be moved bit by bit.
+pub const PART_SIZE_MAX: usize = 64 << 10;
+
+/// Salt, serial, the lengths of frame and table, the table's checksum, and the stamp's own.
+const STAMP_SIZE: usize = 32;
+/// Both stamps, and both tables' counts of records.
+pub const FRAME_OVERHEAD_MAX: u64 = 2 * (STAMP_SIZE as u64 + 5);
+/// The longest encoding of a record, without its head.
+const RECORD_SIZE_MAX: u64 = 52;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartId {
+    /// The number of the put that it came from.
+    pub put: u64,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub id: PartId,
+    pub length: u32,
+    /// `None` once its bytes have been found damaged.
+    pub checksum: Option<u32>,
+    /// Only the last part has the key and head, so a put takes effect only when all of it is stored.
+    pub label: Option<(Key, Bytes)>,
+}
+
+impl Part {
+    pub fn is_intact(&self, bytes: &[u8]) -> bool {
+        self.checksum == Some(crc32c(bytes))
+    }
+
+    pub fn head_length(&self) -> u64 {
+        self.label.as_ref().map_or(0, |(_, head)| head.len() as u64)
+    }
+
+    /// At least what it adds to a frame.
+    pub fn cost(&self) -> u64 {
+        2 * (RECORD_SIZE_MAX + self.head_length()) + u64::from(self.length)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    Part(Part),
+    Remove(LogId, RangeInclusive<Position>),
+}
+
+impl Record {
+    /// At least what it adds to a frame.
+    pub fn cost(&self) -> u64 {
+        match self {
+            Self::Part(part) => part.cost(),
+            Self::Remove(..) => 2 * RECORD_SIZE_MAX,
+        }
+    }
+
+    pub fn body_length(&self) -> u64 {
+        match self {
+            Self::Part(part) => part.length.into(),
+            Self::Remove(..) => 0,
+        }
+    }
+}
+
+/// A frame, without its bodies.
+pub struct Frame {
+    /// Counts frames, through all segments.
+    pub serial: u64,
+    /// Where it is in its segment.
+    pub extent: Range<u64>,
+    pub bodies_offset: u64,
+    pub records: Vec<Record>,
+}
+
+impl Frame {
+    /// Lays a frame out at `offset`, and gives what to write there. The bodies aren't copied.
+    pub fn encode(salt: u64, serial: u64, offset: u64, items: Vec<(Record, Bytes)>) -> (Self, Vec<Bytes>) {
+        let (records, bodies): (Vec<Record>, Vec<Bytes>) = items.into_iter().unzip();
+        let table = codec::encode(&records);
+        let front_length = STAMP_SIZE + table.len();
+        let unpadded = 2 * front_length + bodies.iter().map(Bytes::len).sum::<usize>();
+        let length = unpadded.next_multiple_of(ALIGNMENT);
+        let stamp = Stamp { serial, length, table_length: table.len(), table_checksum: crc32c(&table) };
+        let stamp = stamp.encode(salt);
+
+        let mut back = Vec::with_capacity(length - unpadded + front_length);
+        back.put_bytes(0, length - unpadded);
+        back.put_slice(&table);
+        back.put_slice(&stamp);
+        let mut parts = Vec::with_capacity(bodies.len() + 2);
+        parts.push([&stamp[..], &table].concat().into());
+        parts.extend(bodies.into_iter().filter(|body| !body.is_empty()));
+        parts.push(back.into());
+
+        let (extent, bodies_offset) = (offset..offset + length as u64, offset + front_length as u64);
+        (Self { serial, extent, bodies_offset, records }, parts)
+    }
+
+    /// The first frame at or after `from` that has a readable stamp and table at either end.
+    pub fn find(segment: &[u8], salt: u64, from: u64) -> Option<Self> {
+        let from = from as usize;
+        let by_front = |start: usize| {
+            let stamp = Stamp::decode(segment.get(start..start + STAMP_SIZE)?, salt)?;
+            Self::decode(segment, start, start + STAMP_SIZE, &stamp)
+        };
+        let by_back = |end: usize| {
+            let stamp = Stamp::decode(segment.get(end - STAMP_SIZE..end)?, salt)?;
+            let start = end.checked_sub(stamp.length).filter(|&start| start >= from)?;
+            Self::decode(segment, start, (end - STAMP_SIZE).checked_sub(stamp.table_length)?, &stamp)
+        };
+        (from..segment.len())
+            .step_by(ALIGNMENT)
+            .find_map(|page| by_front(page).or_else(|| by_back(page + ALIGNMENT)))
+    }
+
+    fn decode(segment: &[u8], start: usize, table_offset: usize, stamp: &Stamp) -> Option<Self> {
+        let table = segment.get(table_offset..table_offset + stamp.table_length)?;
+        if crc32c(table) != stamp.table_checksum || start + stamp.length > segment.len() {
+            return None;
+        }
+        let frame = Self {
+            serial: stamp.serial,
+            extent: start as u64..(start + stamp.length) as u64,
+            bodies_offset: (start + STAMP_SIZE + table.len()) as u64,
+            records: codec::decode(table).ok()?,
+        };
+        let bodies_end = frame.bodies_offset + frame.records.iter().map(Record::body_length).sum::<u64>();
+        (bodies_end <= frame.extent.end).then_some(frame)
+    }
+
+    /// Marks the parts that fail their checksums, and says whether all passed.
+    pub fn verify(&mut self, segment: &[u8]) -> bool {
+        let (mut bodies, mut all_passed) = (&segment[self.bodies_offset as usize..], true);
+        for record in &mut self.records {
+            let Record::Part(part) = record else { continue };
+            if part.checksum.is_some() && !part.is_intact(&bodies[..part.length as usize]) {
+                part.checksum = None;
+                all_passed = false;
+            }
+            bodies.advance(part.length as usize);
+        }
+        all_passed
+    }
+}
+
+struct Stamp {
+    serial: u64,
+    length: usize,
+    table_length: usize,
+    table_checksum: u32,
+}
+
+impl Stamp {
+    fn encode(&self, salt: u64) -> [u8; STAMP_SIZE] {
+        let mut bytes = [0; STAMP_SIZE];
+        let (fields, checksum) = bytes.split_at_mut(STAMP_SIZE - 4);
+        let mut rest = &mut *fields;
+        rest.put_u64_le(salt);
+        rest.put_u64_le(self.serial);
+        rest.put_u32_le(self.length as u32);
+        rest.put_u32_le(self.table_length as u32);
+        rest.put_u32_le(self.table_checksum);
+        checksum.copy_from_slice(&crc32c(fields).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8], salt: u64) -> Option<Self> {
+        let (mut fields, checksum) = bytes.split_at(STAMP_SIZE - 4);
+        if !fields.starts_with(&salt.to_le_bytes()) || checksum != crc32c(fields).to_le_bytes() {
+            return None;
+        }
+        fields.advance(size_of_val(&salt));
+        let stamp = Self {
+            serial: fields.get_u64_le(),
+            length: fields.get_u32_le() as usize,
+            table_length: fields.get_u32_le() as usize,
+            table_checksum: fields.get_u32_le(),
+        };
+        stamp.length.is_multiple_of(ALIGNMENT).then_some(stamp)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn longest_part(head_length: usize) -> Record {
+        let key = Key { log: LogId(u64::MAX), position: Position(u64::MAX) };
+        Record::Part(Part {
+            id: PartId { put: u64::MAX, index: u32::MAX },
+            length: PART_SIZE_MAX as u32,
+            checksum: Some(u32::MAX),
+            label: Some((key, vec![0; head_length].into())),
+        })
+    }
+
+    #[test]
+    fn no_record_encodes_to_more_than_its_cost() {
+        let remove = Record::Remove(LogId(u64::MAX), Position(u64::MAX)..=Position(u64::MAX));
+        for record in [remove, longest_part(crate::HEAD_SIZE_MAX)] {
+            assert!(2 * codec::encode(&record).len() as u64 + record.body_length() <= record.cost());
+        }
+    }
+
+    #[test]
+    fn a_frame_is_found_despite_any_one_bad_byte_but_only_by_its_salt() {
+        let items = vec![(Record::Remove(LogId(3), Position(1)..=Position(2)), Bytes::new())];
+        let mut segment = vec![0; ALIGNMENT];
+        segment.extend(Frame::encode(77, 5, ALIGNMENT as u64, items).1.concat());
+        assert!(Frame::find(&segment, 78, 0).is_none());
+        for at in 0..segment.len() {
+            segment[at] ^= 0x55;
+            let frame = Frame::find(&segment, 77, 0).unwrap();
+            assert_eq!((frame.serial, frame.extent), (5, 4096..8192));
+            assert!(matches!(frame.records[..], [Record::Remove(LogId(3), _)]));
+            segment[at] ^= 0x55;
+        }
+    }
+}

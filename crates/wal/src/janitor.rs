@@ -1,0 +1,216 @@
+//! Makes, recycles and deletes segments, and alone writes the manifest.
+//!
+//! The order is always the same: a file is ready before the manifest lists it, the manifest lists it
+//! before the writer may use it, and the manifest drops it before it is overwritten or deleted.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{File, FileError, Instant};
+
+use crate::index::Segment;
+use crate::manifest::{Listing, Manifest, ManifestFiles};
+use crate::space::{self, Adjustment, SEGMENT_SIZE_MIN, TICK};
+use crate::state::{Shared, State};
+
+/// Each frame proves that the one before was synced. When none follows this soon, the manifest has to.
+const SEAL_AFTER: Duration = Duration::from_millis(100);
+/// Keeps seals from tripling the syncs of a light load.
+const SEAL_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// Zeros are synced a little at a time, so that an append never waits behind many.
+const ZEROS_PER_WRITE: u64 = SEGMENT_SIZE_MIN;
+
+pub struct Janitor {
+    shared: Rc<Shared>,
+    manifest: ManifestFiles,
+    /// As the manifest has it.
+    damaged: bool,
+    last_save: Instant,
+    /// The drive turned out to be full, whatever it says. Cleared at each tick.
+    was_refused: bool,
+}
+
+pub async fn write_zeros(file: &dyn File, offset: u64, length: u64) -> Result<(), FileError> {
+    let zeros = Bytes::from(vec![0; length.min(ZEROS_PER_WRITE) as usize]);
+    for done in (0..length).step_by(ZEROS_PER_WRITE as usize) {
+        file.write_synced(offset + done, vec![zeros.slice(..zeros.len().min((length - done) as usize))])
+            .await?;
+    }
+    Ok(())
+}
+
+impl Janitor {
+    /// Records what recovery found, and prepares the first segments.
+    pub async fn start(
+        shared: Rc<Shared>,
+        manifest: ManifestFiles,
+        damaged: bool,
+    ) -> Result<Self, FileError> {
+        let mut janitor =
+            Self { shared, manifest, damaged, last_save: Instant::default(), was_refused: false };
+        janitor.save(Vec::new()).await?;
+        Ok(janitor)
+    }
+
+    /// Makes sure of the reserves, as far as the drive allows.
+    pub async fn stock_up(&mut self) -> Result<(), FileError> {
+        while let Some(Adjustment::Add { size }) = self.adjustment() {
+            self.add(size).await?;
+        }
+        if self.shared.state.borrow().index.segments.is_empty() { Err(FileError::Full) } else { Ok(()) }
+    }
+
+    pub fn shared(&self) -> Rc<Shared> {
+        self.shared.clone()
+    }
+
+    pub async fn run(mut self) {
+        let shared = self.shared();
+        let mut next_tick = shared.rt.now() + TICK;
+        loop {
+            if shared.rt.now() >= next_tick {
+                next_tick = shared.rt.now() + TICK;
+                self.was_refused = false;
+                shared.state.borrow_mut().demand.tick();
+                shared.upkeep_due.notify();
+            }
+            if !shared.or_halt(self.step().await).await {
+                let wake = self.seal_time().map_or(next_tick, |time| time.min(next_tick));
+                let _ = shared.rt.deadline(wake, shared.upkeep_due.notified()).await;
+            }
+        }
+    }
+
+    /// Does the most pressing job, and says whether there was one. If not, it hasn't waited.
+    async fn step(&mut self) -> Result<bool, FileError> {
+        let adjustment = self.adjustment();
+        let retired: Vec<Segment> =
+            std::iter::from_fn(|| self.shared.state.borrow_mut().index.retire_oldest()).collect();
+        if !retired.is_empty() {
+            self.shared.upkeep_due.notify();
+            // A file that was found truncated isn't worth keeping.
+            let (whole, stumps) = retired.into_iter().partition(|it| it.listing.size >= SEGMENT_SIZE_MIN);
+            self.recycle(whole).await?;
+            self.delete_files(stumps).await?;
+        } else if let Some(adjustment) = adjustment {
+            self.adjust(adjustment).await?;
+        } else if self.is_repaired() {
+            self.damaged = false;
+            self.save(Vec::new()).await?;
+        } else if self.seal_time().is_some_and(|time| time <= self.shared.rt.now()) {
+            self.save(Vec::new()).await?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn adjustment(&self) -> Option<Adjustment> {
+        let state = &mut *self.shared.state.borrow_mut();
+        space::note_peaks(state);
+        space::adjustment(state, if self.was_refused { 0 } else { self.shared.folder.free_space() })
+    }
+
+    fn is_repaired(&self) -> bool {
+        let state = self.shared.state.borrow();
+        self.damaged && state.index.oldest >= state.repair_before && state.queue.durable() > 0
+    }
+
+    fn seal_time(&self) -> Option<Instant> {
+        let state = self.shared.state.borrow();
+        let time = (state.last_commit + SEAL_AFTER).max(self.last_save + SEAL_INTERVAL_MIN);
+        (state.sealed_before < state.next_serial).then_some(time)
+    }
+
+    async fn adjust(&mut self, adjustment: Adjustment) -> Result<(), FileError> {
+        match adjustment {
+            Adjustment::Add { size } => self.add(size).await,
+            Adjustment::Delete(index) => {
+                let spare = self.shared.state.borrow_mut().index.segments.remove(index);
+                self.save(Vec::new()).await?;
+                self.delete_files(Vec::from_iter(spare)).await
+            }
+            Adjustment::CloseOpenSegment => {
+                let state = &mut *self.shared.state.borrow_mut();
+                state.close_before = state.index.open_number() + 1;
+                self.shared.work_queued.notify();
+                Ok(())
+            }
+        }
+    }
+
+    async fn add(&mut self, size: u64) -> Result<(), FileError> {
+        let (rt, folder) = (self.shared.rt.clone(), self.shared.folder.clone());
+        let listing = Listing { id: rt.random(), size, salt: rt.random() };
+        match self.prepare(listing).await {
+            Ok(file) => {
+                folder.sync().await?;
+                self.save(vec![(listing, file)]).await
+            }
+            Err(FileError::Full) => {
+                self.was_refused = true;
+                // The file may not even exist. If it stays, the next open deletes it.
+                let _ = folder.remove(&listing.file_name()).await;
+                Ok(())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn prepare(&self, listing: Listing) -> Result<Rc<dyn File>, FileError> {
+        let file = self.shared.folder.open(&listing.file_name()).await?;
+        file.reserve(0, listing.size).await?;
+        for offset in (0..listing.size).step_by(ZEROS_PER_WRITE as usize) {
+            // Slower syncs in unwritten space are better than making the writer wait for zeros.
+            if space::is_outrun(&self.shared.state.borrow()) {
+                return file.sync().await.map(|()| file);
+            }
+            write_zeros(&*file, offset, ZEROS_PER_WRITE).await?;
+        }
+        Ok(file)
+    }
+
+    async fn recycle(&mut self, retired: Vec<Segment>) -> Result<(), FileError> {
+        let resalt = |old: Segment| (Listing { salt: self.shared.rt.random(), ..old.listing }, old.file);
+        self.shared.state.borrow_mut().recycling = retired.iter().map(|it| it.listing.size).sum();
+        let spares = retired.into_iter().map(resalt).collect();
+        self.save(spares).await?;
+        self.shared.state.borrow_mut().recycling = 0;
+        Ok(())
+    }
+
+    async fn delete_files(&self, segments: Vec<Segment>) -> Result<(), FileError> {
+        for segment in segments {
+            self.shared.folder.remove(&segment.listing.file_name()).await?;
+        }
+        Ok(())
+    }
+
+    /// Saves the manifest with `spares` added, and then gives them to the writer.
+    async fn save(&mut self, spares: Vec<(Listing, Rc<dyn File>)>) -> Result<(), FileError> {
+        let mut manifest = self.describe(&self.shared.state.borrow());
+        manifest.segments.extend(spares.iter().map(|(listing, _)| listing));
+        self.manifest.save(&manifest).await?;
+        self.last_save = self.shared.rt.now();
+        let state = &mut *self.shared.state.borrow_mut();
+        state.sealed_before = manifest.sealed_before;
+        let spares = spares.into_iter().map(|(listing, file)| Segment::new(listing, file, state.next_serial));
+        state.index.segments.extend(spares);
+        self.shared.work_queued.notify();
+        Ok(())
+    }
+
+    fn describe(&self, state: &State) -> Manifest {
+        Manifest {
+            segments: state.index.segments.iter().map(|segment| segment.listing).collect(),
+            first_serial: state
+                .index
+                .segments
+                .front()
+                .map_or(state.next_serial, |oldest| oldest.first_serial),
+            sealed_before: state.next_serial,
+            damaged: self.damaged,
+        }
+    }
+}

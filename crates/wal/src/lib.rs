@@ -1,0 +1,142 @@
+//! The durable ordered map behind all of a keeper's logs.
+//!
+//! Operations are queued, and the **writer** commits all that are waiting as one **frame**, with one
+//! write and one sync. Frames fill **segments**, files that were written through beforehand so that a
+//! sync has no metadata to commit. Segments retire strictly oldest first, which is why a removal can't
+//! be forgotten while what it removed is still on the drive. The **cleaner** copies forward what is
+//! still live in the oldest, and the **janitor** makes, recycles and deletes segments, recording them
+//! in the **manifest**. `journal/keeper-file.md` gives the reasons.
+
+mod cleaner;
+mod frame;
+mod index;
+mod janitor;
+mod manifest;
+mod queue;
+mod reader;
+mod recovery;
+mod space;
+mod state;
+mod writer;
+
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{FileError, Folder, Rt, Task};
+use kelpie_types::{LogId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::state::Shared;
+
+/// Heads stay in memory, and are written twice.
+pub const HEAD_SIZE_MAX: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub log: LogId,
+    pub position: Position,
+}
+
+/// What [`Wal::open`] found. All of it is durable.
+#[derive(Debug)]
+pub struct Recovered {
+    /// Keys and heads, sorted. An entry whose body is damaged is listed too.
+    pub entries: Vec<(Key, Bytes)>,
+    /// Something that had been synced can't be read, so entries may be missing or out of date.
+    ///
+    /// Every later open says so too, at least until an operation queued after this one is durable.
+    /// A caller that notes the damage in its first operation therefore can't lose it in a crash.
+    pub damaged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error("the keeper's files have format {found}, but this release reads only up to {supported}")]
+    NewerFormat { found: u32, supported: u32 },
+    #[error("can't open the keeper's files: {0}")]
+    File(#[from] FileError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("the entry's body fails its checksum, or the drive can't read it")]
+    Damaged,
+}
+
+/// Whether a put can be taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Plenty,
+    /// Only out of the reserve, which is for the small puts that let logs be fenced, moved and trimmed.
+    ReserveOnly,
+    /// A put made anyway waits for space, and so does all that is queued after it.
+    None,
+}
+
+/// A map from keys to a small head and a large body.
+///
+/// After a crash it holds the result of some prefix of the operations, including all that were synced.
+#[derive(Clone)]
+pub struct Wal {
+    shared: Rc<Shared>,
+    _tasks: Rc<[Task; 3]>,
+}
+
+impl Wal {
+    /// Opens or creates the files in `folder` whose names start with `wal`.
+    pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Wal, Recovered), OpenError> {
+        let (janitor, recovered) = recovery::recover(rt.clone(), folder).await?;
+        let shared = janitor.shared();
+        let tasks = [
+            rt.task(writer::run(shared.clone())),
+            rt.task(cleaner::run(shared.clone())),
+            rt.task(janitor.run()),
+        ];
+        Ok((Self { shared, _tasks: Rc::new(tasks) }, recovered))
+    }
+
+    /// Queues an entry, replacing any with the same key.
+    ///
+    /// # Panics
+    /// If `head` is longer than [`HEAD_SIZE_MAX`].
+    pub fn put(&self, key: Key, head: Bytes, body: Bytes) {
+        assert!(head.len() <= HEAD_SIZE_MAX, "a head of {} bytes is too long", head.len());
+        self.shared.state.borrow_mut().queue.put(key, head, body);
+        self.shared.work_queued.notify();
+    }
+
+    /// Queues the removal of whichever of these positions exist. It needs no [`room`](Self::room).
+    pub fn remove(&self, log: LogId, positions: RangeInclusive<Position>) {
+        if !positions.is_empty() {
+            self.shared.state.borrow_mut().queue.remove(log, positions);
+            self.shared.work_queued.notify();
+        }
+    }
+
+    /// Ends when all that was queued before this call is durable. If the drive fails, the node halts.
+    pub fn sync(&self) -> impl Future<Output = ()> + 'static + use<> {
+        let wal = self.clone();
+        let wanted = if broken(Rule::SkipLogSync) { 0 } else { wal.shared.state.borrow().queue.taken() };
+        async move {
+            let shared = &wal.shared;
+            shared.committed.until(|| (shared.state.borrow().queue.durable() >= wanted).then_some(())).await;
+        }
+    }
+
+    /// The entry's body, counting operations that are only queued.
+    pub async fn read(&self, key: Key) -> Result<Option<Bytes>, ReadError> {
+        reader::read(&self.shared, key).await
+    }
+
+    /// Whether a put with this many bytes of head and body can be taken now.
+    pub fn room(&self, bytes: usize) -> Room {
+        space::room(&self.shared.state.borrow(), bytes as u64, self.shared.folder.free_space())
+    }
+
+    /// The size of all heads and bodies, as of the last operation that is durable.
+    pub fn live_bytes(&self) -> u64 {
+        self.shared.state.borrow().index.live_bytes()
+    }
+}

@@ -1,0 +1,141 @@
+//! The list of segments, kept in two files that are overwritten one after the other.
+//!
+//! A crash can tear only one. At rest they are equal, so losing either loses nothing. Their space is
+//! taken once, so they can be saved on a full drive.
+
+use std::rc::Rc;
+
+use bytes::{Buf, BufMut, Bytes};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder};
+use kelpie_types::{codec, crc32c};
+use serde::{Deserialize, Serialize};
+
+use crate::OpenError;
+
+/// Every format starts with the magic, its number, a length and, after that many bytes, a checksum.
+const MAGIC: &[u8; 8] = b"KelpWal\n";
+const FORMAT: u32 = 1;
+const NAMES: [&str; 2] = ["wal.a", "wal.b"];
+const FILE_SIZE: usize = 32 << 10;
+/// As many as surely fit in [`FILE_SIZE`].
+pub const SEGMENTS_MAX: usize = 1024;
+pub const SEGMENT_PREFIX: &str = "wal-";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    /// Names the file.
+    pub id: u64,
+    pub size: u64,
+    /// Drawn anew each time that the file is recycled.
+    pub salt: u64,
+}
+
+impl Listing {
+    pub fn file_name(&self) -> String {
+        format!("{SEGMENT_PREFIX}{:016x}", self.id)
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// In the order that they are filled.
+    pub segments: Vec<Listing>,
+    /// The serial of the first frame that is still needed.
+    pub first_serial: u64,
+    /// Frames before this serial are known to have been synced, so none of them can be a torn tail.
+    pub sealed_before: u64,
+    /// Damage was found, and the caller may not have noted it yet.
+    pub damaged: bool,
+}
+
+pub enum Loaded {
+    Intact(Manifest),
+    /// Neither copy can be read, though a save had once been completed.
+    Ruined,
+    Absent,
+}
+
+pub struct ManifestFiles {
+    /// In the order of writing: the copy that we can't do without comes last.
+    files: [Rc<dyn File>; 2],
+    saves: u64,
+}
+
+impl ManifestFiles {
+    pub async fn open(folder: &dyn Folder) -> Result<(Self, Loaded), OpenError> {
+        let mut files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
+        let contents = [files[0].read(0, FILE_SIZE).await?, files[1].read(0, FILE_SIZE).await?];
+        let copies = [decode(&contents[0])?, decode(&contents[1])?];
+        for file in &files {
+            file.reserve(0, FILE_SIZE as u64).await?;
+            // After a mere kill, what we just read may be only in the page cache.
+            file.sync().await?;
+        }
+        folder.sync().await?;
+        let copies = copies.into_iter().enumerate().filter_map(|(which, copy)| Some((which, copy?)));
+        let Some((best, (saves, manifest))) = copies.max_by_key(|(_, (saves, _))| *saves) else {
+            let was_saved = contents[1].iter().any(|&byte| byte != 0);
+            return Ok((Self { files, saves: 0 }, if was_saved { Loaded::Ruined } else { Loaded::Absent }));
+        };
+        files.swap(best, 1);
+        Ok((Self { files, saves }, Loaded::Intact(manifest)))
+    }
+
+    pub async fn save(&mut self, manifest: &Manifest) -> Result<(), FileError> {
+        self.saves += 1;
+        let bytes = envelop(FORMAT, &codec::encode(&(self.saves, manifest)));
+        assert!(bytes.len() <= FILE_SIZE, "{} segments are too many", manifest.segments.len());
+        for file in &self.files {
+            file.write_synced(0, vec![bytes.clone()]).await?;
+        }
+        Ok(())
+    }
+}
+
+fn envelop(format: u32, payload: &[u8]) -> Bytes {
+    let mut bytes = MAGIC.to_vec();
+    bytes.put_u32_le(format);
+    bytes.put_u32_le(payload.len() as u32);
+    bytes.put_slice(payload);
+    bytes.put_u32_le(crc32c(&bytes));
+    bytes.resize(bytes.len().next_multiple_of(ALIGNMENT), 0);
+    bytes.into()
+}
+
+fn unwrap_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let mut rest = bytes.strip_prefix(MAGIC)?;
+    let (format, length) = (rest.try_get_u32_le().ok()?, rest.try_get_u32_le().ok()?);
+    let (payload, mut rest) = rest.split_at_checked(length as usize)?;
+    let covered = &bytes[..bytes.len() - rest.len()];
+    (rest.try_get_u32_le().ok()? == crc32c(covered)).then_some((format, payload))
+}
+
+fn decode(bytes: &[u8]) -> Result<Option<(u64, Manifest)>, OpenError> {
+    match unwrap_envelope(bytes) {
+        Some((FORMAT, payload)) => Ok(codec::decode(payload).ok()),
+        Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, supported: FORMAT }),
+        _ => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newer_format_is_refused_but_a_flipped_format_number_is_only_damage() {
+        let newer = envelop(FORMAT + 1, b"anything");
+        assert!(matches!(decode(&newer), Err(OpenError::NewerFormat { found: 2, supported: 1 })));
+        let mut flipped = envelop(FORMAT, &codec::encode(&(1u64, Manifest::default()))).to_vec();
+        assert!(matches!(decode(&flipped), Ok(Some(_))));
+        flipped[MAGIC.len()] ^= 2;
+        assert!(matches!(decode(&flipped), Ok(None)));
+    }
+
+    #[test]
+    fn the_longest_manifest_fits() {
+        let listing = Listing { id: u64::MAX, size: u64::MAX, salt: u64::MAX };
+        let manifest = Manifest { segments: vec![listing; SEGMENTS_MAX], ..Manifest::default() };
+        assert!(envelop(FORMAT, &codec::encode(&(u64::MAX, manifest))).len() <= FILE_SIZE);
+    }
+}

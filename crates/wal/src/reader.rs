@@ -1,0 +1,69 @@
+//! Fetching bodies from the drive.
+
+use bytes::Bytes;
+use kelpie_env::{ALIGNMENT, FileError};
+
+use crate::index::Place;
+use crate::state::Shared;
+use crate::{Key, ReadError};
+
+/// Reading through a gap this small is quicker than a second read.
+const GAP_MAX: u64 = 64 << 10;
+/// No read keeps the drive from an append for long.
+const READ_SIZE_MAX: u64 = 1 << 20;
+
+pub async fn read(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError> {
+    loop {
+        let places: Vec<Place> = {
+            let state = shared.state.borrow();
+            match (state.queue.outcome(key), state.index.look_up(key)) {
+                (Some(outcome), _) => return Ok(outcome),
+                (None, None) => return Ok(None),
+                (None, Some((_, false))) => return Err(ReadError::Damaged),
+                (None, Some((places, true))) => places.cloned().collect(),
+            }
+        };
+        let Some(parts) = fetch(shared, &places).await.map_err(|_| ReadError::Damaged)? else { continue };
+        if !places.iter().zip(&parts).all(|(place, bytes)| place.part.is_intact(bytes)) {
+            return Err(ReadError::Damaged);
+        }
+        return Ok(Some(match &parts[..] {
+            [only] => only.clone(),
+            _ => parts.concat().into(),
+        }));
+    }
+}
+
+/// The unchecked bytes at each place, or `None` if a segment retired meanwhile and may be overwritten.
+pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<Bytes>>, FileError> {
+    let file_of =
+        |place: &Place| shared.state.borrow().index.segment(place.segment).map(|it| it.file.clone());
+    let end_of = |place: &Place| place.offset + u64::from(place.part.length);
+    let mut parts = Vec::with_capacity(places.len());
+    while let Some(first) = places.first() {
+        if first.part.length == 0 {
+            parts.push(Bytes::new());
+            places = &places[1..];
+            continue;
+        }
+        let is_near = |pair: &&[Place]| {
+            pair[1].segment == first.segment
+                && pair[1].offset.checked_sub(end_of(&pair[0])).is_some_and(|gap| gap <= GAP_MAX)
+                && end_of(&pair[1]) - first.offset <= READ_SIZE_MAX
+        };
+        let run;
+        (run, places) = places.split_at(1 + places.windows(2).take_while(is_near).count());
+        let start = first.offset - first.offset % ALIGNMENT as u64;
+        let length = ((end_of(&run[run.len() - 1]) - start) as usize).next_multiple_of(ALIGNMENT);
+        let Some(file) = file_of(first) else { return Ok(None) };
+        let result = file.read(start, length).await;
+        if file_of(first).is_none() {
+            return Ok(None);
+        }
+        let bytes = result?;
+        parts.extend(
+            run.iter().map(|it| bytes.slice((it.offset - start) as usize..(end_of(it) - start) as usize)),
+        );
+    }
+    Ok(Some(parts))
+}

@@ -1,0 +1,147 @@
+//! Reading everything back at start, and telling a torn tail from damage.
+//!
+//! Only one frame is ever being written. So a frame is known to have been synced if a later one exists,
+//! or the manifest has sealed it.
+//!
+//! | Found                           | Known synced                        | Not known synced        |
+//! |---------------------------------|-------------------------------------|-------------------------|
+//! | a table, and sound bodies       | applied                             | applied, and now synced |
+//! | a table, and a bad body         | applied; damage if the part is live | torn: wiped             |
+//! | no table (a gap in the serials) | damage                              | torn: ignored           |
+//! | a listed file missing or short  | damage                              | damage                  |
+//! | segments, but no manifest       | damage, and nothing is recovered    | the same                |
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt};
+
+use crate::frame::{Frame, Record};
+use crate::index::{Index, Segment};
+use crate::janitor::{Janitor, write_zeros};
+use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
+use crate::state::{Shared, State};
+use crate::{OpenError, Recovered};
+
+struct Found {
+    /// An index into the segments.
+    segment: usize,
+    frame: Frame,
+    bodies_are_sound: bool,
+}
+
+/// Takes in the files one by one.
+#[derive(Default)]
+struct Replay {
+    index: Index,
+    /// The last frame seen. It is held back until we know whether another follows.
+    tail: Option<Found>,
+    next_serial: u64,
+    next_put: u64,
+    damaged: bool,
+}
+
+pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recovered), OpenError> {
+    let (manifest_files, loaded) = ManifestFiles::open(&*folder).await?;
+    let mut unlisted = folder.list().await?;
+    unlisted.retain(|name| name.starts_with(SEGMENT_PREFIX));
+    let manifest = match loaded {
+        Loaded::Intact(manifest) => manifest,
+        Loaded::Ruined => Manifest { damaged: true, ..Manifest::default() },
+        Loaded::Absent => Manifest { damaged: !unlisted.is_empty(), ..Manifest::default() },
+    };
+
+    let mut replay =
+        Replay { next_serial: manifest.first_serial, damaged: manifest.damaged, ..Replay::default() };
+    for listing in &manifest.segments {
+        match unlisted.binary_search(&listing.file_name()) {
+            Ok(at) => {
+                unlisted.remove(at);
+                replay.scan(&*folder, *listing).await?;
+            }
+            Err(_) => replay.note_damage("a segment is missing"),
+        }
+    }
+    let torn = replay.settle_tail(manifest.sealed_before);
+    replay.index.free_strays();
+    let entries: Vec<_> = replay.index.heads().collect();
+    if entries.iter().any(|(key, _)| replay.index.look_up(*key).is_some_and(|(_, is_sound)| !is_sound)) {
+        replay.note_damage("an entry's body is damaged");
+    }
+
+    let Replay { index, next_put, next_serial, damaged, .. } = replay;
+    let shared = Shared::new(rt, folder.clone(), State::new(index, next_put, next_serial, damaged));
+    // The damage is on record before any of the evidence is deleted.
+    let mut janitor = Janitor::start(shared, manifest_files, damaged).await?;
+    // Left in place, a torn frame's table could turn up again behind the frames written over it.
+    if let Some((file, extent)) = torn {
+        write_zeros(&*file, extent.start, extent.end - extent.start).await?;
+    }
+    for name in unlisted {
+        folder.remove(&name).await?;
+    }
+    janitor.stock_up().await?;
+    Ok((janitor, Recovered { entries, damaged }))
+}
+
+impl Replay {
+    fn note_damage(&mut self, what: &str) {
+        tracing::warn!("in the keeper's files, {what}");
+        self.damaged = true;
+    }
+
+    async fn scan(&mut self, folder: &dyn Folder, mut listing: Listing) -> Result<(), FileError> {
+        let file = folder.open(&listing.file_name()).await?;
+        if file.size() < listing.size {
+            self.note_damage("a segment is too short");
+            listing.size = file.size() - file.size() % ALIGNMENT as u64;
+        }
+        // After a mere kill, the last frame may be only in the page cache.
+        file.sync().await?;
+        let bytes = file.read(0, listing.size as usize).await?;
+        let segment = self.index.segments.len();
+        self.index.segments.push_back(Segment::new(listing, file, self.next_serial));
+        let mut offset = 0;
+        while let Some(mut frame) = Frame::find(&bytes, listing.salt, offset) {
+            offset = frame.extent.end;
+            if frame.serial != self.next_serial {
+                self.note_damage("frames are missing or out of place");
+            }
+            if frame.serial >= self.next_serial {
+                self.next_serial = frame.serial + 1;
+                let bodies_are_sound = frame.verify(&bytes);
+                if let Some(earlier) = self.tail.replace(Found { segment, frame, bodies_are_sound }) {
+                    self.apply(earlier);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, Found { segment, frame, .. }: Found) {
+        for record in &frame.records {
+            if let Record::Part(part) = record {
+                self.next_put = self.next_put.max(part.id.put + 1);
+            }
+        }
+        self.index.closed = segment;
+        self.index.apply(frame);
+    }
+
+    /// Applies the last frame, or says where it is if it was torn.
+    fn settle_tail(&mut self, sealed_before: u64) -> Option<(Rc<dyn File>, Range<u64>)> {
+        match self.tail.take() {
+            Some(Found { segment, frame, bodies_are_sound: false }) if frame.serial >= sealed_before => {
+                self.next_serial = frame.serial;
+                return Some((self.index.segments[segment].file.clone(), frame.extent));
+            }
+            Some(found) => self.apply(found),
+            None => {}
+        }
+        if self.next_serial < sealed_before {
+            self.note_damage("the last frames are missing");
+            self.next_serial = sealed_before;
+        }
+        None
+    }
+}

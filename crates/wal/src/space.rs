@@ -1,0 +1,216 @@
+//! How much space to hold, and when to clean. Nothing here does I/O.
+//!
+//! Of the space in the open and spare segments, one segment's worth is kept for the cleaner, which
+//! has to copy before it can free. [`SMALL_RESERVE`] is kept on top of that, and the rest is for guests.
+
+use std::time::Duration;
+
+use kelpie_env::ALIGNMENT;
+
+use crate::Room;
+use crate::frame::PART_SIZE_MAX;
+use crate::index::Segment;
+use crate::manifest::SEGMENTS_MAX;
+use crate::state::State;
+
+const MIB: u64 = 1 << 20;
+pub const SEGMENT_SIZE_MIN: u64 = MIB;
+const SEGMENT_SIZE_MAX: u64 = 32 * MIB;
+const SMALL_RESERVE: u64 = MIB;
+const LEAD_MIN: u64 = MIB / 2;
+/// Guests' data may fill the queue this far, and small puts [`SMALL_RESERVE`] further.
+const QUEUE_COST_MAX: u64 = 64 * MIB;
+
+pub const TICK: Duration = Duration::from_secs(1);
+/// Logs are trimmed in bursts. Space freed by one is held this long, rather than zeroed all over again.
+const TICKS_PER_WINDOW: u64 = 15;
+
+/// The highest value of this window and the last.
+#[derive(Default)]
+struct Peak([u64; 2]);
+
+impl Peak {
+    fn note(&mut self, value: u64) {
+        self.0[0] = self.0[0].max(value);
+    }
+
+    fn get(&self) -> u64 {
+        self.0[0].max(self.0[1])
+    }
+}
+
+/// What has been asked of the files lately.
+#[derive(Default)]
+pub struct Demand {
+    ticks: u64,
+    written_this_tick: u64,
+    written_per_tick: Peak,
+    live_bytes: Peak,
+    closed_size: Peak,
+}
+
+impl Demand {
+    pub fn count(&mut self, bytes: u64) {
+        self.written_this_tick += bytes;
+        self.written_per_tick.note(self.written_this_tick);
+    }
+
+    pub fn tick(&mut self) {
+        self.written_this_tick = 0;
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(TICKS_PER_WINDOW) {
+            for peak in [&mut self.written_per_tick, &mut self.live_bytes, &mut self.closed_size] {
+                peak.0 = [0, peak.0[0]];
+            }
+        }
+    }
+
+    /// How far ahead of the writer to prepare.
+    fn lead(&self) -> u64 {
+        (self.written_per_tick.get() / 2).clamp(LEAD_MIN, 128 * MIB)
+    }
+}
+
+pub fn note_peaks(state: &mut State) {
+    state.demand.live_bytes.note(state.index.live_bytes());
+    state.demand.closed_size.note(closed(state).map(|segment| segment.listing.size).sum());
+}
+
+fn closed(state: &State) -> impl Iterator<Item = &Segment> {
+    state.index.segments.range(..state.index.closed)
+}
+
+fn unclosed(state: &State) -> impl Iterator<Item = &Segment> {
+    state.index.segments.range(state.index.closed..)
+}
+
+/// Its end may be wasted, as parts aren't split between segments.
+fn usable(segment: &Segment) -> u64 {
+    (segment.listing.size - segment.filled).saturating_sub(PART_SIZE_MAX as u64)
+}
+
+fn prepared(state: &State) -> u64 {
+    unclosed(state).map(usable).sum()
+}
+
+/// The store shares the drive, and the figure is stale, so only some of it is counted on.
+fn growth_possible(state: &State, drive_free: u64) -> u64 {
+    if state.index.segments.len() >= SEGMENTS_MAX || drive_free < 4 * SEGMENT_SIZE_MIN {
+        return 0;
+    }
+    drive_free / 4
+}
+
+/// What moving this much takes, with an allowance for padding.
+fn padded(cost: u64) -> u64 {
+    cost / 8 * 9
+}
+
+/// What the cleaner may need to empty any one segment.
+fn cleaner_reserve(state: &State, may_yet_fill: impl Fn(&Segment) -> bool) -> u64 {
+    let need =
+        |it: &Segment| if may_yet_fill(it) { it.listing.size } else { it.live_cost.min(it.listing.size) };
+    padded(state.index.segments.iter().map(need).max().unwrap_or(0))
+}
+
+/// What is left for puts, including the small reserve.
+fn unspoken_for(state: &State, drive_free: u64) -> u64 {
+    let mut for_cleaner = cleaner_reserve(state, |_| true);
+    // The cleaner must be able to spend its reserve on the oldest segment, which will pay it back.
+    if let Some(oldest) = closed(state).next() {
+        let live = oldest.live_cost.min(oldest.listing.size);
+        for_cleaner = padded(live).max(for_cleaner - (oldest.listing.size - live));
+    }
+    let available = prepared(state) + state.recycling + growth_possible(state, drive_free);
+    available.saturating_sub(state.queue.cost() + for_cleaner)
+}
+
+pub fn room(state: &State, bytes: u64, drive_free: u64) -> Room {
+    let in_queue = (QUEUE_COST_MAX + SMALL_RESERVE).saturating_sub(state.queue.cost());
+    match unspoken_for(state, drive_free).min(in_queue).checked_sub(bytes.saturating_add(ALIGNMENT as u64)) {
+        Some(SMALL_RESERVE..) => Room::Plenty,
+        Some(_) => Room::ReserveOnly,
+        None => Room::None,
+    }
+}
+
+/// Whether the drive is so full that guests are, or soon will be, turned away.
+pub fn is_short(state: &State, drive_free: u64) -> bool {
+    unspoken_for(state, drive_free) < SMALL_RESERVE + LEAD_MIN
+}
+
+/// Whether the cleaner could do without the rest of the open segment.
+pub fn can_close_early(state: &State) -> bool {
+    unclosed(state).skip(1).map(usable).sum::<u64>() > cleaner_reserve(state, |_| false)
+}
+
+/// Whether the writer is about to run out of segments.
+pub fn is_outrun(state: &State) -> bool {
+    state.queue.cost() > prepared(state) / 2
+}
+
+/// A squeeze rewrites everything once. On a full drive that is the only way to get at garbage that lies
+/// behind live segments. Each must be earned by new garbage, or they would never end.
+pub fn is_squeeze_due(state: &State, drive_free: u64) -> bool {
+    state.index.oldest >= state.squeeze_before
+        && state.garbage_made >= SMALL_RESERVE / 4
+        && is_short(state, drive_free)
+}
+
+pub fn is_squeezing(state: &State, drive_free: u64) -> bool {
+    state.index.oldest < state.squeeze_before && is_short(state, drive_free)
+}
+
+pub fn is_cleaning_due(state: &State, drive_free: u64) -> bool {
+    let oldest = &state.index.segments[0];
+    let (size, live) =
+        closed(state).fold((0, 0), |(size, live), it| (size + it.listing.size, live + it.live_cost));
+    // Most records are trimmed within seconds of being written, and copying those would be wasted.
+    let patience = (4 * state.demand.written_per_tick.get()).min(512 * MIB).min(drive_free / 4);
+    oldest.live_cost <= oldest.listing.size / 64
+        || size > 2 * live + patience + MIB
+        || state.index.oldest < state.repair_before
+        || is_squeezing(state, drive_free)
+}
+
+fn load(state: &State) -> u64 {
+    state.demand.live_bytes.get() + state.demand.lead()
+}
+
+/// Whether it was made for a far greater load than today's.
+fn is_oversized(state: &State, segment: &Segment) -> bool {
+    segment.listing.size > load(state).max(SEGMENT_SIZE_MIN)
+}
+
+pub enum Adjustment {
+    Add {
+        size: u64,
+    },
+    /// Delete the spare that is at this index.
+    Delete(usize),
+    CloseOpenSegment,
+}
+
+/// The next step towards holding the right amount of space, in segments of the right size.
+pub fn adjustment(state: &State, drive_free: u64) -> Option<Adjustment> {
+    let fits = |segment: &Segment| !is_oversized(state, segment);
+    let held: u64 = unclosed(state).filter(|segment| fits(segment)).map(usable).sum();
+    let wanted = state.queue.cost() + cleaner_reserve(state, fits) + SMALL_RESERVE + state.demand.lead();
+    if held < wanted || state.index.spares() == 0 {
+        let size = (load(state).min(drive_free / 2) / 4).clamp(SEGMENT_SIZE_MIN, SEGMENT_SIZE_MAX);
+        let is_possible = drive_free >= size && state.index.segments.len() < SEGMENTS_MAX;
+        return is_possible.then_some(Adjustment::Add { size: 1 << size.ilog2() });
+    }
+    let closed_size: u64 = closed(state).map(|segment| segment.listing.size).sum();
+    // A margin, or segments would come and go as the open one fills.
+    let surplus = (held - wanted).saturating_sub(SEGMENT_SIZE_MIN / 2);
+    let surplus = surplus.saturating_sub(state.demand.closed_size.get().saturating_sub(closed_size));
+    let mut spares = state.index.segments.iter().enumerate().skip(state.index.closed + 1);
+    let unwanted =
+        |spare: &Segment| !fits(spare) || (spare.listing.size <= surplus && state.index.spares() > 1);
+    if let Some((index, _)) = spares.rfind(|(_, spare)| unwanted(spare)) {
+        return Some(Adjustment::Delete(index));
+    }
+    let is_closing = state.index.open_number() < state.close_before;
+    (!fits(&state.index.segments[state.index.closed]) && !is_closing).then_some(Adjustment::CloseOpenSegment)
+}

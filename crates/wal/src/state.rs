@@ -1,0 +1,83 @@
+//! What the caller, the writer, the cleaner and the janitor share.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::{FileError, Folder, Instant, Rt, Signal};
+
+use crate::index::{Index, Place};
+use crate::queue::Queue;
+use crate::space::Demand;
+
+pub struct Shared {
+    pub rt: Rt,
+    pub folder: Rc<dyn Folder>,
+    pub state: RefCell<State>,
+    /// For the writer: there may be something to write, or room to write it in.
+    pub work_queued: Signal,
+    /// For those waiting in `sync`.
+    pub committed: Signal,
+    /// For the cleaner and the janitor, who need not hear of every frame.
+    pub upkeep_due: Signal,
+}
+
+impl Shared {
+    pub fn new(rt: Rt, folder: Rc<dyn Folder>, state: State) -> Rc<Self> {
+        let (work_queued, committed, upkeep_due) = Default::default();
+        Rc::new(Self { rt, folder, state: RefCell::new(state), work_queued, committed, upkeep_due })
+    }
+
+    /// After a failed write or sync the files' contents are unknown, and a retry may lie.
+    pub async fn or_halt<T>(&self, result: Result<T, FileError>) -> T {
+        match result {
+            Ok(value) => value,
+            Err(error) => self.rt.halt(&format!("the keeper's files can't be trusted: {error}")).await,
+        }
+    }
+}
+
+pub struct State {
+    pub index: Index,
+    pub queue: Queue,
+    /// Parts that the cleaner has read, with the places that they were read from.
+    pub moves: VecDeque<(Place, Bytes)>,
+    pub demand: Demand,
+    /// The size of the retired segments that will be spares once the manifest is saved.
+    pub recycling: u64,
+    /// Every frame before this one is durable.
+    pub next_serial: u64,
+    /// As the manifest has it.
+    pub sealed_before: u64,
+    pub last_commit: Instant,
+    /// Segments before this number are to be closed early.
+    pub close_before: u64,
+    /// Segments before this number may hold damage, and are to be emptied.
+    pub repair_before: u64,
+    /// Segments before this number are to be emptied for as long as space is short.
+    pub squeeze_before: u64,
+    /// Padding written and parts made dead since the last squeeze began.
+    pub garbage_made: u64,
+}
+
+impl State {
+    pub fn new(index: Index, next_put: u64, next_serial: u64, damaged: bool) -> Self {
+        let repair_before = if damaged { index.open_number() + 1 } else { 0 };
+        Self {
+            index,
+            queue: Queue::new(next_put),
+            moves: VecDeque::new(),
+            demand: Demand::default(),
+            recycling: 0,
+            next_serial,
+            sealed_before: 0,
+            last_commit: Instant::default(),
+            close_before: repair_before,
+            repair_before,
+            squeeze_before: 0,
+            // Unknown, so assume that a squeeze is worth a try.
+            garbage_made: u64::MAX,
+        }
+    }
+}

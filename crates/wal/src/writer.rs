@@ -1,0 +1,140 @@
+//! Group commit: one frame at a time, each begun the moment that the last is durable.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{FileError, Local};
+
+use crate::frame::{FRAME_OVERHEAD_MAX, Frame, Record};
+use crate::space;
+use crate::state::{Shared, State};
+
+const FRAME_SIZE_MAX: u64 = 4 << 20;
+/// Moves may add this much to a frame, or else double it. So they cost an append little, and still
+/// keep up with any load.
+const MOVES_PER_FRAME: u64 = 128 << 10;
+/// How long moves wait for an append to ride with. In a frame of their own they could hold one up.
+const RIDE_WAIT: Duration = Duration::from_millis(2);
+
+struct Commit {
+    frame: Frame,
+    /// How many of its records are from the queue, and their cost.
+    queued: (usize, u64),
+    moved_cost: u64,
+    write: Local<'static, Result<(), FileError>>,
+}
+
+pub async fn run(shared: Rc<Shared>) {
+    let has_queued = || (shared.state.borrow().queue.cost() > 0).then_some(());
+    loop {
+        if has_queued().is_none() {
+            let woken = shared.work_queued.notified();
+            if shared.state.borrow().moves.is_empty() && !is_close_due(&shared.state.borrow()) {
+                woken.await;
+                continue;
+            }
+            let _ = shared.rt.timeout(RIDE_WAIT, shared.work_queued.until(has_queued)).await;
+        }
+        let commit = begin(&shared);
+        if let Some(mut commit) = commit {
+            shared.or_halt((&mut commit.write).await).await;
+            finish(&shared, commit);
+        } else {
+            // Either there was nothing to write after all, or there is no space for it.
+            shared.upkeep_due.notify();
+            shared.work_queued.notified().await;
+        }
+    }
+}
+
+fn is_close_due(state: &State) -> bool {
+    state.index.open_number() < state.close_before && space::can_close_early(state)
+}
+
+fn open_next_segment(shared: &Shared, state: &mut State) {
+    state.index.closed += 1;
+    state.index.segments[state.index.closed].first_serial = state.next_serial;
+    shared.upkeep_due.notify();
+}
+
+fn begin(shared: &Shared) -> Option<Commit> {
+    let state = &mut *shared.state.borrow_mut();
+    if is_close_due(state) {
+        open_next_segment(shared, state);
+    }
+    loop {
+        let is_urgent = !state.moves.is_empty() && space::is_short(state, shared.folder.free_space());
+        if let Some(commit) = fill_frame(state, is_urgent) {
+            if space::is_outrun(state) {
+                shared.upkeep_due.notify();
+            }
+            return Some(commit);
+        }
+        if (state.queue.cost() == 0 && state.moves.is_empty()) || state.index.spares() == 0 {
+            return None;
+        }
+        open_next_segment(shared, state);
+    }
+}
+
+/// Starts writing as much as fits in the open segment, unless nothing does.
+fn fill_frame(state: &mut State, moves_are_urgent: bool) -> Option<Commit> {
+    let open = &state.index.segments[state.index.closed];
+    let room = (open.listing.size - open.filled).min(FRAME_SIZE_MAX).saturating_sub(FRAME_OVERHEAD_MAX);
+    let fair_share = state.queue.cost().clamp(MOVES_PER_FRAME, FRAME_SIZE_MAX / 2);
+    let mut items = Vec::new();
+    // Moves go first: they are checked against the index, which knows nothing of the queued records.
+    let moved_cost =
+        take_moves(state, if moves_are_urgent { room } else { room.min(fair_share) }, &mut items);
+    let mut queued = (0, 0);
+    for (record, bytes) in state.queue.waiting() {
+        if moved_cost + queued.1 + record.cost() > room {
+            break;
+        }
+        queued = (queued.0 + 1, queued.1 + record.cost());
+        items.push((record, bytes));
+    }
+    if items.is_empty() {
+        return None;
+    }
+    let open = &state.index.segments[state.index.closed];
+    let (frame, parts) = Frame::encode(open.listing.salt, state.next_serial, open.filled, items);
+    let write = match broken(Rule::SkipLogSync) {
+        true => open.file.write(frame.extent.start, parts),
+        false => open.file.write_synced(frame.extent.start, parts),
+    };
+    Some(Commit { frame, queued, moved_cost, write })
+}
+
+fn take_moves(state: &mut State, budget: u64, items: &mut Vec<(Record, Bytes)>) -> u64 {
+    let mut cost = 0;
+    while let Some((place, bytes)) = state.moves.pop_front_if(|(place, _)| cost + place.part.cost() <= budget)
+    {
+        // It may have been removed or replaced since the cleaner read it.
+        if state.index.place_in(place.segment, place.part.id).is_some() {
+            cost += place.part.cost();
+            items.push((Record::Part(place.part), bytes));
+        }
+    }
+    cost
+}
+
+fn finish(shared: &Shared, Commit { frame, queued: (count, cost), moved_cost, .. }: Commit) {
+    let state = &mut *shared.state.borrow_mut();
+    let was_sealed = state.sealed_before == state.next_serial;
+    let unmoved_length = (frame.extent.end - frame.extent.start).saturating_sub(moved_cost);
+    let freed = state.index.apply(frame);
+    state.queue.release(count);
+    state.next_serial += 1;
+    state.last_commit = shared.rt.now();
+    if count > 0 {
+        state.demand.count(unmoved_length);
+        state.garbage_made = state.garbage_made.saturating_add(freed + unmoved_length.saturating_sub(cost));
+        shared.committed.notify();
+    }
+    if was_sealed || freed > 0 || moved_cost > 0 {
+        shared.upkeep_due.notify();
+    }
+}

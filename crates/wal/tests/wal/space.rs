@@ -1,0 +1,110 @@
+//! The files stay near the size of what is live, and go on working when the drive is full.
+
+use std::time::Duration;
+
+use kelpie_wal::Room;
+
+use crate::rig::{MIB, Rig, SECOND, key};
+
+#[test]
+fn the_files_start_small_grow_under_load_and_shrink_when_idle() {
+    let mut rig = Rig::new(0);
+    assert!(rig.drive.used_space() < 4 * MIB);
+    rig.put(key(0, 1), 4096);
+    for position in 0..300 {
+        rig.put(key(1, position), MIB);
+        rig.sync();
+    }
+    assert!(rig.drive.used_space() > 300 * MIB);
+    rig.remove(1, 0, u64::MAX);
+    rig.world.run_for(90 * SECOND);
+    assert!(rig.drive.used_space() < 6 * MIB, "{}", rig.drive.used_space());
+
+    let before = rig.drive.counters();
+    rig.world.run_for(600 * SECOND);
+    assert_eq!(rig.drive.counters(), before, "an idle node leaves its drive alone");
+    rig.reopen_and_check();
+}
+
+#[test]
+fn a_slow_log_pins_neither_space_nor_much_copying() {
+    let mut rig = Rig::new(0);
+    let (mut written, mut used_max) = (0, 0);
+    // 1.6 MB a second is trimmed after half a second, and a fiftieth as much is never trimmed.
+    for position in 100..20_000 {
+        rig.put(key(u64::from(position % 50 != 0), position), 16 << 10);
+        written += 16 << 10;
+        if position % 50 == 1 {
+            rig.remove(1, 0, position - 50);
+        }
+        rig.sync();
+        rig.world.run_for(Duration::from_millis(10));
+        used_max = used_max.max(rig.drive.used_space());
+    }
+    let (live, drive_written) = (rig.wal.live_bytes(), rig.drive.counters().bytes_written);
+    println!("{live} live, {used_max} used at most, {drive_written} written for {written}");
+    assert!(used_max < 2 * live + 24 * MIB);
+    assert!(drive_written < 2 * written);
+    rig.reopen_and_check();
+}
+
+#[test]
+fn a_full_drive_refuses_guests_but_takes_small_puts_for_ever() {
+    for seed in 0..12 {
+        let mut rig = Rig::new(seed);
+        rig.drive.set_capacity((4 + rig.below(40)) * MIB);
+        let length = [4096, 70_000, 500_000][seed as usize % 3];
+        let mut position = 0;
+        for _ in 0..3 {
+            while rig.wal.room(length as usize) == Room::Plenty {
+                position += 1;
+                rig.put(key(1, position), length);
+                if rig.below(20) == 0 {
+                    rig.sync();
+                }
+            }
+            rig.sync();
+            rig.world.run_for(2 * SECOND);
+        }
+        assert!(position > 0);
+        // Several times what the reserve holds, so it must be won back.
+        for _ in 0..1000 {
+            assert_ne!(rig.wal.room(100), Room::None, "seed {seed}");
+            rig.put(key(2, 1), 100);
+            rig.sync();
+            rig.world.run_for(Duration::from_millis(5));
+        }
+        rig.machine.power_cut();
+        rig.reopen_and_check();
+        rig.remove(1, 0, u64::MAX);
+        rig.sync();
+        rig.world.run_for(2 * SECOND);
+        assert_eq!(rig.wal.room(length as usize), Room::Plenty, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_put_that_finds_no_space_waits_for_some() {
+    let mut rig = Rig::new(0);
+    rig.drive.set_capacity(rig.drive.used_space());
+    assert_eq!(rig.wal.room(8 << 20), Room::None);
+    rig.put(key(1, 1), 8 * MIB);
+    assert!(rig.world.run(rig.world.rt().timeout(10 * SECOND, rig.begin_sync())).is_err());
+    rig.drive.set_capacity(100 * MIB);
+    rig.sync();
+    rig.reopen_and_check();
+}
+
+#[test]
+fn the_queue_is_bounded() {
+    let mut rig = Rig::new(0);
+    let mut queued = 0;
+    while rig.wal.room(1 << 20) == Room::Plenty && queued < 100 {
+        queued += 1;
+        rig.put(key(1, queued), MIB);
+    }
+    assert_eq!((queued, rig.wal.room(8 << 20)), (63, Room::None));
+    assert_ne!(rig.wal.room(100), Room::None);
+    rig.sync();
+    assert_eq!(rig.wal.room(8 << 20), Room::Plenty);
+}
