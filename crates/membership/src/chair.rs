@@ -1,0 +1,147 @@
+//! A voter's duty: taking wishes, and deciding when to propose the next epoch.
+//!
+//! There is no standing leader. Voters go in the order in which the epoch lists them, each giving
+//! those ahead of it a moment, so a dead voter costs that moment and not an election timeout.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_epoch::State;
+use kelpie_types::NodeId;
+
+use crate::draft::Draft;
+use crate::ledger::{Delta, Ledger};
+use crate::node::Node;
+use crate::quorum::majority;
+use crate::round::{Round, Setback};
+use crate::wire::{Answer, Sender, Wish};
+
+/// How long a voter holds a wish's call, so that the reply can bring news of the epoch that grants it.
+pub const WISH_HELD: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const LOOK_EVERY_WHEN_QUIET: Duration = Duration::from_millis(500);
+const TURN: Duration = Duration::from_millis(300);
+/// Grows with the term, so that duels end however slow the drives are.
+const BACK_OFF_PER_TERM: Duration = Duration::from_millis(500);
+const BACK_OFF_TERMS_MAX: u64 = 8;
+/// How long a majority that has restarted waits for the other voters.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+impl Node {
+    fn is_voter(&self, ledger: &Ledger) -> bool {
+        ledger.voters.contains(&self.identity.node)
+    }
+
+    pub async fn take_wish(&self, from: &Sender, wish: Wish) -> Answer {
+        let ledger = self.ledger();
+        if !self.is_voter(&ledger) {
+            return Answer::Misdirected;
+        }
+        if let Wish::Order { id, request } = &wish
+            && from.stamp == ledger.stamp()
+            && let Err(reason) = Draft::new(&ledger).order(*id, request)
+        {
+            return Answer::Refused(reason);
+        }
+        self.agenda.borrow_mut().petition(from, wish, self.now());
+        self.agenda_grew.notify();
+        self.await_epoch_after(from.stamp.number, WISH_HELD).await;
+        Answer::Noted
+    }
+
+    /// Leaves the floor to others for a while.
+    pub fn stand_back(&self, term: u64) {
+        let pause = self.env.rt.jitter(BACK_OFF_PER_TERM * term.clamp(1, BACK_OFF_TERMS_MAX) as u32);
+        self.agenda.borrow_mut().quiet_until = self.now() + pause;
+    }
+
+    pub async fn chair(self: Rc<Self>) {
+        let rt = &self.env.rt;
+        // The epoch in which a majority was first found willing but untrusted, and when.
+        let mut untrusted: Option<(u64, Instant)> = None;
+        loop {
+            let ledger = self.ledger();
+            if !self.is_voter(&ledger) {
+                self.agenda_grew.notified().await;
+                continue;
+            }
+            if !self.is_my_turn(&ledger) {
+                self.rest().await;
+                continue;
+            }
+            untrusted = untrusted.filter(|&(number, _)| number == ledger.number);
+            let has_waited = untrusted.is_some_and(|(_, since)| rt.now() - since >= PATIENCE);
+            let start = rt.now();
+            let proposal = || self.agenda.borrow_mut().propose(&ledger, rt.now()).0;
+            match Round::new(&self).run(has_waited, proposal).await {
+                Ok(delta) => {
+                    log_decision(&ledger, &delta);
+                    self.advance([Rc::new(delta)]);
+                }
+                Err(_) if self.ledger().number > ledger.number => {}
+                Err(setback) => {
+                    tracing::debug!(epoch = ledger.number, ?setback, "no decision");
+                    match setback {
+                        Setback::Untrusted => untrusted = untrusted.or(Some((ledger.number, start))),
+                        Setback::CutOff => self.agenda.borrow_mut().doubt_reports(),
+                        Setback::Beaten => {}
+                    }
+                    let term = self.ballot.borrow().term;
+                    self.stand_back(if setback == Setback::Beaten { term } else { 0 });
+                }
+            }
+        }
+    }
+
+    fn is_my_turn(self: &Rc<Self>, ledger: &Rc<Ledger>) -> bool {
+        let (mut agenda, now) = (self.agenda.borrow_mut(), self.now());
+        if let Some(watchers) = agenda.take_roll_call(ledger, now) {
+            self.env.rt.spawn(self.clone().call_watchers(ledger.clone(), watchers));
+        }
+        // A proposal that this voter accepted may have been decided, and nobody else may know of it.
+        if !agenda.propose(ledger, now).1 && self.ballot.borrow().proposal().is_none() {
+            agenda.pending_since = None;
+            return false;
+        }
+        let since = *agenda.pending_since.get_or_insert(now);
+        now >= agenda.quiet_until && now - since >= TURN * agenda.rank(ledger, self.identity.node)
+    }
+
+    /// Waits until it is worth looking at the agenda again.
+    async fn rest(&self) {
+        let rt = &self.env.rt;
+        let busy = !self.agenda.borrow().is_quiet() || self.agenda.borrow().pending_since.is_some();
+        if busy {
+            rt.sleep(LOOK_EVERY).await;
+        } else if self.agenda.borrow().has_nodes_down() {
+            let _ = rt.timeout(LOOK_EVERY_WHEN_QUIET, self.agenda_grew.notified()).await;
+        } else {
+            self.agenda_grew.notified().await;
+        }
+    }
+
+    async fn call_watchers(self: Rc<Self>, ledger: Rc<Ledger>, mut watchers: BTreeSet<NodeId>) {
+        let present =
+            self.roll_call(watchers.iter().chain(&ledger.voters).copied().collect::<BTreeSet<_>>()).await;
+        // On the small side of a partition, the healthy would be the ones who seem absent.
+        let voters = ledger.voters.iter().filter(|voter| present.contains(voter)).count();
+        if voters >= majority(ledger.voters.len()) && self.ledger().number == ledger.number {
+            watchers.retain(|watcher| !present.contains(watcher));
+            self.agenda.borrow_mut().note_absent(watchers, self.now());
+        }
+    }
+}
+
+fn log_decision(before: &Ledger, delta: &Delta) {
+    let names = |state| {
+        let changed = delta.members.iter().filter(|member| member.state == state);
+        changed.map(|member| member.name.as_str()).collect::<Vec<_>>().join(",")
+    };
+    let [up, down, out] = [State::Up, State::Down, State::Out].map(names);
+    tracing::info!(epoch = delta.number, up, down, out, "the voters agreed on an epoch");
+    if delta.mass_failure && !before.mass_failure {
+        tracing::warn!("so many hosts are down that re-copying is suspended");
+    }
+}

@@ -1,0 +1,197 @@
+//! Editing a copy of the epoch, under the rules that every change must keep.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kelpie_epoch::{Member, Settings, State};
+use kelpie_types::{COPIES, NodeId};
+
+use crate::ledger::{Delta, Ledger};
+use crate::{Request, seats};
+
+pub struct Draft<'a> {
+    base: &'a Ledger,
+    /// `None` takes a member off the list.
+    edits: BTreeMap<NodeId, Option<Member>>,
+    removed: Vec<NodeId>,
+    settings: Settings,
+    receipt: Option<u64>,
+}
+
+fn takes_data(member: &Member) -> bool {
+    member.state != State::Out && !member.draining
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(base: &'a Ledger) -> Self {
+        Self {
+            base,
+            edits: BTreeMap::new(),
+            removed: Vec::new(),
+            settings: base.settings.clone(),
+            receipt: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.edits.is_empty() && self.receipt.is_none()
+    }
+
+    pub fn has_touched(&self, node: NodeId) -> bool {
+        self.edits.contains_key(&node)
+    }
+
+    fn member(&self, node: NodeId) -> Option<&Member> {
+        self.edits.get(&node).map_or_else(|| self.base.member(node), Option::as_ref)
+    }
+
+    fn members(&self) -> impl Iterator<Item = &Member> {
+        let untouched = self.base.members.iter().filter(|member| !self.has_touched(member.id));
+        untouched.chain(self.edits.values().flatten())
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.members().find(|member| member.name == name)
+    }
+
+    fn put(&mut self, member: Member) {
+        if self.member(member.id) != Some(&member) {
+            self.edits.insert(member.id, Some(member));
+        }
+    }
+
+    fn edit(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) {
+        if let Some(mut member) = self.member(node).cloned() {
+            change(&mut member);
+            self.put(member);
+        }
+    }
+
+    pub fn set_state(&mut self, node: NodeId, state: State) {
+        self.edit(node, |member| member.state = state);
+    }
+
+    /// Lists `entry`, in place of any member with its id or name, whose operator's marks it inherits.
+    pub fn admit(&mut self, mut entry: Member) {
+        if let Some(old) = self.named(&entry.name).or(self.member(entry.id)) {
+            (entry.draining, entry.maintenance) = (old.draining, old.maintenance);
+            if old.id != entry.id {
+                self.edits.insert(old.id, None);
+            }
+        }
+        self.put(entry);
+    }
+
+    fn three_hosts_without(&self, node: NodeId, counts: impl Fn(&Member) -> bool) -> bool {
+        let mut hosts = BTreeSet::new();
+        self.members().filter(|member| member.id != node && counts(member)).any(|member| {
+            hosts.insert(&member.host);
+            hosts.len() >= COPIES
+        })
+    }
+
+    /// Whether writes could still be saved with `node` down.
+    pub fn can_spare(&self, node: NodeId) -> bool {
+        self.three_hosts_without(node, |member| member.state == State::Up && takes_data(member))
+    }
+
+    /// Whether there would be somewhere to keep three copies with `node` out.
+    pub fn can_replace(&self, node: NodeId) -> bool {
+        self.three_hosts_without(node, takes_data)
+    }
+
+    /// Three or more hosts are down unplanned, and they are over a third of all. That is more likely
+    /// a power or network fault than lost drives, and re-copying would swamp or fill the rest.
+    pub fn is_mass_failure(&self) -> bool {
+        let hosts = |counts: fn(&Member) -> bool| {
+            self.members().filter(|it| counts(it)).map(|it| &it.host).collect::<BTreeSet<_>>().len()
+        };
+        let down = hosts(|member| member.state == State::Down && !member.maintenance);
+        down >= 3 && 3 * down > hosts(|member| member.state != State::Out)
+    }
+
+    /// Carries out an operator's request, or says why not and changes nothing.
+    pub fn order(&mut self, id: u64, request: &Request) -> Result<(), String> {
+        let listed = |node| self.member(node).ok_or_else(|| format!("node {node} isn't a member"));
+        let needed = |member: &Member| {
+            if takes_data(member) && !self.can_replace(member.id) {
+                return Err(format!("without {}, fewer than three hosts could hold data", member.name));
+            }
+            Ok(())
+        };
+        match *request {
+            Request::Drain { node, on } => {
+                let member = listed(node)?;
+                if on {
+                    needed(member)?;
+                }
+                self.edit(node, |member| member.draining = on);
+            }
+            Request::Maintenance { node, on } => {
+                listed(node)?;
+                self.edit(node, |member| member.maintenance = on);
+            }
+            Request::Remove { node } if self.base.removed.contains(&node) => {}
+            Request::Remove { node } => {
+                let member = listed(node)?;
+                if member.state == State::Up && !member.draining {
+                    return Err(format!("{} is up and holds data; drain it first", member.name));
+                }
+                needed(member)?;
+                self.edits.insert(node, None);
+                self.removed.push(node);
+            }
+            Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
+            Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
+            Request::AcceptLoss { ref lost } => {
+                lost.iter().for_each(|&node| self.set_state(node, State::Out))
+            }
+        }
+        self.receipt = Some(id);
+        Ok(())
+    }
+
+    /// Seats the voters, avoiding `doubted` nodes, and gives the difference.
+    pub fn finish(self, doubted: impl Fn(NodeId) -> bool) -> Delta {
+        let members: Vec<_> = self.members().collect();
+        let mut voters = seats::choose(&members, &self.base.voters, doubted);
+        if voters.is_empty() {
+            voters.extend(members.first().map(|member| member.id));
+        }
+        Delta {
+            parent: self.base.stamp(),
+            number: self.base.number + 1,
+            voters,
+            mass_failure: self.is_mass_failure(),
+            gone: self.edits.iter().filter(|(_, edit)| edit.is_none()).map(|(&id, _)| id).collect(),
+            members: self.edits.into_values().flatten().collect(),
+            removed: self.removed,
+            settings: self.settings,
+            receipt: self.receipt,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ordinary_losses_are_no_mass_failure() {
+        let mass = |count, down| Ledger::sample(count, 1).with(State::Down, 0..down).mass_failure;
+        assert!(!mass(5, 2) && !mass(6, 2) && !mass(7, 2) && !mass(600, 20) && !mass(12, 4));
+        assert!(mass(7, 3) && mass(600, 201));
+    }
+
+    #[test]
+    fn orders_keep_three_hosts_for_data() {
+        let ledger = Ledger::sample(4, 1);
+        let mut draft = Draft::new(&ledger);
+        assert!(draft.order(1, &Request::Remove { node: NodeId(0) }).is_err());
+        assert!(draft.order(1, &Request::Drain { node: NodeId(9), on: true }).is_err());
+        assert!(draft.is_empty());
+        assert!(draft.order(1, &Request::Drain { node: NodeId(0), on: true }).is_ok());
+        assert!(draft.order(1, &Request::Drain { node: NodeId(1), on: true }).is_err());
+        assert!(draft.order(1, &Request::Remove { node: NodeId(0) }).is_ok());
+        assert_eq!(ledger.apply(&draft.finish(|_| false)).members.len(), 3);
+    }
+}

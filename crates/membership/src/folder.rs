@@ -1,0 +1,184 @@
+//! The one record that membership keeps in the data folder: identity, epoch and ballot.
+//!
+//! It is written whole to two files, one after the other. So a torn write spares one copy, and so
+//! does a flipped bit. Each file is: magic, checksum of the rest, format version, length, record.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Signal};
+use kelpie_types::{Life, NodeId, codec, crc32c};
+use serde::{Deserialize, Serialize};
+
+use crate::StartError;
+use crate::ballot::Ballot;
+use crate::ledger::Ledger;
+
+/// The version of everything in the data folder, not only of this record.
+const FORMAT: u32 = 1;
+const MAGIC: &[u8; 8] = b"KELPIEMB";
+const HEADER: usize = 20;
+const NAMES: [&str; 2] = ["member-a", "member-b"];
+const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub node: NodeId,
+    /// The lives that this folder went through, newest first.
+    pub lives: Vec<Life>,
+    pub ledger: Rc<Ledger>,
+    pub ballot: Ballot,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    serial: u64,
+    fingerprints: [u64; 2],
+    record: Record,
+}
+
+fn frame(format: u32, payload: &[u8]) -> Bytes {
+    let length = u32::try_from(payload.len()).expect("an epoch is far smaller than 4 GiB");
+    let checked = [&format.to_le_bytes(), &length.to_le_bytes(), payload].concat();
+    let mut bytes = [MAGIC.as_slice(), &crc32c(&checked).to_le_bytes(), &checked].concat();
+    bytes.resize(bytes.len().next_multiple_of(ALIGNMENT), 0);
+    bytes.into()
+}
+
+/// The format version and the payload, if the file is intact.
+fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
+    let end = HEADER + word(16)? as usize;
+    let intact = bytes.starts_with(MAGIC) && crc32c(bytes.get(12..end)?) == word(8)?;
+    intact.then_some((word(12)?, bytes.get(HEADER..end)?))
+}
+
+/// Writes the record, merging requests that arrive while it is busy.
+pub struct Saver {
+    files: [Rc<dyn File>; 2],
+    /// The file to write first: never the only one with the newest record.
+    first: usize,
+    requested: Cell<u64>,
+    saved: Cell<u64>,
+    progress: Signal,
+}
+
+impl Saver {
+    /// Also gives the newest record, unless the folder is new. A copied folder's lives are left out.
+    pub async fn open(folder: &dyn Folder) -> Result<(Self, Option<Record>), StartError> {
+        let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
+        folder.sync().await?;
+        let mut copies = Vec::new();
+        let mut unreadable = None;
+        for (index, file) in files.iter().enumerate() {
+            match file.read(0, (file.size() as usize).next_multiple_of(ALIGNMENT)).await {
+                Ok(bytes) => match unframe(&bytes) {
+                    Some((found, _)) if found > FORMAT => {
+                        return Err(StartError::NewerFormat { found, known: FORMAT });
+                    }
+                    Some((_, payload)) => {
+                        copies.extend(codec::decode::<Stored>(payload).map(|it| (index, it)))
+                    }
+                    None => {}
+                },
+                Err(error) => unreadable = Some(error),
+            }
+        }
+        let (first, serial, record) = match copies.into_iter().max_by_key(|(_, stored)| stored.serial) {
+            Some((index, Stored { serial, fingerprints, mut record })) => {
+                // After a kill the newest copy may exist only in the page cache.
+                files[index].sync().await?;
+                if fingerprints[index] != files[index].fingerprint() {
+                    tracing::warn!("the data folder is a copy, so it may be out of date");
+                    record.lives.clear();
+                }
+                (1 - index, serial, Some(record))
+            }
+            None => match unreadable {
+                Some(error) => return Err(error.into()),
+                // The second file is touched only once the first is durable.
+                None if files[1].size() == 0 => (0, 0, None),
+                None => return Err(StartError::Damaged),
+            },
+        };
+        let (requested, saved) = (Cell::new(serial), Cell::new(serial));
+        Ok((Self { files, first, requested, saved, progress: Signal::default() }, record))
+    }
+
+    fn in_order(&self) -> [&dyn File; 2] {
+        [&*self.files[self.first], &*self.files[1 - self.first]]
+    }
+
+    fn encode(&self, record: Record) -> Bytes {
+        let fingerprints = [self.files[0].fingerprint(), self.files[1].fingerprint()];
+        frame(FORMAT, &codec::encode(&Stored { serial: self.requested.get(), fingerprints, record }))
+    }
+
+    /// Writes both copies. Only for use before [`run`](Self::run).
+    pub async fn write(&self, record: Record) -> Result<(), FileError> {
+        self.request();
+        let bytes = self.encode(record);
+        for file in self.in_order() {
+            file.write_synced(0, vec![bytes.clone()]).await?;
+        }
+        self.saved.set(self.requested.get());
+        Ok(())
+    }
+
+    /// Says that the record has changed.
+    pub fn request(&self) {
+        self.requested.set(self.requested.get() + 1);
+        self.progress.notify();
+    }
+
+    /// Waits until all that was requested so far is durable.
+    pub async fn settled(&self) {
+        let wanted = self.requested.get();
+        self.progress.until(|| (self.saved.get() >= wanted).then_some(())).await;
+    }
+
+    pub async fn run(&self, rt: &Rt, current: impl Fn() -> Record) {
+        loop {
+            self.progress.until(|| (self.requested.get() > self.saved.get()).then_some(())).await;
+            let (serial, bytes) = (self.requested.get(), self.encode(current()));
+            for file in self.in_order() {
+                while let Err(error) = file.write_synced(0, vec![bytes.clone()]).await {
+                    match error {
+                        FileError::Full => rt.sleep(RETRY_WHEN_FULL).await,
+                        FileError::Failed(_) => rt.halt(&format!("can't store the epoch: {error}")).await,
+                    }
+                }
+                self.saved.set(serial);
+                self.progress.notify();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newer_format_is_refused() {
+        let world = kelpie_fake::World::new(1);
+        let machine = world.machine("a:1");
+        machine.drive().write_file(NAMES[0], frame(FORMAT + 1, b"anything").to_vec());
+        let folder = machine.boot().env().folder;
+        let error = world.run(Saver::open(&*folder)).err();
+        assert_eq!(error, Some(StartError::NewerFormat { found: FORMAT + 1, known: FORMAT }));
+    }
+
+    #[test]
+    fn every_flipped_bit_is_noticed() {
+        let good = frame(FORMAT, b"record");
+        assert_eq!(unframe(&good), Some((FORMAT, b"record".as_slice())));
+        for bit in 0..(HEADER + 6) * 8 {
+            let mut bad = good.to_vec();
+            bad[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(unframe(&bad), None, "bit {bit}");
+        }
+    }
+}

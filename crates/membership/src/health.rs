@@ -1,0 +1,52 @@
+//! This node's part of a truthful health report. The cluster is well if no node has anything to say.
+
+use std::time::Duration;
+
+use crate::node::{Node, Phase};
+use crate::seats;
+
+/// A change that has waited this long isn't just being gathered.
+const STALLED: Duration = Duration::from_secs(3);
+
+impl Node {
+    pub fn problems(&self) -> Vec<String> {
+        let (ledger, findings, me) = (self.ledger(), self.findings.borrow(), &self.config.name);
+        if self.phase.get() != Phase::Running {
+            return vec![format!("{me} hasn't joined the cluster yet")];
+        }
+        let mut problems = Vec::new();
+        if ledger.removed.contains(&self.identity.node) {
+            problems.push(format!("{me} was removed from the cluster, but is still running"));
+        } else if ledger.member(self.identity.node).is_none() {
+            problems.push(format!("another data folder has taken the name {me}"));
+        } else if !self.is_listed(&ledger) {
+            problems.push(format!("{me} has restarted, and the epoch doesn't say so yet"));
+        }
+        if !self.fit.get() {
+            problems.push(format!("{me} has a failing or very slow drive"));
+        }
+        if findings.deaf {
+            problems.push(format!("{me} hears no heartbeats; check that UDP gets through"));
+        }
+        for &suspect in findings.suspects.iter().filter(|&&suspect| ledger.is_up(suspect)) {
+            problems.push(format!("{me} gets no answer from {}", ledger.name_of(suspect)));
+        }
+        if self.rival.get().is_some() {
+            problems.push(format!("two different epochs have the number {}", ledger.number));
+        }
+        if ledger.mass_failure {
+            problems.push("so many hosts are down that re-copying is suspended".into());
+        }
+        let (seated, wanted) = (
+            ledger.voters.iter().filter(|&&voter| ledger.is_up(voter)).count(),
+            seats::wanted(ledger.members.iter()),
+        );
+        if seated < wanted {
+            problems.push(format!("only {seated} of {wanted} voters are up"));
+        }
+        if self.agenda.borrow().pending_since.is_some_and(|since| self.now() - since > STALLED) {
+            problems.push("the voters can't agree on the next epoch".into());
+        }
+        problems
+    }
+}

@@ -1,0 +1,161 @@
+//! The agreed state, which is the epoch and a little bookkeeping, and the differences that advance it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use kelpie_epoch::{Epoch, Member, Settings, View};
+use kelpie_types::{ClusterId, NodeId, codec};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
+
+const RECEIPTS_KEPT: usize = 16;
+
+/// Names an epoch. The hash covers its whole history. Number 0 means "none".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub number: u64,
+    pub hash: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ledger {
+    #[serde(serialize_with = "store_view", deserialize_with = "load_view")]
+    view: Rc<View>,
+    hash: u64,
+    /// The epoch in which each member last changed. What was said of it before then is void.
+    changed: BTreeMap<NodeId, u64>,
+    /// Folders that an operator removed.
+    pub removed: BTreeSet<NodeId>,
+    /// The latest orders that were carried out, oldest first: the epoch, and the order's id.
+    receipts: Vec<(u64, u64)>,
+}
+
+/// What turns one epoch into the next. This is the value that the voters agree on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub parent: Stamp,
+    pub number: u64,
+    /// New and changed members.
+    pub members: Vec<Member>,
+    /// Members that are no longer listed, because they were replaced or removed.
+    pub gone: Vec<NodeId>,
+    pub removed: Vec<NodeId>,
+    pub voters: Vec<NodeId>,
+    pub mass_failure: bool,
+    pub settings: Settings,
+    pub receipt: Option<u64>,
+}
+
+fn store_view<S: Serializer>(view: &Rc<View>, serializer: S) -> Result<S::Ok, S::Error> {
+    Epoch::serialize(view, serializer)
+}
+
+fn load_view<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<View>, D::Error> {
+    Epoch::deserialize(deserializer).map(View::new)
+}
+
+impl std::ops::Deref for Ledger {
+    type Target = Epoch;
+    fn deref(&self) -> &Epoch {
+        &self.view
+    }
+}
+
+impl Ledger {
+    /// Epoch 0, which has no members.
+    pub fn blank(cluster: ClusterId) -> Self {
+        Self {
+            view: View::new(Epoch { cluster, ..Epoch::default() }),
+            hash: cluster.0,
+            changed: BTreeMap::new(),
+            removed: BTreeSet::new(),
+            receipts: Vec::new(),
+        }
+    }
+
+    pub fn view(&self) -> Rc<View> {
+        self.view.clone()
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp { number: self.number, hash: self.hash }
+    }
+
+    /// The epoch in which `node` last changed, or 0 if it isn't listed.
+    pub fn changed(&self, node: NodeId) -> u64 {
+        self.changed.get(&node).copied().unwrap_or(0)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
+    pub fn has_receipt(&self, order: u64) -> bool {
+        self.receipts.iter().any(|&(_, id)| id == order)
+    }
+
+    /// The last epoch that carried out an operator's order.
+    pub fn last_order(&self) -> u64 {
+        self.receipts.last().map_or(0, |&(number, _)| number)
+    }
+
+    /// The next epoch. `delta` must have been made from this one.
+    pub fn apply(&self, delta: &Delta) -> Self {
+        assert_eq!(delta.parent, self.stamp(), "a difference was applied to the wrong epoch");
+        let mut next = self.clone();
+        let mut members = self.members.clone();
+        members.retain(|member| !delta.gone.contains(&member.id));
+        next.changed.retain(|id, _| !delta.gone.contains(id));
+        for member in &delta.members {
+            match members.binary_search_by_key(&member.id, |listed| listed.id) {
+                Ok(index) => members[index] = member.clone(),
+                Err(index) => members.insert(index, member.clone()),
+            }
+            next.changed.insert(member.id, delta.number);
+        }
+        next.removed.extend(&delta.removed);
+        next.receipts.extend(delta.receipt.map(|order| (delta.number, order)));
+        next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
+        next.hash = xxh3_64(&codec::encode(delta));
+        next.view = View::new(Epoch {
+            cluster: self.cluster,
+            number: delta.number,
+            members,
+            voters: delta.voters.clone(),
+            mass_failure: delta.mass_failure,
+            settings: delta.settings.clone(),
+        });
+        next
+    }
+}
+
+#[cfg(test)]
+impl Ledger {
+    /// Epoch 1 of `count` nodes that are up, numbered from 0, each on its own host.
+    pub fn sample(count: u64, racks: u64) -> Self {
+        let blank = Self::blank(ClusterId(1));
+        let mut draft = crate::draft::Draft::new(&blank);
+        for index in 0..count {
+            draft.admit(Member {
+                id: NodeId(index),
+                life: kelpie_types::Life(index + 1),
+                name: format!("n{index}"),
+                address: format!("n{index}:1").as_str().into(),
+                host: format!("h{index}"),
+                rack: format!("r{}", index % racks),
+                weight: 1,
+                state: kelpie_epoch::State::Up,
+                draining: false,
+                maintenance: false,
+            });
+        }
+        blank.apply(&draft.finish(|_| false))
+    }
+
+    /// The next epoch, in which `nodes` have this state.
+    pub fn with(&self, state: kelpie_epoch::State, nodes: impl IntoIterator<Item = u64>) -> Self {
+        let mut draft = crate::draft::Draft::new(self);
+        nodes.into_iter().for_each(|node| draft.set_state(NodeId(node), state));
+        self.apply(&draft.finish(|_| false))
+    }
+}

@@ -1,0 +1,177 @@
+//! Who is in the cluster: agreement on epochs, their spread, and failure detection.
+//!
+//! `docs/epochs.md` gives the rules. Every node runs `heartbeats`, tells the voters what it sees
+//! (`petition`) and fetches new epochs (`spread`). A voter also keeps an `agenda`, turns it into a
+//! `draft` of the next epoch, and has that agreed in a `round` of Raft.
+
+mod agenda;
+mod ballot;
+mod chair;
+mod draft;
+mod folder;
+mod health;
+mod heartbeats;
+mod ledger;
+mod node;
+mod operator;
+mod petition;
+mod quorum;
+mod round;
+mod seats;
+mod spread;
+mod start;
+mod verdict;
+mod wire;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use heartbeats::Heartbeats;
+use kelpie_env::{Address, Env, FileError, Local};
+use kelpie_epoch::{Identity, Views};
+use kelpie_types::{ClusterId, NodeId};
+use node::Node;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of every request that this crate sends.
+pub const SERVICE: u8 = 0;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    /// Where the others reach this node.
+    pub address: Address,
+    pub host: String,
+    pub rack: String,
+    pub weight: u32,
+    /// Any members. It may include this node, and dead ones.
+    pub join: Vec<Address>,
+    /// Found a cluster, unless the folder holds one or a `join` address answers for one.
+    pub bootstrap: bool,
+    /// How long a node may be down before it is out.
+    pub repair_after: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StartError {
+    #[error("the data folder can't be used: {0}")]
+    File(#[from] FileError),
+    #[error(
+        "both copies of the data folder's identity are damaged; empty the folder and the node will rejoin"
+    )]
+    Damaged,
+    #[error("the data folder has format {found}, newer than this program's {known}; upgrade kelpie")]
+    NewerFormat { found: u32, known: u32 },
+    #[error(
+        "the data folder belongs to cluster {ours}, but {address} answers for another cluster, {theirs}; \
+         correct --join, or empty the folder"
+    )]
+    OtherCluster { ours: ClusterId, theirs: ClusterId, address: Address },
+    #[error("{address} has another secret, or speaks another protocol version; check --secret-file")]
+    WrongSecret { address: Address },
+    #[error("a node named {name} is already running at {address}; stop it, or choose another --name")]
+    NameTaken { name: String, address: Address },
+    #[error("this node was removed from the cluster; empty its data folder to join again")]
+    Removed,
+    #[error("the data folder holds no cluster; give --join, or --bootstrap to found one")]
+    NowhereToJoin,
+}
+
+/// An operator's change to the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Drain {
+        node: NodeId,
+        on: bool,
+    },
+    Maintenance {
+        node: NodeId,
+        on: bool,
+    },
+    /// For good: that folder is never admitted again. The node must be draining, down or out.
+    Remove {
+        node: NodeId,
+    },
+    RecoveryRate(Option<u64>),
+    ScrubRate(Option<u64>),
+    /// Marks `lost` out. It works without a majority of voters, by seating new ones.
+    AcceptLoss {
+        lost: Vec<NodeId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("too few voters answer, so nothing was changed")]
+    Unavailable,
+    #[error("the voters didn't decide in time, so the outcome is unknown")]
+    Unknown,
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// A handle on this node's part in the membership.
+#[derive(Clone)]
+pub struct Membership(Rc<Node>);
+
+impl Membership {
+    /// Loads or creates the folder's identity, and durably begins a new life. Sends nothing.
+    pub async fn open(env: Env, config: Config) -> Result<(Self, Heartbeats), StartError> {
+        let (node, heartbeats) = Node::open(env, config).await?;
+        Ok((Self(node), heartbeats))
+    }
+
+    /// Answers a request that begins with [`SERVICE`].
+    pub fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+        Box::pin(self.0.clone().handle(request))
+    }
+
+    /// Founds or joins a cluster. A member with a stored epoch goes on even if nobody answers; a
+    /// new node keeps trying until it is admitted.
+    ///
+    /// `found` runs only if this node founds the cluster, before that is durable or visible. After
+    /// a crash it may run again.
+    pub async fn join(&self, found: impl AsyncFnOnce()) -> Result<(), StartError> {
+        self.0.join(found).await
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// An empty epoch 0 until [`join`](Self::join) has ended. The numbers only grow.
+    pub fn views(&self) -> Views {
+        self.0.views.subscribe()
+    }
+
+    /// Says that the peer at `from` has this epoch, which is fetched if it is news. Cheap to repeat.
+    pub fn heard_of(&self, number: u64, from: &Address) {
+        self.0.heard_of(number, from);
+    }
+
+    /// Says that the folder is damaged: later starts won't claim to remember this life or earlier ones.
+    pub fn forget_lineage(&self) -> impl Future<Output = ()> + use<> {
+        let node = self.0.clone();
+        node.remembered.borrow_mut().clear();
+        node.saver.request();
+        async move { node.saver.settled().await }
+    }
+
+    /// While unfit, the node asks to be down. That is granted as long as three hosts stay up.
+    pub fn set_fit(&self, fit: bool) {
+        if self.0.fit.replace(fit) != fit {
+            self.0.changed.notify();
+        }
+    }
+
+    /// Returns once this node has the resulting epoch, or after 15 s at most.
+    pub async fn request(&self, change: Request) -> Result<(), RequestError> {
+        self.0.request(change).await
+    }
+
+    /// What this node knows to be wrong with the membership, in plain words.
+    pub fn problems(&self) -> Vec<String> {
+        self.0.problems()
+    }
+}

@@ -1,0 +1,213 @@
+//! The state that a node's membership tasks share, and its calls in both directions.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{Address, Env, Instant, Lane, NetError, Signal};
+use kelpie_epoch::{Identity, Member, State, View};
+use kelpie_types::{Life, NodeId, codec};
+use tokio::sync::watch;
+
+use crate::agenda::Agenda;
+use crate::ballot::Ballot;
+use crate::folder::{Record, Saver};
+use crate::heartbeats::{Findings, Inbox, Plan};
+use crate::ledger::{Delta, Ledger};
+use crate::wire::{Answer, Ask, Envelope, Sender};
+use crate::{Config, SERVICE};
+
+/// Long enough to open a connection to a busy peer.
+pub const CALL_LIMIT: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Joining,
+    /// The first epoch exists, but nobody may see it until it is durable.
+    Founding,
+    Running,
+}
+
+pub struct Node {
+    pub env: Env,
+    pub config: Config,
+    pub identity: Identity,
+    pub phase: Cell<Phase>,
+    pub fit: Cell<bool>,
+    /// Notified when the epoch, the findings or `fit` change.
+    pub changed: Signal,
+
+    pub saver: Saver,
+    /// The lineage of the next start.
+    pub remembered: RefCell<Vec<Life>>,
+    pub ledger: RefCell<Rc<Ledger>>,
+    /// This node's Raft state in the present epoch's group.
+    pub ballot: RefCell<Ballot>,
+
+    pub views: watch::Sender<Rc<View>>,
+    /// The latest differences, oldest first, ending at the present epoch.
+    pub history: RefCell<VecDeque<Rc<Delta>>>,
+    /// No new fetch starts before this, unless the last one ends.
+    pub next_fetch: Cell<Instant>,
+    /// Members met at an address that isn't in the epoch yet. Voters that have all moved need this.
+    pub moved: RefCell<BTreeMap<NodeId, Address>>,
+
+    pub plan: watch::Sender<Option<Plan>>,
+    pub inbox: Cell<Option<Inbox>>,
+    pub findings: RefCell<Findings>,
+    /// Since when another epoch is known to have the present one's number, and its hash.
+    pub rival: Cell<Option<(Instant, u64)>>,
+
+    pub agenda: RefCell<Agenda>,
+    /// Notified when there may be something new to propose.
+    pub agenda_grew: Signal,
+}
+
+impl Node {
+    pub fn now(&self) -> Instant {
+        self.env.rt.now()
+    }
+
+    pub fn ledger(&self) -> Rc<Ledger> {
+        self.ledger.borrow().clone()
+    }
+
+    pub fn record(&self) -> Record {
+        Record {
+            node: self.identity.node,
+            lives: self.remembered.borrow().clone(),
+            ledger: self.ledger(),
+            ballot: self.ballot.borrow().clone(),
+        }
+    }
+
+    /// This node's entry, as its configuration has it.
+    pub fn entry(&self, state: State) -> Member {
+        Member {
+            id: self.identity.node,
+            life: self.identity.life,
+            name: self.config.name.clone(),
+            address: self.config.address.clone(),
+            host: self.config.host.clone(),
+            rack: self.config.rack.clone(),
+            weight: self.config.weight,
+            state,
+            draining: false,
+            maintenance: false,
+        }
+    }
+
+    pub fn is_listed(&self, ledger: &Ledger) -> bool {
+        ledger.member(self.identity.node).is_some_and(|member| member.life == self.identity.life)
+    }
+
+    pub fn address_of(&self, member: &Member) -> Address {
+        self.moved.borrow().get(&member.id).unwrap_or(&member.address).clone()
+    }
+
+    fn sender(&self) -> Sender {
+        let ledger = self.ledger();
+        let visible = ledger.number > 0 && self.phase.get() != Phase::Founding;
+        Sender {
+            cluster: visible.then_some(ledger.cluster),
+            stamp: ledger.stamp(),
+            node: self.identity.node,
+            life: self.identity.life,
+            name: self.config.name.clone(),
+            address: self.config.address.clone(),
+        }
+    }
+
+    pub fn is_ours(&self, peer: &Sender) -> bool {
+        let ledger = self.ledger.borrow();
+        ledger.number > 0 && peer.cluster == Some(ledger.cluster)
+    }
+
+    /// A peer that is too slow, or talks nonsense, counts as unreachable.
+    pub async fn ask(
+        self: &Rc<Self>,
+        to: &Address,
+        body: Ask,
+        limit: Duration,
+    ) -> Result<Envelope<Answer>, NetError> {
+        let request = codec::encode(&(SERVICE, Envelope { from: self.sender(), body }));
+        let call = self.env.network.call(to, Lane::Control, request);
+        let reply = self.env.rt.timeout(limit, call).await.unwrap_or(Err(NetError::Unreachable))?;
+        let reply: Envelope<Answer> = codec::decode(&reply).map_err(|_| NetError::Unreachable)?;
+        self.met(&reply.from);
+        Ok(reply)
+    }
+
+    /// Who answers at `address`.
+    pub async fn greet(self: &Rc<Self>, address: &Address) -> Result<Sender, NetError> {
+        let Envelope { from, body } = self.ask(address, Ask::Hello, CALL_LIMIT).await?;
+        if let Answer::Hello { moved } = body
+            && from.stamp == self.ledger().stamp()
+        {
+            for (voter, address) in moved {
+                self.moved.borrow_mut().entry(voter).or_insert(address);
+            }
+        }
+        Ok(from)
+    }
+
+    /// Those of `nodes` that answer a call.
+    pub async fn roll_call(self: &Rc<Self>, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        let ledger = self.ledger();
+        let calls = nodes.into_iter().filter_map(|id| ledger.member(id)).map(async |member| {
+            let peer = self.greet(&self.address_of(member)).await.ok()?;
+            (peer.node == member.id).then_some(member.id)
+        });
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    fn met(self: &Rc<Self>, peer: &Sender) {
+        if !self.is_ours(peer) {
+            return;
+        }
+        self.heard_of(peer.stamp.number, &peer.address);
+        let ledger = self.ledger();
+        if let Some(member) = ledger.member(peer.node)
+            && peer.stamp.number >= ledger.changed(peer.node)
+        {
+            if member.address == peer.address {
+                self.moved.borrow_mut().remove(&peer.node);
+            } else {
+                self.moved.borrow_mut().insert(peer.node, peer.address.clone());
+            }
+        }
+    }
+
+    pub async fn handle(self: Rc<Self>, request: Bytes) -> Bytes {
+        let body = match codec::decode::<(u8, Envelope<Ask>)>(&request) {
+            Ok((SERVICE, request)) if self.phase.get() != Phase::Founding => self.answer(request).await,
+            _ => Answer::Misdirected,
+        };
+        codec::encode(&Envelope { from: self.sender(), body })
+    }
+
+    async fn answer(self: &Rc<Self>, Envelope { from, body }: Envelope<Ask>) -> Answer {
+        self.met(&from);
+        let newcomer = from.cluster.is_none() && matches!(body, Ask::Fetch);
+        if !newcomer && !self.is_ours(&from) {
+            return Answer::Misdirected;
+        }
+        match body {
+            Ask::Fetch => self.since(from.stamp),
+            Ask::Hello => {
+                let (ledger, moved) = (self.ledger(), self.moved.borrow());
+                let moved = ledger.voters.iter().filter_map(|&id| Some((id, moved.get(&id)?.clone())));
+                Answer::Hello { moved: moved.collect() }
+            }
+            Ask::Wish(wish) => self.take_wish(&from, wish).await,
+            Ask::Report { seen, serial, suspects } => {
+                self.agenda.borrow_mut().report(&from, seen, serial, suspects, self.now());
+                self.agenda_grew.notify();
+                Answer::Noted
+            }
+            Ask::Raft { epoch, seat, message } => self.take_raft(&from.address, epoch, seat, &message).await,
+        }
+    }
+}

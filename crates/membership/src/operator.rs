@@ -1,0 +1,133 @@
+//! An operator's requests, including the one that needs no majority of voters.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use kelpie_epoch::{Member, State};
+use kelpie_types::NodeId;
+
+use crate::draft::Draft;
+use crate::node::{Node, Phase};
+use crate::quorum::majority;
+use crate::wire::Wish;
+use crate::{Request, RequestError, seats};
+
+const LIMIT: Duration = Duration::from_secs(13);
+/// How long the voters get to accept a loss in the ordinary way.
+const LIMIT_BEFORE_FORCE: Duration = Duration::from_secs(5);
+/// A forced epoch skips this many numbers, to outrank any that the lost voters decided unheard.
+const FORCED_LEAP: u64 = 1000;
+const CENSUS_LIMIT: Duration = Duration::from_secs(4);
+const CENSUS_AT_ONCE: usize = 128;
+
+impl Node {
+    pub async fn request(self: &Rc<Self>, request: Request) -> Result<(), RequestError> {
+        if self.phase.get() != Phase::Running {
+            return Err(RequestError::Unavailable);
+        }
+        let id = self.env.rt.random();
+        if let Request::AcceptLoss { lost } = &request {
+            return self.accept_loss(id, lost).await;
+        }
+        if !self.voters_answer().await {
+            return Err(RequestError::Unavailable);
+        }
+        self.order(id, &request, LIMIT).await
+    }
+
+    /// Asked before an order is sent, since afterwards nobody could say that it had no effect.
+    async fn voters_answer(self: &Rc<Self>) -> bool {
+        let ledger = self.ledger();
+        let calls = ledger.voters.iter().map(|&voter| self.roll_call([voter]));
+        let answers = calls.collect::<futures::stream::FuturesUnordered<_>>().flat_map(futures::stream::iter);
+        let needed = majority(ledger.voters.len());
+        answers.take(needed).count().await == needed || self.ledger().number > ledger.number
+    }
+
+    async fn order(self: &Rc<Self>, id: u64, request: &Request, limit: Duration) -> Result<(), RequestError> {
+        let asking = async {
+            let mut turn = 0;
+            while !self.ledger().has_receipt(id) {
+                let number = self.ledger().number;
+                let refusal = self.wish(Wish::Order { id, request: request.clone() }, turn).await;
+                if let Some(reason) = refusal.filter(|_| !self.ledger().has_receipt(id)) {
+                    return Err(RequestError::Refused(reason));
+                }
+                turn = if self.ledger().number == number { turn + 1 } else { 0 };
+            }
+            Ok(())
+        };
+        self.env.rt.timeout(limit, asking).await.unwrap_or(Err(RequestError::Unknown))
+    }
+
+    /// The members that answer, voters and `lost` first. This node catches up with the newest of them.
+    async fn census(self: &Rc<Self>, lost: &[NodeId]) -> Vec<NodeId> {
+        let ledger = self.ledger();
+        let mut members: Vec<_> = ledger.members.iter().collect();
+        members.sort_by_key(|member| (!ledger.voters.contains(&member.id), !lost.contains(&member.id)));
+        let mut answers = futures::stream::iter(members)
+            .map(async |member| self.greet(&self.address_of(member)).await)
+            .buffer_unordered(CENSUS_AT_ONCE);
+        let (deadline, mut peers) = (self.now() + CENSUS_LIMIT, Vec::new());
+        while let Ok(Some(answer)) = self.env.rt.deadline(deadline, answers.next()).await {
+            peers.extend(answer.ok().filter(|peer| self.is_ours(peer)));
+        }
+        if let Some(newest) = peers.iter().max_by_key(|peer| peer.stamp.number) {
+            self.fetch(&newest.address).await;
+        }
+        peers.iter().map(|peer| peer.node).collect()
+    }
+
+    async fn accept_loss(self: &Rc<Self>, id: u64, lost: &[NodeId]) -> Result<(), RequestError> {
+        let present = self.census(lost).await;
+        let ledger = self.ledger();
+        if let Some(&alive) = lost.iter().find(|node| present.contains(node) || **node == self.identity.node)
+        {
+            return Err(RequestError::Refused(format!(
+                "{} answers, so it isn't lost",
+                ledger.name_of(alive)
+            )));
+        }
+        let needed = majority(ledger.voters.len());
+        let remaining: Vec<_> = ledger.voters.iter().filter(|voter| !lost.contains(voter)).collect();
+        let silent: Vec<_> = remaining.iter().filter(|voter| !present.contains(voter)).collect();
+        let request = Request::AcceptLoss { lost: lost.to_vec() };
+        if remaining.len() - silent.len() >= needed {
+            let limit = if silent.is_empty() { LIMIT_BEFORE_FORCE } else { LIMIT };
+            let outcome = self.order(id, &request, limit).await;
+            // Voters that answer may still be unable to decide, if their folders are copies.
+            if outcome != Err(RequestError::Unknown)
+                || !silent.is_empty()
+                || self.ledger().number > ledger.number
+            {
+                return outcome;
+            }
+        } else if remaining.len() >= needed {
+            let names: Vec<_> = silent.iter().map(|&&&voter| ledger.name_of(voter)).collect();
+            let names = names.join(", ");
+            let reason =
+                format!("the voters {names} don't answer either; bring them back, or name them as lost");
+            return Err(RequestError::Refused(reason));
+        }
+        let mut draft = Draft::new(&ledger);
+        draft.order(id, &request).map_err(RequestError::Refused)?;
+        let mut delta = draft.finish(|_| false);
+        let next = ledger.apply(&delta);
+        let survivors = next.members.iter().filter(|member| present.contains(&member.id));
+        let survivors: Vec<_> =
+            survivors.map(|member| Member { state: State::Up, ..member.clone() }).collect();
+        delta.voters = seats::choose(&survivors.iter().collect::<Vec<_>>(), &ledger.voters, |_| false);
+        if delta.voters.is_empty() {
+            return Err(RequestError::Unavailable);
+        }
+        delta.number += FORCED_LEAP;
+        tracing::warn!(
+            epoch = delta.number,
+            "an operator accepted the loss of the voters; new ones are seated"
+        );
+        self.advance([Rc::new(delta)]);
+        self.saver.settled().await;
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! What every node tells the voters: how its own entry should read, and whom it suspects.
+//!
+//! Voters keep none of this for long, so it is repeated until the epoch makes it needless.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Address;
+use kelpie_epoch::{Member, State};
+use tokio::sync::mpsc;
+
+use crate::chair::WISH_HELD;
+use crate::heartbeats::Findings;
+use crate::ledger::Ledger;
+use crate::node::{CALL_LIMIT, Node};
+use crate::wire::{Answer, Ask, Wish};
+
+const RETRY: Duration = Duration::from_millis(200);
+/// Of two epochs with one number, the one with the lower hash gives the other this long to move on.
+const RIVAL_HEAD_START: Duration = Duration::from_secs(5);
+/// A node that hears nobody looks for its cluster once in this many heartbeats.
+const SEARCH_EVERY: u64 = 4;
+
+impl Node {
+    /// Puts `wish` to one voter, and waits a moment for its effect. Gives the reason if it is refused.
+    ///
+    /// Everybody begins with the same voter, so that wishes made together share an epoch.
+    pub async fn wish(self: &Rc<Self>, wish: Wish, turn: usize) -> Option<String> {
+        let ledger = self.ledger();
+        let voter = ledger.member(ledger.voters[turn % ledger.voters.len()]).expect("voters are members");
+        let limit = WISH_HELD + CALL_LIMIT / 2;
+        match self.ask(&self.address_of(voter), Ask::Wish(wish), limit).await.map(|reply| reply.body) {
+            Ok(Answer::Refused(reason)) => return Some(reason),
+            Ok(Answer::Noted) => {}
+            _ if turn >= ledger.voters.len() => self.search(),
+            _ => {}
+        }
+        self.await_epoch_after(ledger.number, RETRY).await;
+        None
+    }
+
+    /// Greets a random join address or member, which may know a newer epoch, or where the voters went.
+    fn search(self: &Rc<Self>) {
+        let (ledger, draw) = (self.ledger(), self.env.rt.random() as usize);
+        let address = match &self.config.join[..] {
+            join if !join.is_empty() && draw.is_multiple_of(2) => join[draw / 2 % join.len()].clone(),
+            _ => self.address_of(&ledger.members[draw / 2 % ledger.members.len()]),
+        };
+        let node = self.clone();
+        self.env.rt.spawn(async move { drop(node.greet(&address).await) });
+    }
+
+    /// This node's entry as it ought to read, if it doesn't.
+    fn correction(&self, ledger: &Ledger) -> Option<Member> {
+        let Some(listed) = ledger.member(self.identity.node) else {
+            // It was replaced while it couldn't be reached. Taking the name back from a node that
+            // is up would start a tug of war.
+            let taken = ledger.named(&self.config.name).is_some_and(|other| other.state == State::Up);
+            let barred = taken || ledger.removed.contains(&self.identity.node);
+            return (!barred).then(|| self.entry(State::Up));
+        };
+        let state = match listed.state {
+            State::Up if !self.fit.get() => State::Down,
+            _ if self.fit.get() && self.findings.borrow().well_heard => State::Up,
+            state => state,
+        };
+        (listed.life != self.identity.life || listed.state != state).then(|| self.entry(state))
+    }
+
+    fn must_outrun_rival(&self, ledger: &Ledger) -> bool {
+        let outranks = |hash| ledger.stamp().hash > hash;
+        self.rival.get().is_some_and(|(since, hash)| outranks(hash) || self.now() - since > RIVAL_HEAD_START)
+    }
+
+    pub async fn petition(self: Rc<Self>) {
+        let mut turn = 0;
+        loop {
+            let ledger = self.ledger();
+            let wish = match self.correction(&ledger) {
+                Some(entry) => Wish::Announce(entry),
+                None if self.must_outrun_rival(&ledger) => Wish::Advance,
+                None => {
+                    turn = 0;
+                    self.changed.notified().await;
+                    continue;
+                }
+            };
+            if self.namesake(&ledger).await.is_some() {
+                self.env.rt.sleep(CALL_LIMIT).await;
+            } else if self.ledger().number == ledger.number {
+                self.wish(wish, turn).await;
+                turn = if self.ledger().number == ledger.number { turn + 1 } else { 0 };
+            }
+        }
+    }
+
+    pub async fn follow_hints(self: Rc<Self>, mut hints: mpsc::Receiver<(u64, Address)>) {
+        while let Some((number, from)) = hints.recv().await {
+            self.heard_of(number, &from);
+        }
+    }
+
+    pub async fn report_findings(self: Rc<Self>, mut inbox: mpsc::Receiver<Findings>) {
+        let mut serial = 0;
+        while let Some(findings) = inbox.recv().await {
+            serial += 1;
+            let (ledger, before) = (self.ledger(), self.findings.replace(findings.clone()));
+            if let Some(rival) = findings.rival.filter(|rival| rival.number == ledger.number)
+                && self.rival.get().is_none()
+            {
+                tracing::error!(
+                    epoch = rival.number,
+                    "two epochs have one number; a new one will replace both"
+                );
+                self.rival.set(Some((self.now(), rival.hash)));
+            }
+            if findings.well_heard != before.well_heard || self.rival.get().is_some() {
+                self.changed.notify();
+            }
+            if findings.deaf && serial % SEARCH_EVERY == 0 {
+                self.search();
+            }
+            if findings.suspects.is_empty() && before.suspects.is_empty() {
+                continue;
+            }
+            // Every voter is told, so that losing one of them doesn't delay the verdict.
+            for voter in ledger.voters.iter().filter_map(|&id| ledger.member(id)) {
+                let report =
+                    Ask::Report { seen: findings.epoch, serial, suspects: findings.suspects.clone() };
+                let (node, address) = (self.clone(), self.address_of(voter));
+                self.env.rt.spawn(async move { drop(node.ask(&address, report, CALL_LIMIT).await) });
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Whose votes count, given that a voter that restarted may have forgotten what it promised.
+//!
+//! Raft assumes that nobody forgets, so a round asks more than Raft's majority before it goes on.
+
+use kelpie_epoch::Identity;
+use kelpie_types::Life;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The very life that the epoch seated. It has forgotten nothing.
+    Trusted,
+    /// A later life, whose folder remembers the seated one. It could still have been rolled back.
+    Restarted,
+    /// A later life, whose folder is a copy, is damaged, or doesn't remember the seated one.
+    Suspect,
+}
+
+impl Standing {
+    pub fn of(identity: &Identity, seated: Life) -> Self {
+        if identity.life == seated {
+            Self::Trusted
+        } else if identity.lineage.contains(&seated) {
+            Self::Restarted
+        } else {
+            Self::Suspect
+        }
+    }
+}
+
+/// What a seat said to a candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vote {
+    Granted(Standing),
+    Refused,
+    /// An empty folder answers under its name.
+    Forgotten,
+    Silent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// A majority of trusted seats agrees. Always safe.
+    Strong,
+    /// Everybody who answers agrees. Safe while at most two of five are silent, lost or rolled back.
+    Weak,
+    /// It will be weak once the silent seats have had time to come back.
+    WeakAfterWaiting,
+    Lost,
+}
+
+pub fn majority(seats: usize) -> usize {
+    seats / 2 + 1
+}
+
+pub fn tally(votes: &[Vote]) -> Outcome {
+    let count = |vote| votes.iter().filter(|&&cast| cast == vote).count();
+    let trusted = count(Vote::Granted(Standing::Trusted));
+    let credible = trusted + count(Vote::Granted(Standing::Restarted));
+    if trusted >= majority(votes.len()) {
+        Outcome::Strong
+    } else if credible + count(Vote::Granted(Standing::Suspect)) == votes.len() {
+        Outcome::Weak
+    } else if count(Vote::Refused) > 0 || credible < majority(votes.len()) {
+        // The one who refuses may be the only one who remembers the last decision.
+        Outcome::Lost
+    } else if count(Vote::Silent) == 0 {
+        Outcome::Weak
+    } else {
+        Outcome::WeakAfterWaiting
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cases() {
+        let [t, r, s] = [Standing::Trusted, Standing::Restarted, Standing::Suspect].map(Vote::Granted);
+        let (no, gone, silent) = (Vote::Refused, Vote::Forgotten, Vote::Silent);
+        for (votes, outcome) in [
+            ([t, t, t, no, silent], Outcome::Strong),
+            ([r, r, r, r, r], Outcome::Weak),
+            ([s, s, s, s, s], Outcome::Weak),
+            ([t, r, r, gone, gone], Outcome::Weak),
+            ([t, t, r, r, silent], Outcome::WeakAfterWaiting),
+            ([r, r, r, r, no], Outcome::Lost),
+            ([t, t, s, s, silent], Outcome::Lost),
+            ([t, t, gone, gone, gone], Outcome::Lost),
+        ] {
+            assert_eq!(tally(&votes), outcome, "{votes:?}");
+        }
+    }
+}

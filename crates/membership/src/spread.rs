@@ -1,0 +1,109 @@
+//! Taking on new epochs. Whoever hears of one fetches the difference from the peer that has it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Address;
+
+use crate::ballot::Ballot;
+use crate::heartbeats::Plan;
+use crate::ledger::{Delta, Ledger, Stamp};
+use crate::node::{Node, Phase};
+use crate::wire::{Answer, Ask};
+
+/// A node that is further behind than this gets the whole epoch.
+const HISTORY_KEPT: usize = 32;
+/// After this long, a second source is tried beside the first.
+const FETCH_LATE: Duration = Duration::from_millis(300);
+const FETCH_LIMIT: Duration = Duration::from_secs(5);
+
+impl Node {
+    pub fn heard_of(self: &Rc<Self>, number: u64, from: &Address) {
+        let have = self.ledger.borrow().number;
+        // A node without an epoch takes its first only from a join address.
+        if have == 0 || number <= have || self.now() < self.next_fetch.get() {
+            return;
+        }
+        self.next_fetch.set(self.now() + FETCH_LATE);
+        let (node, from) = (self.clone(), from.clone());
+        self.env.rt.spawn(async move { node.fetch(&from).await });
+    }
+
+    pub async fn fetch(self: &Rc<Self>, from: &Address) {
+        let Ok(reply) = self.ask(from, Ask::Fetch, FETCH_LIMIT).await else { return };
+        let before = self.ledger();
+        match reply.body {
+            Answer::Deltas(deltas) => self.advance(deltas),
+            Answer::Whole(ledger)
+                if ledger.number > before.number
+                    && (before.number == 0 || ledger.cluster == before.cluster) =>
+            {
+                self.history.borrow_mut().clear();
+                self.adopt(ledger);
+            }
+            _ => {}
+        }
+        if self.ledger().number > before.number {
+            self.next_fetch.set(self.now());
+        }
+    }
+
+    /// What a peer that has the epoch `have` lacks.
+    pub fn since(&self, have: Stamp) -> Answer {
+        let (ledger, history) = (self.ledger(), self.history.borrow());
+        if have.number >= ledger.number {
+            return Answer::Deltas(Vec::new());
+        }
+        match history.iter().position(|delta| delta.parent == have) {
+            Some(first) => Answer::Deltas(history.range(first..).cloned().collect()),
+            None => Answer::Whole(ledger),
+        }
+    }
+
+    /// Applies those of these agreed differences that follow on from the present epoch.
+    pub fn advance(&self, deltas: impl IntoIterator<Item = Rc<Delta>>) {
+        let mut ledger = self.ledger();
+        for delta in deltas {
+            if delta.parent == ledger.stamp() && delta.number > ledger.number {
+                ledger = Rc::new(ledger.apply(&delta));
+                let mut history = self.history.borrow_mut();
+                if history.len() == HISTORY_KEPT {
+                    history.pop_front();
+                }
+                history.push_back(delta);
+            }
+        }
+        if ledger.number > self.ledger().number {
+            self.adopt(ledger);
+        }
+    }
+
+    /// Nobody waits for the epoch to be stored: it is agreed already, and a slow drive mustn't hide it.
+    pub fn adopt(&self, ledger: Rc<Ledger>) {
+        tracing::debug!(epoch = ledger.number, members = ledger.members.len(), "new epoch");
+        let before = self.ledger.replace(ledger.clone());
+        self.ballot.replace(Ballot::default());
+        self.saver.request();
+        self.rival.set(None);
+        self.moved.borrow_mut().retain(|&node, _| ledger.changed(node) == before.changed(node));
+        self.agenda.borrow_mut().follow(&ledger, self.now());
+        self.publish();
+    }
+
+    /// Hands the present epoch to the rest of the node, and to the heartbeats, which pass the news on.
+    pub fn publish(&self) {
+        if self.phase.get() == Phase::Running {
+            let ledger = self.ledger();
+            self.views.send_replace(ledger.view());
+            self.plan.send_replace(Some(Plan::new(&ledger, self.identity.node, &self.env.rt)));
+        }
+        self.changed.notify();
+        self.agenda_grew.notify();
+    }
+
+    /// Waits, for no longer than `limit`, until the epoch's number is above `number`.
+    pub async fn await_epoch_after(&self, number: u64, limit: Duration) {
+        let newer = self.changed.until(|| (self.ledger.borrow().number > number).then_some(()));
+        let _ = self.env.rt.timeout(limit, newer).await;
+    }
+}

@@ -1,0 +1,230 @@
+//! Opening the folder, then founding or joining a cluster.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_env::{Address, Env, NetError, Signal};
+use kelpie_epoch::{Identity, State};
+use kelpie_types::{ClusterId, Life, NodeId};
+use tokio::sync::watch;
+
+use crate::agenda::Agenda;
+use crate::ballot::Ballot;
+use crate::draft::Draft;
+use crate::folder::{Record, Saver};
+use crate::heartbeats::Heartbeats;
+use crate::ledger::Ledger;
+use crate::node::{Node, Phase};
+use crate::wire::Wish;
+use crate::{Config, StartError};
+
+const LINEAGE_KEPT: usize = 32;
+const RETRY: Duration = Duration::from_millis(250);
+/// How long a founder waits for join addresses that don't answer, in case they are starting too.
+const FOUNDER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a new node keeps trying while all that it gets is "wrong secret".
+const SECRET_PATIENCE: Duration = Duration::from_secs(2);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+/// What the join addresses said, this node's own aside.
+#[derive(Default)]
+struct Survey {
+    /// One that answers for this node's cluster, or for any if this node has none yet.
+    member: Option<Address>,
+    foreign: Option<(ClusterId, Address)>,
+    rejecting: Vec<Address>,
+    silent: Vec<Address>,
+    /// How many answer, but have no cluster.
+    waiting: usize,
+}
+
+impl Node {
+    pub async fn open(env: Env, config: Config) -> Result<(Rc<Self>, Heartbeats), StartError> {
+        let (saver, record) = Saver::open(&*env.folder).await?;
+        let blank = Rc::new(Ledger::blank(ClusterId::default()));
+        let Record { node, lives, ledger, ballot } = record.unwrap_or_else(|| Record {
+            node: NodeId(env.rt.random()),
+            lives: Vec::new(),
+            ledger: blank.clone(),
+            ballot: Ballot::default(),
+        });
+        // Lives serve as Raft ids, which can't be zero.
+        let life = Life(env.rt.random().max(1));
+        let remembered = [life].into_iter().chain(lives.iter().copied()).take(LINEAGE_KEPT).collect();
+        let identity = Identity { node, life, lineage: lives };
+        let (heartbeats, plan, inbox) = Heartbeats::new(&identity, config.address.clone());
+        let mut agenda = Agenda::new(config.repair_after);
+        agenda.follow(&ledger, env.rt.now());
+        let node = Rc::new(Self {
+            env,
+            config,
+            identity,
+            phase: Cell::new(Phase::Joining),
+            fit: Cell::new(true),
+            changed: Signal::default(),
+            saver,
+            remembered: RefCell::new(remembered),
+            ledger: RefCell::new(ledger),
+            ballot: RefCell::new(ballot),
+            views: watch::Sender::new(blank.view()),
+            history: RefCell::default(),
+            next_fetch: Cell::default(),
+            moved: RefCell::default(),
+            plan,
+            inbox: Cell::new(Some(inbox)),
+            findings: RefCell::default(),
+            rival: Cell::new(None),
+            agenda: RefCell::new(agenda),
+            agenda_grew: Signal::default(),
+        });
+        node.saver.write(node.record()).await?;
+        let saving = node.clone();
+        node.env.rt.spawn(async move { saving.saver.run(&saving.env.rt, || saving.record()).await });
+        Ok((node, heartbeats))
+    }
+
+    pub async fn join(self: &Rc<Self>, found: impl AsyncFnOnce()) -> Result<(), StartError> {
+        if self.ledger().number > 0 {
+            self.return_to_cluster().await?;
+        } else if !self.find_cluster().await? {
+            found().await;
+            self.found().await;
+        }
+        self.be_admitted().await?;
+        self.phase.set(Phase::Running);
+        self.publish();
+        let inbox = self.inbox.take().expect("a node joins only once");
+        self.env.rt.spawn(self.clone().follow_hints(inbox.hints));
+        self.env.rt.spawn(self.clone().report_findings(inbox.findings));
+        self.env.rt.spawn(self.clone().petition());
+        self.env.rt.spawn(self.clone().chair());
+        Ok(())
+    }
+
+    /// Ends early at the first answer from a member.
+    async fn survey(self: &Rc<Self>) -> Survey {
+        let others = self.config.join.iter().filter(|&address| *address != self.config.address);
+        let mut calls: FuturesUnordered<_> =
+            others.map(async |address| (address.clone(), self.greet(address).await)).collect();
+        let mut survey = Survey::default();
+        while survey.member.is_none()
+            && let Some((address, answer)) = calls.next().await
+        {
+            match answer {
+                Ok(peer) if peer.life == self.identity.life => {}
+                Ok(peer) => match peer.cluster {
+                    None => survey.waiting += 1,
+                    Some(_) if self.ledger().number == 0 || self.is_ours(&peer) => {
+                        survey.member = Some(address)
+                    }
+                    Some(cluster) => survey.foreign = Some((cluster, address)),
+                },
+                Err(NetError::Rejected) => survey.rejecting.push(address),
+                Err(_) => survey.silent.push(address),
+            }
+        }
+        survey
+    }
+
+    /// Catches up if a member answers, and refuses to start only if all the evidence is against it.
+    async fn return_to_cluster(self: &Rc<Self>) -> Result<(), StartError> {
+        match self.survey().await {
+            Survey { member: Some(address), .. } => self.fetch(&address).await,
+            Survey { foreign: Some((theirs, address)), .. } => {
+                return Err(StartError::OtherCluster { ours: self.ledger().cluster, theirs, address });
+            }
+            Survey { mut rejecting, silent, .. } if silent.is_empty() && !rejecting.is_empty() => {
+                return Err(StartError::WrongSecret { address: rejecting.remove(0) });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Fetches a first epoch. Gives false if this node is to found the cluster instead.
+    async fn find_cluster(self: &Rc<Self>) -> Result<bool, StartError> {
+        let start = self.now();
+        let mut complained = start;
+        while self.ledger().number == 0 {
+            let Survey { member, rejecting, silent, waiting, .. } = self.survey().await;
+            let waited = self.now() - start;
+            if let Some(address) = member {
+                self.fetch(&address).await;
+                if self.ledger().number > 0 {
+                    break;
+                }
+            } else if let Some(address) = rejecting.first().filter(|_| waiting == 0) {
+                if waited >= SECRET_PATIENCE {
+                    return Err(StartError::WrongSecret { address: address.clone() });
+                }
+            } else if self.config.bootstrap && (silent.is_empty() || waited >= FOUNDER_PATIENCE) {
+                return Ok(false);
+            } else if silent.is_empty() && waiting == 0 {
+                return Err(StartError::NowhereToJoin);
+            }
+            if self.now() - complained >= COMPLAIN_EVERY {
+                complained = self.now();
+                tracing::warn!(
+                    "no join address answers for a cluster: {} can't be reached, {} have another secret, \
+                     {waiting} are waiting to join too",
+                    silent.len(),
+                    rejecting.len(),
+                );
+            }
+            self.env.rt.sleep(self.env.rt.jitter(RETRY)).await;
+        }
+        Ok(true)
+    }
+
+    async fn found(&self) {
+        let blank = Ledger::blank(ClusterId(self.env.rt.random()));
+        let mut draft = Draft::new(&blank);
+        draft.admit(self.entry(State::Up));
+        self.phase.set(Phase::Founding);
+        self.adopt(Rc::new(blank.apply(&draft.finish(|_| false))));
+        self.saver.settled().await;
+        tracing::info!(cluster = %blank.cluster, "founded a cluster");
+    }
+
+    /// Waits until the epoch lists this folder, in any life.
+    async fn be_admitted(self: &Rc<Self>) -> Result<(), StartError> {
+        let mut complained = self.now();
+        let mut turn = 0;
+        loop {
+            let ledger = self.ledger();
+            if ledger.removed.contains(&self.identity.node) {
+                return Err(StartError::Removed);
+            }
+            if let Some(address) = self.namesake(&ledger).await {
+                return Err(StartError::NameTaken { name: self.config.name.clone(), address });
+            }
+            if self.ledger().number > ledger.number {
+                continue;
+            }
+            if ledger.member(self.identity.node).is_some() {
+                break;
+            }
+            if self.now() - complained >= COMPLAIN_EVERY {
+                complained = self.now();
+                tracing::warn!("waiting to be admitted: too few of the cluster's voters answer");
+            }
+            self.wish(Wish::Announce(self.entry(State::Up)), turn).await;
+            turn = if self.ledger().number == ledger.number { turn + 1 } else { 0 };
+        }
+        self.saver.settled().await;
+        Ok(())
+    }
+
+    /// Where another process is running under this node's name, or on a copy of its folder.
+    pub async fn namesake(self: &Rc<Self>, ledger: &Ledger) -> Option<Address> {
+        let listed = ledger.named(&self.config.name).or(ledger.member(self.identity.node))?;
+        if listed.life == self.identity.life || listed.address == self.config.address {
+            return None;
+        }
+        let peer = self.greet(&listed.address).await.ok()?;
+        (peer.node == listed.id && peer.life != self.identity.life).then_some(peer.address)
+    }
+}

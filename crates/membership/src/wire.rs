@@ -1,0 +1,83 @@
+//! The calls between nodes.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::Address;
+use kelpie_epoch::Member;
+use kelpie_types::{ClusterId, Life, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Request;
+use crate::ledger::{Delta, Ledger, Stamp};
+use crate::quorum::Standing;
+
+/// Heads every request and every reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sender {
+    /// Unset until the node has an epoch.
+    pub cluster: Option<ClusterId>,
+    pub stamp: Stamp,
+    pub node: NodeId,
+    pub life: Life,
+    pub name: String,
+    pub address: Address,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<T> {
+    pub from: Sender,
+    pub body: T,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Hello,
+    /// Asks for whatever follows the sender's epoch.
+    Fetch,
+    /// To a voter, which answers when it has a new epoch or has waited a while.
+    Wish(Wish),
+    /// To a voter: all the nodes that the sender suspects, as of epoch `seen`.
+    Report {
+        seen: u64,
+        serial: u64,
+        suspects: Vec<NodeId>,
+    },
+    /// A Raft message in the group of `epoch`.
+    Raft {
+        epoch: Stamp,
+        seat: NodeId,
+        message: Bytes,
+    },
+}
+
+/// Something to put in the next epoch. It is void if its subject has changed since the sender's epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Wish {
+    /// The sender's entry, as it ought to read.
+    Announce(Member),
+    Order {
+        id: u64,
+        request: Request,
+    },
+    /// Any new epoch will do: the sender's has a rival with the same number.
+    Advance,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    /// Lists voters that have been met at another address than the epoch's.
+    Hello {
+        moved: Vec<(NodeId, Address)>,
+    },
+    Deltas(Vec<Rc<Delta>>),
+    Whole(Rc<Ledger>),
+    Noted,
+    Refused(String),
+    Raft {
+        standing: Standing,
+        messages: Vec<Bytes>,
+    },
+    /// The request was malformed, or meant for another node, epoch or cluster. The header tells which.
+    Misdirected,
+}

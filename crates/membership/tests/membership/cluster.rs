@@ -1,0 +1,256 @@
+//! A cluster of nodes that run nothing but membership.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{Local, Service};
+use kelpie_epoch::{State, View};
+use kelpie_fake::{Machine, World};
+use kelpie_membership::{Config, Membership, Request, RequestError, StartError};
+use kelpie_types::{ClusterId, NodeId, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+struct Serve(Membership);
+
+impl Service for Serve {
+    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+        self.0.handle(request)
+    }
+}
+
+/// How far a node's latest start has got.
+#[derive(Default)]
+struct Start {
+    membership: Option<Membership>,
+    outcome: Option<Result<(), StartError>>,
+}
+
+pub struct Host {
+    pub machine: Machine,
+    pub config: Config,
+    start: Rc<RefCell<Start>>,
+}
+
+pub struct Seen {
+    digest: u64,
+    pub view: Rc<View>,
+    /// When the first node had it, and the last so far.
+    pub first: Duration,
+    pub last: Duration,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub epochs: BTreeMap<(ClusterId, u64), Seen>,
+    /// Numbers that two different epochs had.
+    pub forks: Vec<u64>,
+    pub foundings: usize,
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub hosts: Vec<Host>,
+    pub history: Rc<RefCell<History>>,
+    pub forks_allowed: bool,
+    seed: u64,
+}
+
+impl Cluster {
+    /// Nothing runs yet. Node 0 is the founder, and the first three are the join addresses.
+    pub fn new(seed: u64, count: usize, racks: usize) -> Self {
+        let (world, history) = (World::new(seed), Rc::default());
+        let mut cluster = Self { world, hosts: Vec::new(), history, forks_allowed: false, seed };
+        for index in 0..count {
+            cluster.add();
+            cluster.hosts[index].config.rack = format!("r{}", index % racks);
+        }
+        cluster
+    }
+
+    pub fn formed(seed: u64, count: usize) -> Self {
+        let mut cluster = Self::new(seed, count, 1);
+        cluster.start_all();
+        cluster.settle(secs(10));
+        cluster
+    }
+
+    pub fn add(&mut self) -> usize {
+        let index = self.hosts.len();
+        let machine = self.world.machine(format!("n{index}:1").as_str());
+        let config = Config {
+            name: format!("n{index}"),
+            address: machine.address(),
+            host: format!("h{index}"),
+            rack: "r0".into(),
+            weight: 1,
+            join: vec!["n0:1".into(), "n1:1".into(), "n2:1".into()],
+            bootstrap: index == 0,
+            repair_after: secs(60),
+        };
+        self.hosts.push(Host { machine, config, start: Rc::default() });
+        index
+    }
+
+    pub fn start_all(&mut self) {
+        (0..self.hosts.len()).for_each(|index| self.start(index));
+    }
+
+    /// Starts or restarts a node. It exits if it can't join, as the real one does.
+    pub fn start(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        host.start = Rc::default();
+        let (process, start) = (host.machine.boot(), host.start.clone());
+        let config = Config { address: host.machine.address(), ..host.config.clone() };
+        let (history, world) = (self.history.clone(), self.world.clone());
+        drop(process.clone().spawn(async move {
+            let joining = async {
+                let (membership, heartbeats) = Membership::open(process.env(), config).await?;
+                start.borrow_mut().membership = Some(membership.clone());
+                process.serve(Rc::new(Serve(membership.clone())));
+                process.rt().spawn(heartbeats.run(process.rt(), process.datagrams()));
+                membership.join(async || history.borrow_mut().foundings += 1).await?;
+                Ok(membership.views())
+            };
+            let outcome: Result<_, StartError> = joining.await;
+            start.borrow_mut().outcome = Some(outcome.clone().map(drop));
+            let Ok(mut views) = outcome else { return process.rt().halt("it couldn't join").await };
+            let mut number = 0;
+            loop {
+                let view = views.borrow_and_update().clone();
+                assert!(view.number > number, "epoch {} followed {number}", view.number);
+                number = view.number;
+                history.borrow_mut().note(view, world.elapsed());
+                views.changed().await.expect("the membership lives on");
+            }
+        }));
+    }
+
+    pub fn machine(&self, index: usize) -> &Machine {
+        &self.hosts[index].machine
+    }
+
+    pub fn membership(&self, index: usize) -> Membership {
+        self.hosts[index].start.borrow().membership.clone().expect("it has opened its folder")
+    }
+
+    pub fn outcome(&self, index: usize) -> Option<Result<(), StartError>> {
+        self.hosts[index].start.borrow().outcome.clone()
+    }
+
+    pub fn view(&self, index: usize) -> Rc<View> {
+        self.membership(index).views().borrow().clone()
+    }
+
+    pub fn id(&self, index: usize) -> NodeId {
+        self.membership(index).identity().node
+    }
+
+    /// The highest epoch that any node has had.
+    pub fn newest(&self) -> Rc<View> {
+        let history = self.history.borrow();
+        history.epochs.values().max_by_key(|seen| seen.view.number).expect("there is an epoch").view.clone()
+    }
+
+    pub fn state(&self, index: usize) -> Option<State> {
+        let name = &self.hosts[index].config.name;
+        self.newest().members.iter().find(|member| member.name == *name).map(|member| member.state)
+    }
+
+    pub fn voters(&self) -> Vec<usize> {
+        let view = self.newest();
+        let index = |&voter| self.hosts.iter().position(|host| host.config.name == view.name_of(voter));
+        view.voters.iter().filter_map(index).collect()
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        let runs = |&index: &usize| self.machine(index).process().is_some_and(|process| !process.is_paused());
+        (0..self.hosts.len()).filter(runs).collect()
+    }
+
+    pub fn request(&self, index: usize, request: Request) -> Result<(), RequestError> {
+        let (membership, process) = (self.membership(index), self.machine(index).process().expect("it runs"));
+        self.world.run(process.spawn(async move { membership.request(request).await })).expect("it lives")
+    }
+
+    pub fn run_for(&self, duration: Duration) {
+        self.world.run_for(duration);
+        let forks = &self.history.borrow().forks;
+        assert!(self.forks_allowed || forks.is_empty(), "seed {}: two epochs numbered {forks:?}", self.seed);
+    }
+
+    /// Gives the time that it took.
+    #[track_caller]
+    pub fn until(&self, limit: Duration, done: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.world.elapsed();
+        while !done(self) {
+            assert!(
+                self.world.elapsed() - start < limit,
+                "seed {}: over {limit:?}\n{}",
+                self.seed,
+                self.describe()
+            );
+            self.run_for(Duration::from_millis(50));
+        }
+        self.world.elapsed() - start
+    }
+
+    /// Waits until all running nodes share an epoch, in which they alone are up, in their present lives.
+    #[track_caller]
+    pub fn settle(&self, limit: Duration) -> Duration {
+        self.until(limit, |cluster| {
+            let running = cluster.running();
+            running.iter().all(|&index| cluster.outcome(index) == Some(Ok(()))) && {
+                let view = cluster.view(running[0]);
+                let listed = |&index: &usize| {
+                    let identity = cluster.membership(index).identity().clone();
+                    view.is_up(identity.node)
+                        && view.member(identity.node).is_some_and(|it| it.life == identity.life)
+                };
+                view.members.iter().filter(|member| member.state == State::Up).count() == running.len()
+                    && running.iter().all(listed)
+                    && running.iter().all(|&index| **cluster.view(index) == **view)
+            }
+        })
+    }
+
+    pub fn problems(&self) -> Vec<String> {
+        self.running().into_iter().flat_map(|index| self.membership(index).problems()).collect()
+    }
+
+    fn describe(&self) -> String {
+        let node = |index: usize| match &self.hosts[index].start.borrow().membership {
+            Some(membership) => {
+                let view = self.view(index);
+                let voters: Vec<_> = view.voters.iter().map(|&voter| view.name_of(voter)).collect();
+                let absent = view.members.iter().filter(|member| member.state != State::Up);
+                let absent: Vec<_> = absent.map(|member| &member.name).collect();
+                let problems = membership.problems();
+                format!(
+                    "n{index}: epoch {}, voters {voters:?}, not up {absent:?}, {problems:?}\n",
+                    view.number
+                )
+            }
+            None => format!("n{index}: opening\n"),
+        };
+        self.running().into_iter().take(20).map(node).collect()
+    }
+}
+
+impl History {
+    fn note(&mut self, view: Rc<View>, now: Duration) {
+        let (digest, number) = (xxh3_64(&codec::encode(&**view)), view.number);
+        let seen =
+            self.epochs.entry((view.cluster, number)).or_insert(Seen { digest, view, first: now, last: now });
+        seen.last = now;
+        if seen.digest != digest {
+            self.forks.push(number);
+        }
+    }
+}

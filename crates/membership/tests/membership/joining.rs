@@ -1,0 +1,150 @@
+//! Founding, joining, and coming back in every condition.
+
+use kelpie_epoch::State;
+use kelpie_membership::StartError;
+
+use crate::cluster::{Cluster, secs};
+
+#[test]
+fn clusters_of_every_small_size_form_and_then_stay_still() {
+    for (count, voters) in [(1, 1), (2, 1), (3, 3), (4, 4), (5, 5), (7, 5), (12, 5)] {
+        for seed in 0..5 {
+            let cluster = Cluster::formed(seed, count);
+            let number = cluster.newest().number;
+            cluster.run_for(secs(30));
+            assert_eq!((cluster.newest().number, cluster.voters().len()), (number, voters));
+            assert_eq!(cluster.problems(), [""; 0]);
+            assert_eq!(cluster.history.borrow().foundings, 1);
+        }
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = || {
+        let mut cluster = Cluster::formed(1, 7);
+        cluster.machine(0).kill();
+        cluster.start(1);
+        cluster.run_for(secs(10));
+        cluster.world.trace()
+    };
+    assert_eq!(run(), run());
+}
+
+#[test]
+fn an_empty_folder_takes_over_its_name_at_once_and_founds_nothing() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::formed(seed, 3 + seed as usize % 5);
+        let old = cluster.id(0);
+        cluster.machine(0).kill();
+        cluster.machine(0).drive().wipe();
+        cluster.start(0);
+        cluster.settle(secs(2));
+        assert!(cluster.newest().member(old).is_none());
+        assert_eq!(cluster.newest().members.len(), cluster.hosts.len());
+        assert_eq!(cluster.history.borrow().foundings, 1);
+    }
+}
+
+#[test]
+fn a_second_live_node_with_one_name_is_refused() {
+    let mut cluster = Cluster::formed(1, 5);
+    let number = cluster.newest().number;
+    for copied in [false, true] {
+        let twin = cluster.add();
+        cluster.hosts[twin].config.name = "n3".into();
+        if copied {
+            cluster.machine(twin).drive().restore(&cluster.machine(3).drive().copy(), false);
+        }
+        cluster.start(twin);
+        cluster.run_for(secs(3));
+        let taken = StartError::NameTaken { name: "n3".into(), address: "n3:1".into() };
+        assert_eq!((cluster.outcome(twin), cluster.newest().number), (Some(Err(taken)), number));
+    }
+}
+
+#[test]
+fn two_clusters_never_merge() {
+    let mut cluster = Cluster::formed(1, 3);
+    let stranger = cluster.add();
+    cluster.hosts[stranger].config.join.clear();
+    cluster.start(stranger);
+    cluster.run_for(secs(1));
+    assert_eq!(cluster.outcome(stranger), Some(Err(StartError::NowhereToJoin)));
+    cluster.hosts[stranger].config.bootstrap = true;
+    cluster.start(stranger);
+    cluster.run_for(secs(1));
+    cluster.membership(stranger).heard_of(99, &"n0:1".into());
+    cluster.run_for(secs(1));
+    assert_eq!(cluster.view(stranger).members.len(), 1);
+
+    cluster.hosts[stranger].config.join = vec!["n0:1".into()];
+    cluster.start(stranger);
+    cluster.run_for(secs(1));
+    assert!(matches!(cluster.outcome(stranger), Some(Err(StartError::OtherCluster { .. }))));
+    assert_eq!(cluster.view(0).members.len(), 3);
+}
+
+#[test]
+fn the_lineage_lasts_through_restarts_but_not_through_copying_or_damage() {
+    let mut cluster = Cluster::formed(1, 3);
+    let restart = |cluster: &mut Cluster| {
+        cluster.start(1);
+        cluster.settle(secs(3));
+        cluster.membership(1).identity().clone()
+    };
+    let first = cluster.membership(1).identity().clone();
+    let second = restart(&mut cluster);
+    cluster.machine(1).kill();
+    cluster.machine(1).drive().flip_bit("member").expect("there are files");
+    let third = restart(&mut cluster);
+    assert_eq!((third.node, third.lineage), (first.node, vec![second.life, first.life]));
+
+    cluster.machine(1).kill();
+    cluster.machine(1).drive().restore(&cluster.machine(1).drive().copy(), false);
+    assert_eq!(restart(&mut cluster).lineage, []);
+    cluster.world.run(cluster.membership(1).forget_lineage());
+    assert_eq!(restart(&mut cluster).lineage, []);
+
+    cluster.machine(1).kill();
+    ["member-a", "member-b"].iter().for_each(|name| cluster.machine(1).drive().flip_bit_at(name, 25));
+    cluster.start(1);
+    cluster.run_for(secs(1));
+    assert_eq!(cluster.outcome(1), Some(Err(StartError::Damaged)));
+}
+
+#[test]
+fn a_power_cut_ends_by_itself_and_waits_only_for_missing_voters() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::formed(seed, 3 + seed as usize % 5);
+        cluster.hosts.iter().for_each(|host| host.machine.power_cut());
+        cluster.start_all();
+        cluster.settle(secs(4));
+
+        let (number, missing) = (cluster.newest().number, cluster.voters()[seed as usize % 3]);
+        cluster.hosts.iter().for_each(|host| host.machine.power_cut());
+        cluster.start_all();
+        cluster.machine(missing).kill();
+        cluster.run_for(secs(7));
+        assert_eq!(cluster.newest().number, number);
+        assert!(cluster.running().iter().all(|&index| cluster.view(index).number > 0));
+        assert!(!cluster.problems().is_empty());
+        cluster.settle(secs(10));
+        assert_eq!(cluster.state(missing), Some(State::Down));
+    }
+}
+
+#[test]
+fn a_whole_cluster_comes_back_at_other_addresses() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::formed(seed, 8);
+        for (index, host) in cluster.hosts.iter_mut().enumerate() {
+            host.machine.kill();
+            host.machine.set_address(format!("moved{index}:1").as_str());
+            host.config.join = vec!["moved7:1".into()];
+        }
+        cluster.start_all();
+        cluster.settle(secs(30));
+        assert!(cluster.newest().members.iter().all(|member| member.address.0.starts_with("moved")));
+    }
+}

@@ -1,0 +1,7 @@
+//! Whole clusters in the fake world. Every test also checks that no two epochs share a number.
+
+mod cluster;
+mod detection;
+mod joining;
+mod operator;
+mod scale;
