@@ -7,14 +7,13 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::Instant;
 use kelpie_epoch::State;
 use kelpie_types::NodeId;
 
 use crate::draft::Draft;
 use crate::ledger::{Delta, Ledger};
 use crate::node::Node;
-use crate::quorum::majority;
+use crate::quorum::{Patience, majority};
 use crate::round::{Round, Setback};
 use crate::wire::{Answer, Sender, Wish};
 
@@ -26,8 +25,6 @@ const TURN: Duration = Duration::from_millis(300);
 /// Grows with the term, so that duels end however slow the drives are.
 const BACK_OFF_PER_TERM: Duration = Duration::from_millis(500);
 const BACK_OFF_TERMS_MAX: u64 = 8;
-/// How long a majority that has restarted waits for the other voters.
-const PATIENCE: Duration = Duration::from_secs(8);
 
 impl Node {
     fn is_voter(&self, ledger: &Ledger) -> bool {
@@ -59,8 +56,7 @@ impl Node {
 
     pub async fn chair(self: Rc<Self>) {
         let rt = &self.env.rt;
-        // The epoch in which a majority was first found willing but untrusted, and when.
-        let mut untrusted: Option<(u64, Instant)> = None;
+        let (mut epoch, mut patience) = (0, Patience::default());
         loop {
             let ledger = self.ledger();
             if !self.is_voter(&ledger) {
@@ -71,11 +67,11 @@ impl Node {
                 self.rest().await;
                 continue;
             }
-            untrusted = untrusted.filter(|&(number, _)| number == ledger.number);
-            let has_waited = untrusted.is_some_and(|(_, since)| rt.now() - since >= PATIENCE);
-            let start = rt.now();
+            if epoch != ledger.number {
+                (epoch, patience) = (ledger.number, Patience::default());
+            }
             let proposal = || self.agenda.borrow_mut().propose(&ledger, rt.now()).0;
-            match Round::new(&self).run(has_waited, proposal).await {
+            match Round::new(&self).run(&mut patience, proposal).await {
                 Ok(delta) => {
                     log_decision(&ledger, &delta);
                     self.advance([Rc::new(delta)]);
@@ -83,10 +79,8 @@ impl Node {
                 Err(_) if self.ledger().number > ledger.number => {}
                 Err(setback) => {
                     tracing::debug!(epoch = ledger.number, ?setback, "no decision");
-                    match setback {
-                        Setback::Untrusted => untrusted = untrusted.or(Some((ledger.number, start))),
-                        Setback::CutOff => self.agenda.borrow_mut().doubt_reports(),
-                        Setback::Beaten => {}
+                    if setback == Setback::CutOff {
+                        self.agenda.borrow_mut().doubt_reports();
                     }
                     let term = self.ballot.borrow().term;
                     self.stand_back(if setback == Setback::Beaten { term } else { 0 });

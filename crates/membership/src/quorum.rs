@@ -2,9 +2,16 @@
 //!
 //! Raft assumes that nobody forgets, so a round asks more than Raft's majority before it goes on.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kelpie_env::Instant;
 use kelpie_epoch::Identity;
-use kelpie_types::Life;
+use kelpie_types::{Life, NodeId};
 use serde::{Deserialize, Serialize};
+
+/// How long a majority that has restarted waits for each silent voter.
+const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
@@ -68,6 +75,23 @@ pub fn tally(votes: &[Vote]) -> Outcome {
         Outcome::Weak
     } else {
         Outcome::WeakAfterWaiting
+    }
+}
+
+/// Since when each seat of one epoch has been silent, over a candidate's successive rounds.
+#[derive(Default)]
+pub struct Patience(BTreeMap<NodeId, Instant>);
+
+impl Patience {
+    /// Notes a count of votes, and says whether every silent seat has had its time to come back.
+    pub fn note(&mut self, votes: &[(NodeId, Vote)], now: Instant) -> bool {
+        let mut silent: Vec<_> = votes.iter().filter(|(_, vote)| *vote == Vote::Silent).collect();
+        // The wait runs only while a majority answers. Until then, the power may just be coming back.
+        if votes.len() - silent.len() < majority(votes.len()) {
+            silent.clear();
+        }
+        self.0 = silent.iter().map(|&&(seat, _)| (seat, self.0.get(&seat).copied().unwrap_or(now))).collect();
+        !self.0.is_empty() && self.0.values().all(|&since| now - since >= PATIENCE)
     }
 }
 

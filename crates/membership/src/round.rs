@@ -13,7 +13,7 @@ use raft::eraftpb::Message;
 use crate::ballot::{self, Ballot, Group};
 use crate::ledger::{Delta, Ledger, Stamp};
 use crate::node::{CALL_LIMIT, Node};
-use crate::quorum::{Outcome, Standing, Vote, majority, tally};
+use crate::quorum::{Outcome, Patience, Standing, Vote, majority, tally};
 use crate::wire::{Answer, Ask};
 
 /// For calls that wait for a sync.
@@ -72,12 +72,15 @@ impl Round {
     }
 
     /// Gives the decision, which is an earlier round's proposal if there may have been one.
-    /// `has_waited` says that silent voters have had their time to come back.
-    pub async fn run(mut self, has_waited: bool, proposal: impl FnOnce() -> Delta) -> Result<Delta, Setback> {
+    pub async fn run(
+        mut self,
+        patience: &mut Patience,
+        proposal: impl FnOnce() -> Delta,
+    ) -> Result<Delta, Setback> {
         self.group.campaign();
         if !self.group.is_leader() {
-            self.canvass(CALL_LIMIT, has_waited).await?;
-            self.canvass(SYNC_LIMIT, has_waited).await?;
+            self.canvass(CALL_LIMIT, patience).await?;
+            self.canvass(SYNC_LIMIT, patience).await?;
         }
         if !self.group.is_leader() || !self.is_current() {
             return Err(Setback::Beaten);
@@ -142,7 +145,7 @@ impl Round {
     }
 
     /// Asks for pre-votes or votes. Raft is shown the answers only if they are enough by our rule.
-    async fn canvass(&mut self, limit: Duration, has_waited: bool) -> Result<(), Setback> {
+    async fn canvass(&mut self, limit: Duration, patience: &mut Patience) -> Result<(), Setback> {
         let mut calls: FuturesUnordered<_> = self.flush().await?.into_iter().collect();
         let me = &self.node.identity;
         for seat in &mut self.seats {
@@ -167,6 +170,8 @@ impl Round {
             }
         }
         let granting = self.granting();
+        let votes: Vec<_> = self.seats.iter().map(|seat| (seat.member.id, seat.vote)).collect();
+        let has_waited = patience.note(&votes, rt.now());
         let setback = match (self.outcome(), &self.electors) {
             (_, Some(electors)) => (*electors != granting).then_some(Setback::Beaten),
             (Outcome::Strong, None) => None,

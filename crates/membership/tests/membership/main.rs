@@ -1,5 +1,6 @@
 //! Whole clusters in the fake world. Every test also checks that no two epochs share a number.
 
+mod chaos;
 mod cluster;
 mod detection;
 mod joining;

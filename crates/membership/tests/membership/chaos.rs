@@ -1,0 +1,184 @@
+//! Random faults. `KELPIE_SEEDS` sets how many seeds each test runs.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kelpie_fake::{Conditions, DriveImage};
+use kelpie_membership::Request;
+
+use crate::cluster::{Cluster, secs};
+
+fn seeds() -> Range<u64> {
+    0..std::env::var("KELPIE_SEEDS").map_or(100, |count| count.parse().expect("KELPIE_SEEDS is a number"))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Weather {
+    /// Anybody may be silent, by any kind of partition. The victims are wiped, but not rolled back.
+    Silence,
+    /// Only the victims stay silent, and they are wiped and rolled back too. The rest restart promptly.
+    Forgetting,
+    /// Anybody may be silent or rolled back, which is more than agreement promises to withstand.
+    BeyondBudget,
+}
+
+struct Storm {
+    cluster: Cluster,
+    weather: Weather,
+    victims: Vec<usize>,
+    copies: Vec<DriveImage>,
+}
+
+impl Storm {
+    fn below(&self, bound: usize) -> usize {
+        self.cluster.world.random().below(bound as u64) as usize
+    }
+
+    fn anybody(&self) -> usize {
+        self.below(self.cluster.hosts.len())
+    }
+
+    fn victim(&self) -> usize {
+        self.victims[self.below(self.victims.len())]
+    }
+
+    fn may_fall_silent(&self) -> usize {
+        if self.weather == Weather::Forgetting { self.victim() } else { self.anybody() }
+    }
+
+    /// Keeps epochs coming, so that faults land in the middle of rounds.
+    fn give_an_order(&self) {
+        let (index, rate) = (self.anybody(), self.below(1000) as u64);
+        if let (Some(process), Some(Ok(()))) =
+            (self.cluster.machine(index).process(), self.cluster.outcome(index))
+        {
+            let membership = self.cluster.membership(index);
+            drop(process.spawn(async move { membership.request(Request::ScrubRate(Some(rate))).await }));
+        }
+    }
+
+    fn partition(&self) {
+        let (cluster, count) = (&self.cluster, self.cluster.hosts.len());
+        // Nodes on side 2 are bridges, which reach both of the others.
+        let (kinds, one_way) = (2 + self.below(2), self.below(3) == 0);
+        let mut sides: Vec<_> = (0..count).map(|_| self.below(kinds)).collect();
+        if self.weather == Weather::Forgetting {
+            let victims = self.below(2);
+            sides =
+                (0..count).map(|it| if self.victims.contains(&it) { victims } else { 1 - victims }).collect();
+        }
+        for (from, to) in (0..count).flat_map(|from| (0..count).map(move |to| (from, to))) {
+            if (sides[from], sides[to]) == (0, 1) || (!one_way && (sides[from], sides[to]) == (1, 0)) {
+                cluster.world.cut_one_way(cluster.machine(from), cluster.machine(to));
+            }
+        }
+    }
+
+    fn strike(&mut self) {
+        let (anybody, victim, silent) = (self.anybody(), self.victim(), self.may_fall_silent());
+        match self.below(13) {
+            0 => self.cluster.machine(silent).power_cut(),
+            1 => self.cluster.machine(silent).process().iter().for_each(|process| process.pause()),
+            2 => self.revive(),
+            3 | 4 => self.cluster.start(anybody),
+            5 => {
+                self.cluster.hosts.iter().for_each(|host| host.machine.power_cut());
+                self.cluster.start_all();
+            }
+            6 if self.weather != Weather::BeyondBudget => {
+                self.cluster.machine(victim).kill();
+                self.cluster.machine(victim).drive().wipe();
+                self.cluster.start(victim);
+            }
+            6..=8 if self.weather != Weather::Silence => {
+                self.cluster.machine(silent).kill();
+                self.cluster.machine(silent).drive().restore(&self.copies[silent], self.below(4) > 0);
+                self.cluster.start(silent);
+            }
+            9 => self.copies[silent] = self.cluster.machine(silent).drive().copy(),
+            10 => self.partition(),
+            11 => self.cluster.world.heal(),
+            _ => self.cluster.machine(anybody).set_drift(self.below(100_000) as i64 - 50_000),
+        }
+    }
+
+    fn revive(&mut self) {
+        for index in 0..self.cluster.hosts.len() {
+            match self.cluster.machine(index).process() {
+                Some(process) => process.resume(),
+                None => self.cluster.start(index),
+            }
+        }
+    }
+}
+
+fn weather_out(seed: u64, weather: Weather) {
+    let count = [3, 4, 5, 5, 6, 7, 12][seed as usize % 7];
+    let mut cluster = Cluster::formed(seed, count);
+    cluster.forks_allowed = weather == Weather::BeyondBudget;
+    let addresses: Vec<_> = cluster.hosts.iter().map(|host| host.machine.address()).collect();
+    for host in &mut cluster.hosts {
+        (host.config.bootstrap, host.config.join) = (false, addresses.clone());
+        host.config.repair_after = secs(10);
+        host.machine
+            .drive()
+            .set_latency(Duration::ZERO..=Duration::from_millis([1, 20, 200][seed as usize % 3]));
+    }
+    let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new() };
+    for _ in 0..3 {
+        storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
+        storm.victims = storm.cluster.voters()[..if count < 5 { 1 } else { 2 }].to_vec();
+        storm.cluster.world.set_conditions(Conditions::faulty([0.0, 0.01, 0.05][storm.below(3)]));
+        for _ in 0..40 {
+            storm.give_an_order();
+            let longest = [20, 200, 2000, 6000][storm.below(4)];
+            storm.cluster.run_for(Duration::from_millis(storm.below(longest) as u64));
+            storm.strike();
+        }
+        storm.cluster.world.heal();
+        storm.cluster.world.set_conditions(Conditions::default());
+        storm.revive();
+        storm.cluster.settle(secs(45));
+        storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());
+        assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");
+    }
+}
+
+#[test]
+fn no_amount_of_silence_gives_two_epochs_one_number() {
+    seeds().for_each(|seed| weather_out(seed, Weather::Silence));
+}
+
+#[test]
+fn two_voters_may_forget_anything() {
+    seeds().for_each(|seed| weather_out(seed, Weather::Forgetting));
+}
+
+#[test]
+fn the_cluster_converges_even_if_everybody_forgets() {
+    seeds().for_each(|seed| weather_out(seed, Weather::BeyondBudget));
+}
+
+/// Three voters decide an epoch, two of them forget it, and the third is slow to be heard.
+#[test]
+fn rolled_back_voters_wait_for_the_one_that_remembers() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::formed(seed, 5);
+        cluster.run_for(secs(1));
+        let [a, b, c, d, e] = cluster.voters()[..] else { panic!("there are five voters") };
+        let copies = [a, b].map(|index| cluster.machine(index).drive().copy());
+        [d, e].iter().for_each(|&index| cluster.machine(index).set_isolated(true));
+        assert_eq!(cluster.request(a, Request::ScrubRate(Some(7))), Ok(()));
+        cluster.machine(c).set_isolated(true);
+        for (index, copy) in [a, b].into_iter().zip(copies) {
+            cluster.machine(index).kill();
+            cluster.machine(index).drive().restore(&copy, true);
+            cluster.start(index);
+        }
+        [d, e].iter().for_each(|&index| cluster.machine(index).set_isolated(false));
+        cluster.run_for(secs(7));
+        cluster.world.heal();
+        cluster.settle(secs(10));
+        assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
+    }
+}
