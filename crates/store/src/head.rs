@@ -1,0 +1,54 @@
+//! The store's format version, and where its log starts.
+//!
+//! Nothing can be found without it, so it is kept in every sector of two files. Old and new values may
+//! be mixed after a crash. Either is good, since the log is only trimmed when both files are written.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::{ALIGNMENT, File, FileError, Folder};
+use kelpie_types::crc32c;
+
+use crate::OpenError;
+
+/// Every format must keep the first 24 bytes' layout, so that older releases can tell it from damage.
+const FORMAT: u32 = 1;
+const MAGIC: &[u8; 8] = b"kelpieST";
+const SECTOR: usize = 512;
+
+pub struct Head([Rc<dyn File>; 2]);
+
+impl Head {
+    /// Also gives the log's first page, unless the store is new or nothing of its head is left.
+    pub async fn open(folder: &dyn Folder) -> Result<(Self, Option<u64>), OpenError> {
+        let files = [folder.open("store-head-a").await?, folder.open("store-head-b").await?];
+        let reads = [files[0].read(0, ALIGNMENT).await, files[1].read(0, ALIGNMENT).await];
+        let sectors = reads.iter().flatten().flat_map(|page| page.chunks(SECTOR));
+        match (sectors.filter_map(decode).max(), reads) {
+            (Some((found, _)), _) if found > FORMAT => {
+                Err(OpenError::NewerFormat { found, supported: FORMAT })
+            }
+            // A drive that answers no read at all may just be unplugged: don't take it for empty.
+            (None, [Err(error), Err(_)]) => Err(error.into()),
+            (newest, _) => Ok((Self(files), newest.map(|(_, start)| start))),
+        }
+    }
+
+    pub async fn write(&self, start: u64) -> Result<(), FileError> {
+        let mut sector = [&MAGIC[..], &FORMAT.to_le_bytes(), &start.to_le_bytes()].concat();
+        sector.extend(crc32c(&sector).to_le_bytes());
+        sector.resize(SECTOR, 0);
+        let page = Bytes::from(sector.repeat(ALIGNMENT / SECTOR));
+        for file in &self.0 {
+            file.write_synced(0, vec![page.clone()]).await?;
+        }
+        Ok(())
+    }
+}
+
+fn decode(sector: &[u8]) -> Option<(u32, u64)> {
+    let (format, rest) = sector.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (start, rest) = rest.split_first_chunk()?;
+    let intact = *rest.first_chunk()? == crc32c(&sector[..20]).to_le_bytes();
+    intact.then_some((u32::from_le_bytes(*format), u64::from_le_bytes(*start)))
+}

@@ -1,0 +1,107 @@
+//! A holder's copies of objects, on its local drive. `docs/objects.md` says what a copy is.
+//!
+//! There are two kinds of space. **Data pages** hold blocks, and the bases of large block maps. They
+//! are never overwritten while anything durable names them. The **log**, kept twice, says what is
+//! where: each copy has one *state* record, followed by *deltas*. Memory holds a row for each copy,
+//! the deltas since its state, and a cache of block maps.
+//!
+//! One task, the writer, makes every change, a batch at a time: data pages, fsync, log, fsync, and
+//! only then memory. Reads go on beside it. There is no separate checkpoint: the writer now and then
+//! restates every copy at the log's end, a few in each batch, and drops what lies before.
+//!
+//! `journal/store-layout.md` has the reasons and the figures.
+
+mod batch;
+mod breath;
+mod head;
+mod index;
+mod log;
+mod map;
+mod maps;
+mod open;
+mod pages;
+mod read;
+mod record;
+mod rules;
+mod shared;
+mod space;
+mod spare;
+mod store;
+mod table;
+mod upkeep;
+mod watch;
+mod writer;
+
+use kelpie_env::FileError;
+use kelpie_types::{Block, Coverage, ObjectId, Position};
+use serde::{Deserialize, Serialize};
+
+pub use store::{Store, Transfer};
+
+/// What is known of a copy without reading the drive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyInfo {
+    pub object: ObjectId,
+    pub coverage: Coverage,
+    /// Whether it has a block that is known to be damaged.
+    pub damaged: bool,
+    /// The highest `as_of` of a retain that was applied, or zero. A crash may set it back.
+    pub retained: Position,
+}
+
+/// Which room a merge may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Space {
+    Normal,
+    /// Also a few MiB that are kept back, so that trims and deletes go on when the drive is full.
+    Reserve,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum WriteError {
+    #[error("the drive is full")]
+    Full,
+    #[error("the copy was removed or forgotten meanwhile")]
+    Interrupted,
+    #[error("a block has a bad checksum, index or floor")]
+    Invalid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ReadError {
+    #[error("there is no copy of the object here")]
+    Unknown,
+    #[error("the copy hasn't reached that version")]
+    Behind,
+    #[error("a block has been replaced or discarded since that version")]
+    Gone,
+    #[error("a block failed its checksum")]
+    Damaged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error("the store has format {found}, and this release reads only up to {supported}: upgrade Kelpie")]
+    NewerFormat { found: u32, supported: u32 },
+    #[error("the store can't be opened: {0}")]
+    Drive(#[from] FileError),
+}
+
+/// One step of reading a copy out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Export {
+    /// As of the start of this step.
+    pub coverage: Coverage,
+    pub blocks: Vec<Block>,
+    /// Where the next step starts, unless this was the last.
+    pub next: Option<(u16, Position)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub objects: u64,
+    /// Live blocks and block maps.
+    pub used_bytes: u64,
+    /// What ordinary merges can still take.
+    pub free_bytes: u64,
+}

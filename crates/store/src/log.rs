@@ -1,0 +1,295 @@
+//! The log of records, kept twice.
+//!
+//! A commit takes whole pages, so a torn write can't harm an earlier one. Each page has its own
+//! checksum, and is good if either mirror has it. The log ends before the first commit that lacks a page.
+//!
+//! A page is: checksum (4), the previous page's checksum (4), bytes used (2), whether it ends its
+//! commit (1), zero (1), payload.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join;
+use kelpie_env::{FileError, Folder, Rt};
+use kelpie_types::{BLOCK_SIZE, crc32c};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::OpenError;
+use crate::breath::Breath;
+use crate::head::Head;
+use crate::pages::{Full, MIB, Pages, Run};
+
+const HEADER: usize = 12;
+/// Bytes of records that a page holds.
+pub const PAYLOAD: u64 = (BLOCK_SIZE - HEADER) as u64;
+const PAGES_PER_FILE: u64 = 256 * MIB;
+/// Taken ahead of need, so that removals can be logged on a drive that something else has filled.
+const HEADROOM: u64 = MIB / 4;
+/// An answer waits only for the first mirror's fsync. The second is synced once in this many pages.
+const MIRROR_LAG_MAX: u64 = 64;
+
+/// Where a record is. The address counts payload bytes, used or not, since the store was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub address: u64,
+    pub length: u32,
+}
+
+impl Location {
+    pub fn pages(self) -> std::ops::Range<u64> {
+        self.address / PAYLOAD..(self.address + u64::from(self.length)).div_ceil(PAYLOAD)
+    }
+}
+
+struct Page {
+    checksum: u32,
+    previous: u32,
+    last: bool,
+    payload: Bytes,
+}
+
+impl Page {
+    fn encode(number: u64, previous: u32, last: bool, payload: &[u8]) -> (u32, Bytes) {
+        let mut page = Vec::with_capacity(BLOCK_SIZE);
+        page.extend([0; 4]);
+        page.extend(previous.to_le_bytes());
+        page.extend((payload.len() as u16).to_le_bytes());
+        page.extend([u8::from(last), 0]);
+        page.extend(payload);
+        let checksum = Self::checksum(number, &page);
+        page[..4].copy_from_slice(&checksum.to_le_bytes());
+        page.resize(BLOCK_SIZE, 0);
+        (checksum, page.into())
+    }
+
+    fn decode(number: u64, page: &Bytes) -> Option<Self> {
+        let word = |at: usize| u32::from_le_bytes([page[at], page[at + 1], page[at + 2], page[at + 3]]);
+        let end = HEADER + usize::from(word(8) as u16);
+        (end > HEADER && word(0) == Self::checksum(number, page.get(..end)?)).then(|| Self {
+            checksum: word(0),
+            previous: word(4),
+            last: page[10] == 1,
+            payload: page.slice(HEADER..end),
+        })
+    }
+
+    fn checksum(number: u64, used: &[u8]) -> u32 {
+        crc32c(&used[4..]) ^ xxh3_64(&number.to_le_bytes()) as u32
+    }
+}
+
+pub struct Log {
+    rt: Rt,
+    head: Head,
+    mirrors: [Pages; 2],
+    start: Cell<u64>,
+    end: Cell<u64>,
+    reserved_end: Cell<u64>,
+    mirrored_end: Cell<u64>,
+    last_checksum: Cell<u32>,
+    /// The last page found bad in either mirror.
+    flaw: Cell<Option<u64>>,
+}
+
+impl Log {
+    /// Must be followed by [`replay`](Self::replay).
+    pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<Self, OpenError> {
+        let (head, start) = Head::open(&*folder).await?;
+        let mirrors = [
+            Pages::open(rt.clone(), folder.clone(), "store-log-a-", PAGES_PER_FILE).await?,
+            Pages::open(rt.clone(), folder.clone(), "store-log-b-", PAGES_PER_FILE).await?,
+        ];
+        match head.write(start.unwrap_or(0)).await {
+            // Only a head that is damaged needs new room, and its twin will do for now.
+            Err(FileError::Full) if start.is_some() => {}
+            result => result?,
+        }
+        folder.sync().await?;
+        let start = Cell::new(start.unwrap_or(0));
+        Ok(Self {
+            rt,
+            head,
+            mirrors,
+            end: start.clone(),
+            reserved_end: start.clone(),
+            mirrored_end: start.clone(),
+            start,
+            last_checksum: Cell::new(0),
+            flaw: Cell::new(None),
+        })
+    }
+
+    /// Hands each whole commit and its address to `apply`, until that refuses one. Then mends each
+    /// mirror from the other, cuts off the rest, and makes it all durable.
+    pub async fn replay(&self, mut apply: impl AsyncFnMut(u64, &[u8]) -> bool) -> Result<(), OpenError> {
+        let (mut next, mut previous, mut commit) = (self.start.get(), None, Vec::new());
+        let mut more = true;
+        while more {
+            let numbers: Vec<u64> = (next..next + (next - self.start.get()).clamp(16, 4 * MIB)).collect();
+            let (first, second) = join(self.mirrors[0].read(&numbers), self.mirrors[1].read(&numbers)).await;
+            let mut mends = [Vec::new(), Vec::new()];
+            for (first, second) in first.iter().zip(&second) {
+                let follows = |page: &Page| previous.is_none_or(|previous| page.previous == previous);
+                let decode = |bytes| Page::decode(next, bytes).filter(follows).map(|page| (page, bytes));
+                let Some((page, good)) = decode(first).or_else(|| decode(second)) else {
+                    more = false;
+                    break;
+                };
+                for (mends, bytes) in mends.iter_mut().zip([first, second]) {
+                    if bytes != good {
+                        mends.push((next, good.clone()));
+                    }
+                }
+                commit.extend_from_slice(&page.payload);
+                (next, previous) = (next + 1, Some(page.checksum));
+                if page.last {
+                    more = apply(self.end.get() * PAYLOAD, &commit).await;
+                    if !more {
+                        break;
+                    }
+                    commit.clear();
+                    self.end.set(next);
+                    self.last_checksum.set(page.checksum);
+                }
+            }
+            for (mirror, mends) in self.mirrors.iter().zip(mends) {
+                if mirror.write(&mends).await.is_err() {
+                    self.flaw.set(Some(next - 1));
+                }
+            }
+        }
+        for mirror in &self.mirrors {
+            // Pages of a torn commit must not be taken for the sequel of a later one.
+            mirror.drop_from(self.end.get()).await.map_err(|Full| FileError::Full)?;
+            mirror.drop_before(self.start.get()).await.ok();
+        }
+        self.reserved_end.set(self.end.get());
+        self.sync().await;
+        self.top_up().await;
+        Ok(())
+    }
+
+    /// The pages in use.
+    pub fn extent(&self) -> Run {
+        Run::between(self.start.get(), self.end.get())
+    }
+
+    /// Whether a page in use is known to be bad in a mirror.
+    pub fn is_flawed(&self) -> bool {
+        self.flaw.get() >= Some(self.start.get())
+    }
+
+    /// The records at `locations`, but for those that both mirrors have lost.
+    pub async fn fetch(&self, locations: &[Location]) -> Vec<Option<Bytes>> {
+        let mut numbers: Vec<u64> = locations.iter().flat_map(|location| location.pages()).collect();
+        numbers.sort_unstable();
+        numbers.dedup();
+        let mut pages = self.read(0, &numbers).await;
+        for (page, &number) in pages.iter_mut().zip(&numbers).filter(|(page, _)| page.is_none()) {
+            *page = self.read(1, &[number]).await.remove(0);
+        }
+        let assemble = |location: &Location| {
+            let first = numbers.partition_point(|&number| number < location.pages().start);
+            let (mut skip, length) = ((location.address % PAYLOAD) as usize, location.length as usize);
+            let mut record = Vec::with_capacity(length);
+            for page in &pages[first..first + location.pages().count()] {
+                let rest = page.as_ref()?.get(std::mem::take(&mut skip)..)?;
+                record.extend_from_slice(&rest[..rest.len().min(length - record.len())]);
+            }
+            Some(record.into())
+        };
+        locations.iter().map(assemble).collect()
+    }
+
+    /// Looks for flaws in the second mirror, which [`fetch`](Self::fetch) seldom reads.
+    pub async fn inspect(&self, location: Location) {
+        self.read(1, &location.pages().collect::<Vec<_>>()).await;
+    }
+
+    async fn read(&self, mirror: usize, numbers: &[u64]) -> Vec<Option<Bytes>> {
+        let pages = self.mirrors[mirror].read(numbers).await;
+        let payload = |(&number, bytes)| {
+            let page = Page::decode(number, bytes);
+            if page.is_none() {
+                self.flaw.set(self.flaw.get().max(Some(number)));
+            }
+            page.map(|page| page.payload)
+        };
+        numbers.iter().zip(&pages).map(payload).collect()
+    }
+
+    /// Restores the headroom, and says whether the drive had room for that.
+    pub async fn top_up(&self) -> bool {
+        self.make_room((HEADROOM * PAYLOAD) as usize).await.is_ok()
+    }
+
+    /// Takes space for a commit of `length` bytes.
+    pub async fn make_room(&self, length: usize) -> Result<(), Full> {
+        let needed = self.end.get() + (length as u64).div_ceil(PAYLOAD);
+        if needed <= self.reserved_end.get() {
+            return Ok(());
+        }
+        let ahead = (self.extent().length / 4).clamp(HEADROOM, 4 * MIB);
+        for end in [needed + ahead, needed] {
+            let run = Run::between(self.reserved_end.get(), end);
+            if self.mirrors[0].reserve(run).await.is_ok() && self.mirrors[1].reserve(run).await.is_ok() {
+                self.reserved_end.set(end);
+                return Ok(());
+            }
+        }
+        Err(Full)
+    }
+
+    /// Writes a commit that room has been made for, and returns its address.
+    pub async fn append(&self, commit: &[u8], sync: bool) -> u64 {
+        let (first, mut pages, mut breath) = (self.end.get(), Vec::new(), Breath::default());
+        let end = first + (commit.len() as u64).div_ceil(PAYLOAD);
+        for (number, payload) in (first..).zip(commit.chunks(PAYLOAD as usize)) {
+            let (checksum, page) = Page::encode(number, self.last_checksum.get(), number + 1 == end, payload);
+            self.last_checksum.set(checksum);
+            pages.push((number, page));
+            breath.spend(2_000).await;
+        }
+        let sync_second = sync && end - self.mirrored_end.get() >= MIRROR_LAG_MAX;
+        let write = async |mirror: &Pages, sync: bool| {
+            // A copy-on-write file system can be full even where space was taken. Part of the commit
+            // may be on the drive by then, so there is no way but forward.
+            while mirror.write(&pages).await.is_err() {
+                self.rt.sleep(Duration::from_secs(1)).await;
+            }
+            if sync {
+                mirror.sync().await;
+            }
+        };
+        join(write(&self.mirrors[0], sync), write(&self.mirrors[1], sync_second)).await;
+        self.end.set(end);
+        if sync_second {
+            self.mirrored_end.set(end);
+        }
+        first * PAYLOAD
+    }
+
+    /// Whether both mirrors are durable.
+    pub fn is_synced(&self) -> bool {
+        self.mirrored_end.get() == self.end.get()
+    }
+
+    pub async fn sync(&self) {
+        join(self.mirrors[0].sync(), self.mirrors[1].sync()).await;
+        self.mirrored_end.set(self.end.get());
+    }
+
+    /// Drops the pages before `start`, where a commit begins.
+    pub async fn trim(&self, start: u64) -> Result<(), Full> {
+        self.sync().await;
+        match self.head.write(start).await {
+            Ok(()) => self.start.set(start),
+            Err(FileError::Full) => return Err(Full),
+            Err(error) => self.rt.halt(&format!("a write of the store's head failed: {error}")).await,
+        }
+        self.mirrors[0].drop_before(start).await?;
+        self.mirrors[1].drop_before(start).await
+    }
+}

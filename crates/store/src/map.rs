@@ -1,0 +1,148 @@
+//! A copy's block map, edits to it, and their encoding.
+//!
+//! A map is a slice of entries sorted by index and position. An edit is an entry too: it takes the place
+//! of any with the same index and position. Encoded lists of edits can be laid end to end.
+
+use kelpie_types::{Position, codec};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    // Of two blocks with the same index and position, the later kind here wins.
+    Damaged,
+    Data,
+    Discarded,
+    /// Only in edits: there is no such entry any more.
+    Dropped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub index: u16,
+    pub position: Position,
+    pub floor: Position,
+    pub kind: Kind,
+    /// Zero unless the kind is `Data`, like the checksum.
+    pub page: u64,
+    pub checksum: u32,
+}
+
+impl Entry {
+    const ZERO: Self = Self {
+        index: 0,
+        position: Position::ZERO,
+        floor: Position::ZERO,
+        kind: Kind::Dropped,
+        page: 0,
+        checksum: 0,
+    };
+
+    pub fn key(&self) -> (u16, Position) {
+        (self.index, self.position)
+    }
+
+    /// The same write, without its bytes.
+    pub fn emptied(self, kind: Kind) -> Self {
+        Self { kind, page: 0, checksum: 0, ..self }
+    }
+}
+
+/// Where the entries for one index are.
+pub fn range_of(map: &[Entry], index: u16) -> std::ops::Range<usize> {
+    // A full object without snapshots has each entry at its own index: that saves ten cache misses.
+    let at = usize::from(index);
+    let is_first = at < map.len() && map[at].index == index && (at == 0 || map[at - 1].index < index);
+    let start = if is_first { at } else { map.partition_point(|entry| entry.index < index) };
+    start..start + map[start..].iter().take_while(|entry| entry.index == index).count()
+}
+
+pub fn find(map: &[Entry], key: (u16, Position)) -> Option<&Entry> {
+    map.binary_search_by_key(&key, Entry::key).ok().map(|at| &map[at])
+}
+
+/// Applies edits, which are in the order that they were made.
+pub fn apply(map: &mut Vec<Entry>, mut edits: Vec<Entry>) {
+    edits.sort_by_key(Entry::key);
+    let mut versions = Vec::new();
+    // Overwrites are done in place. From the first edit that changes the length, the map is built anew,
+    // and this holds the new map so far and how much of the old one that accounts for.
+    let mut rebuilt: Option<(Vec<Entry>, usize)> = None;
+    for group in edits.chunk_by(|a, b| a.index == b.index) {
+        let range = range_of(map, group[0].index);
+        versions.clear();
+        versions.extend_from_slice(&map[range.clone()]);
+        for edit in group {
+            match (versions.binary_search_by_key(&edit.position, |entry| entry.position), edit.kind) {
+                (Ok(at), Kind::Dropped) => drop(versions.remove(at)),
+                (Err(_), Kind::Dropped) => {}
+                (Ok(at), _) => versions[at] = *edit,
+                (Err(at), _) => versions.insert(at, *edit),
+            }
+        }
+        if rebuilt.is_none() && versions.len() == range.len() {
+            map[range].copy_from_slice(&versions);
+            continue;
+        }
+        let (new, done) = rebuilt.get_or_insert_with(|| (Vec::with_capacity(map.len() + edits.len()), 0));
+        new.extend_from_slice(&map[*done..range.start]);
+        new.extend_from_slice(&versions);
+        *done = range.end;
+    }
+    if let Some((mut new, done)) = rebuilt {
+        new.extend_from_slice(&map[done..]);
+        new.shrink_to_fit();
+        *map = new;
+    }
+}
+
+/// Appends a list of edits, sorted by index. Each number is stored as its difference from the one
+/// before, so that a block written in sequence takes 8 bytes.
+pub fn encode(edits: &[Entry], out: &mut Vec<u8>) {
+    const INFALLIBLE: &str = "numbers have a size";
+    let difference = |new: u64, old: &mut u64| new.wrapping_sub(std::mem::replace(old, new)) as i64;
+    let mut last = Entry::ZERO;
+    postcard::to_io(&edits.len(), &mut *out).expect(INFALLIBLE);
+    for edit in edits {
+        let step = edit.index - std::mem::replace(&mut last.index, edit.index);
+        let position = difference(edit.position.0, &mut last.position.0);
+        let floor = difference(edit.floor.0, &mut last.floor.0);
+        postcard::to_io(&(step << 2 | edit.kind as u16, position, floor), &mut *out).expect(INFALLIBLE);
+        if edit.kind == Kind::Data {
+            postcard::to_io(&difference(edit.page, &mut last.page), &mut *out).expect(INFALLIBLE);
+            out.extend(edit.checksum.to_le_bytes());
+        }
+    }
+}
+
+/// Decodes one list of edits onto the end of `out`, and returns what follows it.
+pub fn decode_list<'a>(bytes: &'a [u8], out: &mut Vec<Entry>) -> Option<&'a [u8]> {
+    let (count, mut bytes) = codec::decode_prefix::<usize>(bytes).ok()?;
+    out.reserve(count.min(bytes.len()));
+    let mut last = Entry::ZERO;
+    for _ in 0..count {
+        let (tag, position, floor): (u16, i64, i64);
+        ((tag, position, floor), bytes) = codec::decode_prefix(bytes).ok()?;
+        last.index = last.index.checked_add(tag >> 2)?;
+        last.position.0 = last.position.0.wrapping_add_signed(position);
+        last.floor.0 = last.floor.0.wrapping_add_signed(floor);
+        last.kind = [Kind::Damaged, Kind::Data, Kind::Discarded, Kind::Dropped][usize::from(tag & 3)];
+        if last.kind == Kind::Data {
+            let (page, rest) = codec::decode_prefix(bytes).ok()?;
+            let (checksum, rest) = rest.split_first_chunk()?;
+            last.page = last.page.wrapping_add_signed(page);
+            (last.checksum, bytes) = (u32::from_le_bytes(*checksum), rest);
+            out.push(last);
+        } else {
+            out.push(last.emptied(last.kind));
+        }
+    }
+    Some(bytes)
+}
+
+/// Decodes lists of edits that lie end to end.
+pub fn decode(mut bytes: &[u8]) -> Option<Vec<Entry>> {
+    let mut edits = Vec::new();
+    while !bytes.is_empty() {
+        bytes = decode_list(bytes, &mut edits)?;
+    }
+    Some(edits)
+}

@@ -1,0 +1,250 @@
+//! A sparse array of 4 KiB pages, spread over as many files as it needs.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use kelpie_env::{File, FileError, Folder, Rt};
+use kelpie_types::BLOCK_SIZE;
+use serde::{Deserialize, Serialize};
+
+use crate::breath::Breath;
+
+pub const PAGE: u64 = BLOCK_SIZE as u64;
+/// Pages in a MiB.
+pub const MIB: u64 = (1 << 20) / PAGE;
+/// The largest single read or write. Longer ones would keep guests' reads waiting in the drive.
+const TRANSFER_MAX: u64 = MIB;
+/// Reading this many unwanted pages costs less than a second operation.
+const GAP_MAX: u64 = 8;
+const IN_FLIGHT_MAX: usize = 32;
+
+/// Consecutive pages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Run {
+    pub start: u64,
+    pub length: u64,
+}
+
+impl Run {
+    pub fn between(start: u64, end: u64) -> Self {
+        Self { start, length: end - start }
+    }
+
+    pub fn end(self) -> u64 {
+        self.start + self.length
+    }
+
+    pub fn pages(self) -> std::ops::Range<u64> {
+        self.start..self.end()
+    }
+
+    /// Cuts it at every multiple of `size`.
+    pub fn split(mut self, size: u64) -> impl Iterator<Item = Run> {
+        std::iter::from_fn(move || {
+            let piece = Run { start: self.start, length: self.length.min(size - self.start % size) };
+            self = Run::between(piece.end(), self.end());
+            (piece.length > 0).then_some(piece)
+        })
+    }
+
+    /// Adds it to a list, joined to the last one if they touch.
+    pub fn append_to(self, runs: &mut Vec<Run>) {
+        match runs.last_mut() {
+            Some(last) if last.end() == self.start => last.length += self.length,
+            _ => runs.push(self),
+        }
+    }
+}
+
+/// The one failure of a write that the node outlives.
+#[derive(Clone, Copy, Debug)]
+pub struct Full;
+
+pub struct Pages {
+    rt: Rt,
+    folder: Rc<dyn Folder>,
+    prefix: &'static str,
+    pages_per_file: u64,
+    files: RefCell<BTreeMap<u64, Rc<dyn File>>>,
+    unsynced: RefCell<BTreeSet<u64>>,
+}
+
+impl Pages {
+    pub async fn open(
+        rt: Rt,
+        folder: Rc<dyn Folder>,
+        prefix: &'static str,
+        pages_per_file: u64,
+    ) -> Result<Self, FileError> {
+        let mut files = BTreeMap::new();
+        for name in folder.list().await? {
+            if let Some(number) = name.strip_prefix(prefix).and_then(|number| number.parse::<u64>().ok())
+                && name == format!("{prefix}{number}")
+            {
+                files.insert(number, folder.open(&name).await?);
+            }
+        }
+        // A process that was killed may have left writes that no fsync has covered.
+        let unsynced = RefCell::new(files.keys().copied().collect());
+        Ok(Self { rt, folder, prefix, pages_per_file, files: RefCell::new(files), unsynced })
+    }
+
+    /// The given pages, in the given order, in few reads. One that is missing or unreadable comes back
+    /// as zeros, for its checksum to reject.
+    pub async fn read(&self, pages: &[u64]) -> Vec<Bytes> {
+        if let [page] = *pages {
+            return vec![self.read_run(Run { start: page, length: 1 }).await];
+        }
+        let mut sorted = pages.to_vec();
+        sorted.sort_unstable();
+        let mut runs: Vec<Run> = Vec::new();
+        for page in sorted {
+            match runs.last_mut() {
+                Some(run)
+                    if page <= run.end() + GAP_MAX
+                        && page - run.start < TRANSFER_MAX
+                        && page / self.pages_per_file == run.start / self.pages_per_file =>
+                {
+                    run.length = page + 1 - run.start
+                }
+                _ => runs.push(Run { start: page, length: 1 }),
+            }
+        }
+        let reads = stream::iter(&runs).map(|&run| self.read_run(run));
+        let contents: Vec<Bytes> = reads.buffered(IN_FLIGHT_MAX).collect().await;
+        let slice = |&page: &u64| {
+            let at = runs.partition_point(|run| run.end() <= page);
+            let offset = ((page - runs[at].start) * PAGE) as usize;
+            contents[at].slice(offset..offset + BLOCK_SIZE)
+        };
+        pages.iter().map(slice).collect()
+    }
+
+    async fn read_run(&self, run: Run) -> Bytes {
+        let length = (run.length * PAGE) as usize;
+        let file = self.files.borrow().get(&(run.start / self.pages_per_file)).cloned();
+        let Some(file) = file else { return vec![0; length].into() };
+        match file.read(self.offset(run.start), length).await {
+            Ok(bytes) => return bytes,
+            Err(error) => tracing::warn!(%error, file = self.prefix, page = run.start, "a read failed"),
+        }
+        // One bad sector shouldn't condemn its neighbours.
+        let mut salvaged = vec![0; length];
+        for (page, into) in run.pages().zip(salvaged.chunks_mut(BLOCK_SIZE)) {
+            if let Ok(bytes) = file.read(self.offset(page), BLOCK_SIZE).await {
+                into.copy_from_slice(&bytes);
+            }
+        }
+        salvaged.into()
+    }
+
+    /// Writes pages, joining neighbours in the list that are neighbours on the drive.
+    pub async fn write(&self, pages: &[(u64, Bytes)]) -> Result<(), Full> {
+        let (mut in_flight, mut outcome, mut breath) = (VecDeque::new(), Ok(()), Breath::default());
+        let runs = pages.chunk_by(|a, b| a.0 + 1 == b.0 && b.0 % self.pages_per_file != 0);
+        for piece in runs.flat_map(|run| run.chunks(TRANSFER_MAX as usize)) {
+            if in_flight.len() == IN_FLIGHT_MAX
+                && let Some(oldest) = in_flight.pop_front()
+            {
+                outcome = outcome.and(self.check(oldest.await).await);
+            }
+            let parts = piece.iter().map(|(_, bytes)| bytes.clone()).collect();
+            match self.file_to_change(piece[0].0).await {
+                Ok(file) => in_flight.push_back(file.write(self.offset(piece[0].0), parts)),
+                Err(full) => outcome = Err(full),
+            }
+            breath.spend(10_000 + 500 * piece.len()).await;
+        }
+        // Even after a failure: a write still under way must not land on a page's next owner.
+        for write in in_flight {
+            outcome = outcome.and(self.check(write.await).await);
+        }
+        outcome
+    }
+
+    pub async fn sync(&self) {
+        let unsynced = self.unsynced.take();
+        let syncs: Vec<_> =
+            unsynced.iter().filter_map(|number| Some(self.files.borrow().get(number)?.sync())).collect();
+        for result in join_all(syncs).await {
+            // Even for want of room: the kernel may have dropped the pages, and would not say so again.
+            if let Err(error) = result {
+                self.rt.halt(&format!("an fsync of {}* failed: {error}", self.prefix)).await
+            }
+        }
+    }
+
+    pub async fn reserve(&self, run: Run) -> Result<(), Full> {
+        for piece in run.split(self.pages_per_file) {
+            let file = self.file_to_change(piece.start).await?;
+            self.check(file.reserve(self.offset(piece.start), piece.length * PAGE).await).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn punch(&self, run: Run) -> Result<(), Full> {
+        for piece in run.split(self.pages_per_file) {
+            let number = piece.start / self.pages_per_file;
+            let Some(file) = self.files.borrow().get(&number).cloned() else { continue };
+            self.unsynced.borrow_mut().insert(number);
+            self.check(file.punch(self.offset(piece.start), piece.length * PAGE).await).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives back every page before `start`.
+    pub async fn drop_before(&self, start: u64) -> Result<(), Full> {
+        let first = start / self.pages_per_file;
+        self.remove_files(|number| number < first).await?;
+        self.punch(Run::between(first * self.pages_per_file, start)).await
+    }
+
+    /// Gives back every page from `end` on.
+    pub async fn drop_from(&self, end: u64) -> Result<(), Full> {
+        let last = end / self.pages_per_file;
+        self.remove_files(|number| number > last).await?;
+        let file = self.files.borrow().get(&last).cloned();
+        if let Some(file) = file.filter(|file| file.size() > self.offset(end)) {
+            self.unsynced.borrow_mut().insert(last);
+            self.check(file.truncate(self.offset(end)).await).await?;
+        }
+        Ok(())
+    }
+
+    async fn remove_files(&self, unwanted: impl Fn(u64) -> bool) -> Result<(), Full> {
+        let numbers: Vec<u64> = self.files.borrow().keys().copied().filter(|&n| unwanted(n)).collect();
+        for &number in &numbers {
+            self.check(self.folder.remove(&format!("{}{number}", self.prefix)).await).await?;
+            self.files.borrow_mut().remove(&number);
+        }
+        if numbers.is_empty() { Ok(()) } else { self.check(self.folder.sync().await).await }
+    }
+
+    async fn file_to_change(&self, page: u64) -> Result<Rc<dyn File>, Full> {
+        let number = page / self.pages_per_file;
+        self.unsynced.borrow_mut().insert(number);
+        if let Some(file) = self.files.borrow().get(&number) {
+            return Ok(file.clone());
+        }
+        let file = self.check(self.folder.open(&format!("{}{number}", self.prefix)).await).await?;
+        self.check(self.folder.sync().await).await?;
+        self.files.borrow_mut().insert(number, file.clone());
+        Ok(file)
+    }
+
+    fn offset(&self, page: u64) -> u64 {
+        page % self.pages_per_file * PAGE
+    }
+
+    async fn check<T>(&self, result: Result<T, FileError>) -> Result<T, Full> {
+        match result {
+            Ok(value) => Ok(value),
+            Err(FileError::Full) => Err(Full),
+            Err(error) => self.rt.halt(&format!("a write to {}* failed: {error}", self.prefix)).await,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Reading blocks, for guests, for peers and for the scrubber. None of it waits for the writer,
+//! except to record damage.
+
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_types::{BLOCK_SIZE, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Position};
+
+use crate::breath::Breath;
+use crate::map::{Entry, Kind};
+use crate::maps::BlockMap;
+use crate::pages::MIB;
+use crate::shared::Amendment;
+use crate::{CopyInfo, Export, ReadError, Store, rules};
+
+/// What a block weighs in an export besides its bytes.
+const BLOCK_OVERHEAD: usize = 32;
+
+impl Store {
+    /// The blocks as of `version`, one for each index, in order.
+    pub async fn read(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<Vec<BlockData>, ReadError> {
+        let (info, map) = self.copy(object).await?;
+        if info.coverage.version() < version && !broken(Rule::IgnoreVersion) {
+            return Err(ReadError::Behind);
+        }
+        let entries = blocks.iter().map(|index| rules::visible(&map, index, version));
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        drop(map);
+        let data = |block: Block| match block.content {
+            Content::Data(data) => Ok(data),
+            _ => Err(ReadError::Damaged),
+        };
+        self.blocks(object, &entries).await.into_iter().map(data).collect()
+    }
+
+    /// The blocks from `from` on, in order of index and position, but for those at positions in `except`.
+    /// It gives at least one, and otherwise stays within `bytes_max`.
+    pub async fn export(
+        &self,
+        object: ObjectId,
+        except: &Coverage,
+        from: (u16, Position),
+        bytes_max: usize,
+    ) -> Result<Export, ReadError> {
+        let (info, map) = self.copy(object).await?;
+        let (mut entries, mut bytes, mut next) = (Vec::new(), 0, None);
+        let rest = &map[map.partition_point(|entry| entry.key() < from)..];
+        for entry in rest.iter().filter(|entry| !except.contains(entry.position)) {
+            bytes += BLOCK_OVERHEAD + if entry.kind == Kind::Data { BLOCK_SIZE } else { 0 };
+            if bytes > bytes_max && !entries.is_empty() {
+                next = Some(entry.key());
+                break;
+            }
+            entries.push(*entry);
+        }
+        drop(map);
+        Ok(Export { coverage: info.coverage, blocks: self.blocks(object, &entries).await, next })
+    }
+
+    /// The index and position of each block that is known to be damaged.
+    pub async fn damaged_blocks(&self, object: ObjectId) -> Vec<(u16, Position)> {
+        let Ok((_, map)) = self.copy(object).await else { return Vec::new() };
+        map.iter().filter(|entry| entry.kind == Kind::Damaged).map(Entry::key).collect()
+    }
+
+    /// For each wanted block, that block or the one that replaces it, if there is one. None comes twice.
+    pub async fn export_blocks(
+        &self,
+        object: ObjectId,
+        wanted: &[(u16, Position)],
+    ) -> Result<Vec<Block>, ReadError> {
+        let (_, map) = self.copy(object).await?;
+        let found = wanted.iter().filter_map(|&(index, position)| rules::standing_for(&map, index, position));
+        let mut entries: Vec<Entry> = found.collect();
+        drop(map);
+        entries.sort_by_key(Entry::key);
+        entries.dedup();
+        Ok(self.blocks(object, &entries).await)
+    }
+
+    /// Reads a copy's map and all its blocks from the drive, and returns how many bytes that was.
+    /// Damage to blocks is no error: it shows in [`info`](Self::info) afterwards.
+    pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
+        self.info(object).ok_or(ReadError::Unknown)?;
+        let stored = self.shared.map_from_drive(object, true).await.ok_or(ReadError::Unknown)?;
+        let mut bytes = 2 * (stored.len() * 12).next_multiple_of(BLOCK_SIZE).max(BLOCK_SIZE);
+        // Every chunk's pages are safe from reuse, however long the whole takes.
+        let _reading = self.shared.gauge.reading();
+        let watch = self.shared.watches.watch(object);
+        for chunk in stored.chunks(MIB as usize) {
+            if watch.is_interrupted() {
+                return Err(ReadError::Unknown);
+            }
+            self.blocks(object, chunk).await;
+            bytes += BLOCK_SIZE * chunk.iter().filter(|entry| entry.kind == Kind::Data).count();
+        }
+        Ok(bytes as u64)
+    }
+
+    /// A copy's description and map, both as they are at the moment of returning.
+    pub(crate) async fn copy(&self, object: ObjectId) -> Result<(CopyInfo, BlockMap), ReadError> {
+        let map = self.shared.map(object).await;
+        self.info(object).zip(map).ok_or(ReadError::Unknown)
+    }
+
+    /// Reads the blocks of entries that were current when this was called. Bad ones are marked.
+    async fn blocks(&self, object: ObjectId, entries: &[Entry]) -> Vec<Block> {
+        let reading = self.shared.gauge.reading();
+        let pages: Vec<u64> = entries.iter().filter(|e| e.kind == Kind::Data).map(|e| e.page).collect();
+        let mut contents = self.shared.data.read(&pages).await.into_iter();
+        drop(reading);
+        let (mut blocks, mut bad, mut breath) =
+            (Vec::with_capacity(entries.len()), Vec::new(), Breath::default());
+        for &entry @ Entry { index, position, floor, checksum, .. } in entries {
+            let content = match entry.kind {
+                Kind::Data => {
+                    let data = BlockData { bytes: contents.next().expect("one for each page"), checksum };
+                    breath.spend(400).await;
+                    if data.is_intact(object, index) {
+                        Content::Data(data)
+                    } else {
+                        bad.push(entry);
+                        Content::Damaged
+                    }
+                }
+                Kind::Damaged => Content::Damaged,
+                Kind::Discarded | Kind::Dropped => Content::Discarded,
+            };
+            blocks.push(Block { index, position, floor, content });
+        }
+        if !bad.is_empty() {
+            tracing::warn!(%object, blocks = bad.len(), "blocks failed their checksums");
+            // The only error is that the copy has gone, damage and all.
+            self.shared.amend(self.shared.watches.watch(object), Amendment::Condemn(bad)).await.ok();
+        }
+        blocks
+    }
+}

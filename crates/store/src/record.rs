@@ -1,0 +1,74 @@
+//! What the log holds. Replaying any stretch of commits that runs to the log's end gives a true, if
+//! partial, picture: records about a copy whose state lies before the stretch are ignored.
+
+use bytes::Bytes;
+use kelpie_types::{ObjectId, Position, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::CopyInfo;
+use crate::log::Location;
+use crate::pages::Run;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record {
+    State(State),
+    /// A change to a copy: what it is now, and the edits to its map.
+    Delta {
+        info: CopyInfo,
+        edits: Bytes,
+    },
+    Retained {
+        object: ObjectId,
+        as_of: Position,
+    },
+    Removed(ObjectId),
+    /// Data pages that nothing names, but which still take room on the drive.
+    Spare(Vec<Run>),
+    /// Data pages that have been put to use, or given back to the file system.
+    Taken(Vec<Run>),
+    /// Ends every commit.
+    Totals(Totals),
+}
+
+/// A whole copy. Its map is the base, if any, with the edits applied.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct State {
+    pub info: CopyInfo,
+    pub base: Option<Base>,
+    pub edits: Bytes,
+}
+
+/// A map too large for the log, written twice to data pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    pub mirrors: [Vec<Run>; 2],
+    pub length: usize,
+    pub checksum: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// No data page from here on has ever been used.
+    pub frontier: u64,
+    /// Data pages that copies name.
+    pub used: u64,
+}
+
+impl Record {
+    pub fn append_to(&self, commit: &mut Vec<u8>) {
+        postcard::to_io(self, commit).expect("records have no unsized sequences");
+    }
+
+    /// The records of the commit at `address`, ending with `None` at one that is malformed.
+    pub fn parse(address: u64, commit: &[u8]) -> impl Iterator<Item = Option<(Record, Location)>> {
+        let mut rest = commit;
+        std::iter::from_fn(move || {
+            let before = Some(std::mem::take(&mut rest)).filter(|before| !before.is_empty())?;
+            Some(codec::decode_prefix(before).ok().map(|(record, after)| {
+                rest = after;
+                let address = address + (commit.len() - before.len()) as u64;
+                (record, Location { address, length: (before.len() - after.len()) as u32 })
+            }))
+        })
+    }
+}

@@ -1,0 +1,149 @@
+//! Merge, read and retain as `docs/objects.md` defines them: pure functions of a block map.
+//!
+//! After any merge, the stretches `(floor, position]` of one index's entries don't overlap.
+
+use std::cmp::Reverse;
+
+use kelpie_types::{Block, Content, Pin, Position};
+
+use crate::ReadError;
+use crate::map::{self, Entry, Kind};
+
+/// Marks the `page` of an entry whose bytes have no page yet. The other bits say which block it is.
+const INCOMING: u64 = 1 << 63;
+
+/// The difference between a map and what is to become of it.
+#[derive(Default)]
+pub struct Difference {
+    /// Sorted by index and position.
+    pub edits: Vec<Entry>,
+    /// The pages that the map will no longer name.
+    pub freed: Vec<u64>,
+}
+
+impl Difference {
+    fn add(&mut self, before: &[Entry], after: &[Entry]) {
+        let first = self.edits.len();
+        for old in before {
+            let new = map::find(after, old.key());
+            if new.is_none() {
+                self.edits.push(old.emptied(Kind::Dropped));
+            }
+            if old.kind == Kind::Data && new.is_none_or(|new| new.kind != Kind::Data) {
+                self.freed.push(old.page);
+            }
+        }
+        self.edits.extend(after.iter().filter(|&new| map::find(before, new.key()) != Some(new)));
+        self.edits[first..].sort_by_key(Entry::key);
+    }
+
+    /// Whether `map` will have a damaged block, given whether it has one now.
+    pub fn leaves_damage(&self, map: &[Entry], damaged: bool) -> bool {
+        let stays = |old: &Entry| old.kind == Kind::Damaged && map::find(&self.edits, old.key()).is_none();
+        self.edits.iter().any(|edit| edit.kind == Kind::Damaged) || (damaged && map.iter().any(stays))
+    }
+}
+
+/// Merges `blocks`, which are sorted by index. `place` finds a page for each whose bytes are needed.
+pub fn merge(map: &[Entry], blocks: &[Block], mut place: impl FnMut(&bytes::Bytes) -> u64) -> Difference {
+    let (mut difference, mut versions) = (Difference::default(), Vec::new());
+    for group in blocks.chunk_by(|a, b| a.index == b.index) {
+        let before = &map[map::range_of(map, group[0].index)];
+        versions.clear();
+        versions.extend_from_slice(before);
+        versions.extend(group.iter().zip(0..).map(|(&Block { index, position, floor, ref content }, n)| {
+            let (kind, page, checksum) = match content {
+                Content::Data(data) => (Kind::Data, INCOMING | n, data.checksum),
+                Content::Discarded => (Kind::Discarded, 0, 0),
+                Content::Damaged => (Kind::Damaged, 0, 0),
+            };
+            Entry { index, position, floor, kind, page, checksum }
+        }));
+        // The sort is stable, so on a tie the bytes that are already on the drive win.
+        versions.sort_by_key(|entry| Reverse((entry.position, entry.kind)));
+        versions.dedup_by(|older, newer| {
+            let replaced = older.position > newer.floor;
+            if replaced {
+                // It inherits what the older one replaced, or the order of merges would matter.
+                newer.floor = newer.floor.min(older.floor);
+            }
+            replaced
+        });
+        versions.reverse();
+        for entry in versions.iter_mut().filter(|entry| entry.page & INCOMING != 0) {
+            if let Content::Data(data) = &group[(entry.page & !INCOMING) as usize].content {
+                entry.page = place(&data.bytes);
+            }
+        }
+        difference.add(before, &versions);
+    }
+    difference
+}
+
+/// The entry that a read of `index` at `version` is served from. It may be damaged.
+pub fn visible(map: &[Entry], index: u16, version: Position) -> Result<Entry, ReadError> {
+    let versions = &map[map::range_of(map, index)];
+    let (earlier, later) = versions.split_at(versions.partition_point(|entry| entry.position <= version));
+    let replaced = later.first().is_some_and(|next| next.floor < version);
+    earlier.last().copied().filter(|entry| !replaced && entry.kind != Kind::Discarded).ok_or(ReadError::Gone)
+}
+
+/// The entry for the write at `position`, or for the one that replaces it.
+pub fn standing_for(map: &[Entry], index: u16, position: Position) -> Option<Entry> {
+    let at = map.partition_point(|entry| entry.key() < (index, position));
+    map.get(at).copied().filter(|entry| entry.index == index && entry.floor < position)
+}
+
+/// Discards what no pin sees, and folds discarded blocks into their successors.
+pub fn retain(
+    map: &[Entry],
+    version: Position,
+    as_of: Position,
+    pins: &[Pin],
+) -> Result<Difference, ReadError> {
+    if pins.iter().any(|pin| pin.version > version) {
+        return Err(ReadError::Behind);
+    }
+    let mut pins: Vec<&Pin> = pins.iter().collect();
+    pins.sort_by_key(|pin| pin.version);
+    let (mut difference, mut after) = (Difference::default(), Vec::<Entry>::new());
+    for before in map.chunk_by(|a, b| a.index == b.index) {
+        after.clear();
+        for (at, &(mut entry)) in before.iter().enumerate() {
+            let seen = pins[pins.partition_point(|pin| pin.version < entry.position)..]
+                .iter()
+                .take_while(|pin| before.get(at + 1).is_none_or(|next| pin.version < next.position))
+                .any(|pin| pin.blocks.contains(entry.index));
+            if entry.position <= as_of && !seen {
+                entry = entry.emptied(Kind::Discarded);
+            }
+            if let Some(folded) =
+                after.pop_if(|last| last.kind == Kind::Discarded && entry.position <= version)
+            {
+                entry.floor = folded.floor;
+            }
+            after.push(entry);
+        }
+        if before != after {
+            difference.add(before, &after);
+        }
+    }
+    Ok(difference)
+}
+
+/// Marks as damaged those of `bad` that the map still has in the same page.
+pub fn condemn(map: &[Entry], bad: &[Entry]) -> Difference {
+    let same =
+        |bad: &Entry| map::find(map, bad.key()).filter(|now| now.kind == Kind::Data && now.page == bad.page);
+    let mut found: Vec<Entry> = bad.iter().filter_map(same).copied().collect();
+    found.sort_by_key(Entry::key);
+    found.dedup();
+    Difference {
+        edits: found.iter().map(|entry| entry.emptied(Kind::Damaged)).collect(),
+        freed: found.iter().map(|entry| entry.page).collect(),
+    }
+}
+
+pub fn count_data(map: &[Entry]) -> u64 {
+    map.iter().filter(|entry| entry.kind == Kind::Data).count() as u64
+}

@@ -1,0 +1,97 @@
+//! What the writer and the callers of a store have in common.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
+
+use kelpie_env::{Rt, Signal};
+use kelpie_types::{Change, ObjectId, Pin, Position};
+use tokio::sync::oneshot;
+
+use crate::index::Index;
+use crate::log::Log;
+use crate::map::Entry;
+use crate::maps::Maps;
+use crate::pages::Pages;
+use crate::space::Gauge;
+use crate::watch::{Watch, Watches};
+use crate::{ReadError, Space, WriteError};
+
+pub struct Shared {
+    pub rt: Rt,
+    pub data: Pages,
+    pub log: Log,
+    pub gauge: Gauge,
+    pub index: RefCell<Index>,
+    pub maps: Maps,
+    pub watches: Watches,
+    pub jobs: RefCell<VecDeque<Job>>,
+    /// Copies whose `retained` is newer than the log's.
+    pub unlogged: RefCell<BTreeSet<ObjectId>>,
+    /// Copies whose base has a bad mirror.
+    pub flawed: RefCell<BTreeSet<ObjectId>>,
+    pub forgotten: RefCell<Vec<ObjectId>>,
+    /// Wakes the writer.
+    pub work: Signal,
+}
+
+/// Something that a caller waits for the writer to do.
+pub enum Job {
+    Merge(Merge),
+    Amend(Amend),
+}
+
+pub struct Merge {
+    pub changes: Vec<Change>,
+    /// One for each change.
+    pub watches: Vec<Watch>,
+    pub space: Space,
+    pub reply: oneshot::Sender<Result<(), WriteError>>,
+}
+
+pub struct Amend {
+    pub watch: Watch,
+    pub amendment: Amendment,
+    /// Takes the number of blocks freed.
+    pub reply: oneshot::Sender<Result<u64, ReadError>>,
+}
+
+/// A change to a copy that brings no data.
+pub enum Amendment {
+    Retain { as_of: Position, pins: Vec<Pin> },
+    Condemn(Vec<Entry>),
+}
+
+impl Shared {
+    pub async fn submit<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> T {
+        let (reply, answer) = oneshot::channel();
+        self.jobs.borrow_mut().push_back(job(reply));
+        self.work.notify();
+        match answer.await {
+            Ok(answer) => answer,
+            // The writer ends before the store's callers only when the whole node is ending.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub async fn amend(&self, watch: Watch, amendment: Amendment) -> Result<u64, ReadError> {
+        self.submit(|reply| Job::Amend(Amend { watch, amendment, reply })).await
+    }
+
+    pub fn remove(&self, object: ObjectId) {
+        let mut index = self.index.borrow_mut();
+        // A watched object without a row may be in the commit that is being written.
+        if self.watches.interrupt(object) || index.table.get(object).is_some() {
+            index.doom(object);
+            self.work.notify();
+        }
+    }
+
+    /// Drops a copy whose map is lost. Its peers will repair it.
+    pub fn forget(&self, object: ObjectId) {
+        if self.index.borrow().info(object).is_some() {
+            tracing::warn!(%object, "forgetting a copy whose block map is unreadable");
+            self.forgotten.borrow_mut().push(object);
+            self.remove(object);
+        }
+    }
+}

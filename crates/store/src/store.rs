@@ -1,0 +1,172 @@
+//! The handle to a store: changing copies, and asking what there is. Reading is in `read.rs`.
+
+use std::rc::Rc;
+
+use kelpie_env::{Folder, Rt, Task};
+use kelpie_types::{BLOCKS_PER_OBJECT, Block, Change, Content, Coverage, ObjectId, Partition, Pin, Position};
+
+use crate::breath::Breath;
+use crate::pages::PAGE;
+use crate::shared::{Amendment, Job, Merge, Shared};
+use crate::watch::Watch;
+use crate::{CopyInfo, OpenError, ReadError, Space, Usage, WriteError, rules};
+
+/// A holder's copies. Dropping the last clone stops it as a crash would.
+///
+/// The methods that aren't async answer from memory, and show only merges that are durable.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) shared: Rc<Shared>,
+    _writer: Rc<Task>,
+}
+
+/// Guards a fetch of several steps, whose last claims coverage for the blocks of all.
+pub struct Transfer {
+    store: Store,
+    watch: Watch,
+}
+
+impl Transfer {
+    /// Fails, changing nothing, if the copy has been removed or forgotten since the guard was made.
+    pub async fn merge(&self, coverage: Coverage, blocks: Vec<Block>) -> Result<(), WriteError> {
+        if self.watch.is_interrupted() {
+            return Err(WriteError::Interrupted);
+        }
+        let change = Change { object: self.watch.object, coverage, blocks };
+        self.store.merge_watched(vec![change], vec![self.watch.clone()], Space::Normal).await
+    }
+}
+
+impl Store {
+    /// Opens the files named `store*`, or makes them. What is damaged beyond repair is forgotten.
+    pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<Store, OpenError> {
+        let (shared, writer) = crate::open::open(rt.clone(), folder).await?;
+        Ok(Self { shared, _writer: Rc::new(rt.task(writer.run())) })
+    }
+
+    /// Merges each change atomically, and returns when all are durable.
+    ///
+    /// After `Interrupted`, the changes to the other copies have been made; after the other errors, none
+    /// has. If the future is dropped, they may or may not be.
+    pub async fn merge(&self, changes: Vec<Change>, space: Space) -> Result<(), WriteError> {
+        let watches = changes.iter().map(|change| self.shared.watches.watch(change.object)).collect();
+        self.merge_watched(changes, watches, space).await
+    }
+
+    async fn merge_watched(
+        &self,
+        changes: Vec<Change>,
+        watches: Vec<Watch>,
+        space: Space,
+    ) -> Result<(), WriteError> {
+        let mut breath = Breath::default();
+        for change in &changes {
+            for block in &change.blocks {
+                let intact = match &block.content {
+                    Content::Data(data) => data.is_intact(change.object, block.index),
+                    Content::Discarded | Content::Damaged => true,
+                };
+                if !intact || usize::from(block.index) >= BLOCKS_PER_OBJECT || block.floor >= block.position {
+                    return Err(WriteError::Invalid);
+                }
+                breath.spend(400).await;
+            }
+        }
+        self.shared.submit(|reply| Job::Merge(Merge { changes, watches, space, reply })).await
+    }
+
+    pub fn transfer(&self, object: ObjectId) -> Transfer {
+        Transfer { store: self.clone(), watch: self.shared.watches.watch(object) }
+    }
+
+    /// Discards the blocks at or before `as_of` that no pin sees, and returns how many had data.
+    /// With no pins, a copy born at or before `as_of` is removed.
+    ///
+    /// If the drive is too full even to log it, nothing is freed and `retained` stays as it was.
+    pub async fn retain(&self, object: ObjectId, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
+        let (info, map) = self.copy(object).await?;
+        if pins.is_empty() && object.birth <= as_of {
+            self.remove(object);
+            return Ok(rules::count_data(&map));
+        }
+        if rules::retain(&map, info.coverage.version(), as_of, pins)?.edits.is_empty() {
+            if as_of > info.retained {
+                self.shared.index.borrow_mut().raise_retained(object, as_of);
+                self.shared.unlogged.borrow_mut().insert(object);
+                self.shared.work.notify();
+            }
+            return Ok(0);
+        }
+        drop(map);
+        let retain = Amendment::Retain { as_of, pins: pins.to_vec() };
+        self.shared.amend(self.shared.watches.watch(object), retain).await
+    }
+
+    /// What [`retain`](Self::retain) would return.
+    pub async fn unpinned(&self, object: ObjectId, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
+        let (info, map) = self.copy(object).await?;
+        if pins.is_empty() && object.birth <= as_of {
+            return Ok(rules::count_data(&map));
+        }
+        Ok(rules::retain(&map, info.coverage.version(), as_of, pins)?.freed.len() as u64)
+    }
+
+    /// Hides a copy at once, and frees it soon. A crash before then brings it back.
+    pub fn remove(&self, object: ObjectId) {
+        self.shared.remove(object);
+    }
+
+    pub fn info(&self, object: ObjectId) -> Option<CopyInfo> {
+        self.shared.index.borrow().info(object)
+    }
+
+    /// The partitions that have copies, in order.
+    pub fn partitions(&self) -> Vec<Partition> {
+        self.shared.index.borrow().partitions()
+    }
+
+    /// Sorted by id.
+    pub fn list(&self, partition: Partition) -> Vec<CopyInfo> {
+        self.shared.index.borrow().list(partition)
+    }
+
+    pub fn count(&self, partition: Partition) -> usize {
+        self.shared.index.borrow().count(partition)
+    }
+
+    /// A hash of the ids, coverages and `retained` of a partition's copies. Zero if it has none.
+    pub fn digest(&self, partition: Partition) -> u64 {
+        self.shared.index.borrow().digest(partition)
+    }
+
+    /// Up to `limit` copies in id order, from `from` on.
+    pub fn scan(&self, from: ObjectId, limit: usize) -> Vec<CopyInfo> {
+        self.shared.index.borrow().scan(from).take(limit).collect()
+    }
+
+    /// The copies whose coverage isn't whole.
+    pub fn incomplete(&self) -> Vec<ObjectId> {
+        let index = self.shared.index.borrow();
+        index.incomplete.keys().copied().filter(|object| !index.doomed.contains(object)).collect()
+    }
+
+    /// The copies that have a damaged block.
+    pub fn damaged(&self) -> Vec<ObjectId> {
+        let index = self.shared.index.borrow();
+        index.damaged.iter().copied().filter(|object| !index.doomed.contains(object)).collect()
+    }
+
+    /// The copies dropped since the last call because their block map was unreadable.
+    pub fn take_forgotten(&self) -> Vec<ObjectId> {
+        self.shared.forgotten.take()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let (index, gauge) = (self.shared.index.borrow(), &self.shared.gauge);
+        Usage {
+            objects: index.visible,
+            used_bytes: gauge.used.get() * PAGE + 2 * index.state_bytes,
+            free_bytes: gauge.available() * PAGE,
+        }
+    }
+}

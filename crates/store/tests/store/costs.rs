@@ -1,0 +1,44 @@
+//! What operations ask of the drive.
+
+use futures::future::join_all;
+use kelpie_store::Space;
+use kelpie_types::{BlockMask, Position};
+
+use crate::rig::{Rig, object, write};
+
+#[test]
+fn concurrent_merges_share_their_fsyncs() {
+    let rig = Rig::new(0);
+    let before = rig.drive.counters().syncs;
+    let merge = |slot| rig.store.merge(vec![write(object(slot), [0], 1, 0)], Space::Normal);
+    assert!(rig.run(join_all((0..100).map(merge))).iter().all(Result::is_ok));
+    assert_eq!(rig.drive.counters().syncs - before, 2);
+}
+
+#[test]
+fn a_cached_map_costs_no_read_and_a_repeat_no_write() {
+    let (rig, a) = (Rig::new(0), object(0));
+    rig.merge(write(a, 0..1024, 1, 0)).unwrap();
+    rig.rest();
+    let mut expected = rig.drive.counters();
+    rig.merge(write(a, 0..8, 1, 0)).unwrap();
+    rig.run(rig.store.read(a, Position(1), &BlockMask::of_range(9..10))).unwrap();
+    expected.bytes_read += 4096;
+    assert_eq!(rig.drive.counters(), expected);
+}
+
+#[test]
+fn an_idle_store_does_nothing() {
+    let rig = Rig::new(0);
+    let idle = Rig::new(0);
+    for rig in [&rig, &idle] {
+        rig.merge(write(object(0), 0..1024, 1, 0)).unwrap();
+        rig.store.remove(object(0));
+        rig.rest();
+    }
+    let hour = std::time::Duration::from_secs(3600);
+    idle.process.pause();
+    rig.world.run_for(hour);
+    idle.world.run_for(hour);
+    assert_eq!(rig.world.trace(), idle.world.trace(), "it differs from one that is frozen");
+}

@@ -1,0 +1,82 @@
+//! Damage in chosen places, and what it costs.
+
+use kelpie_store::{OpenError, ReadError, Space, Store};
+use kelpie_types::{BlockMask, Position, crc32c};
+
+use crate::rig::{Rig, data, object, write};
+
+#[test]
+fn a_bad_block_is_durably_marked_and_then_repaired() {
+    let (mut rig, a) = (Rig::new(0), object(0));
+    rig.merge(write(a, [7], 1, 0)).unwrap();
+    rig.drive.flip_bit("store-data").unwrap();
+    let mask = BlockMask::of_range(7..8);
+    assert_eq!(rig.run(rig.store.read(a, Position(1), &mask)), Err(ReadError::Damaged));
+    rig.power_cycle();
+    assert_eq!(
+        (rig.store.damaged(), rig.run(rig.store.damaged_blocks(a))),
+        (vec![a], vec![(7, Position(1))])
+    );
+    assert!(rig.store.usage().used_bytes < 4096);
+    rig.merge(write(a, [7], 1, 0)).unwrap();
+    assert_eq!(rig.run(rig.store.read(a, Position(1), &mask)), Ok(vec![data(a, 7, 1)]));
+    assert_eq!(rig.store.damaged(), []);
+}
+
+#[test]
+fn scrubbing_mends_either_mirror_of_the_log() {
+    let (mut rig, a) = (Rig::new(0), object(0));
+    rig.merge(write(a, [0], 1, 0)).unwrap();
+    for name in ["store-log-b-0", "store-log-a-0"].repeat(2) {
+        rig.rest();
+        let bytes = rig.drive.read_file(name).unwrap();
+        let used = (0..bytes.len()).step_by(4096).filter(|&at| bytes[at..at + 12] != [0; 12]);
+        used.for_each(|at| rig.drive.flip_bit_at(name, at as u64));
+        rig.run(rig.store.verify(a)).unwrap();
+    }
+    rig.power_cycle();
+    assert_eq!(rig.blocks(a), write(a, [0], 1, 0).blocks);
+}
+
+#[test]
+fn a_copy_whose_map_is_lost_is_forgotten_alone() {
+    let (mut rig, a, b) = (Rig::new(0), object(0), object(1));
+    rig.merge(write(a, 0..1024, 1, 0)).unwrap();
+    // Enough commits for a pass, which gives the large map a base in the data file.
+    (1..400).for_each(|position| rig.merge(write(b, [], position, 0)).unwrap());
+    let bytes = rig.drive.read_file("store-data-0").unwrap();
+    let is_block = |page: &[u8]| page[..16] == page[16..32] && page[..16] == page[4080..];
+    for (number, _) in bytes.chunks(4096).enumerate().filter(|(_, page)| !is_block(page)) {
+        rig.drive.flip_bit_at("store-data-0", number as u64 * 4096);
+    }
+    assert_eq!(rig.run(rig.store.verify(a)), Err(ReadError::Unknown));
+    assert_eq!((rig.store.take_forgotten(), rig.store.take_forgotten()), (vec![a], vec![]));
+    rig.rest();
+    rig.power_cycle();
+    assert_eq!((rig.store.info(a), rig.store.usage().objects), (None, 1));
+}
+
+#[test]
+fn a_failed_write_or_fsync_halts_the_node() {
+    for fail in [kelpie_fake::Drive::fail_writes, kelpie_fake::Drive::fail_syncs] {
+        let rig = Rig::new(0);
+        fail(&rig.drive, 1.0);
+        let store = rig.store.clone();
+        let merge = async move { store.merge(vec![write(object(0), [0], 1, 0)], Space::Normal).await };
+        assert_eq!(rig.run(rig.process.spawn(merge)), None);
+        assert!(rig.process.halt_reason().is_some());
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_alone() {
+    let rig = Rig::new(0);
+    rig.machine.kill();
+    let mut head = [&b"kelpieST"[..], &2u32.to_le_bytes(), &[0; 8]].concat();
+    head.extend(crc32c(&head).to_le_bytes());
+    rig.drive.write_file("store-head-a", head);
+    let (env, before) = (rig.machine.boot().env(), rig.drive.counters().bytes_written);
+    let opened = rig.run(Store::open(env.rt, env.folder));
+    assert_eq!(opened.err(), Some(OpenError::NewerFormat { found: 2, supported: 1 }));
+    assert_eq!(rig.drive.counters().bytes_written, before);
+}

@@ -1,0 +1,9 @@
+//! The store on a fake drive, judged by a model and by what it asks of the drive.
+
+mod costs;
+mod damage;
+mod faults;
+mod model;
+mod rig;
+mod semantics;
+mod space;

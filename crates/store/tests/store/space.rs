@@ -1,0 +1,63 @@
+//! Running out of room, and giving it back.
+
+use kelpie_store::{Space, WriteError};
+
+use crate::rig::{MIB, Rig, object, write};
+
+#[test]
+fn a_filling_drive_keeps_room_for_the_keeper_and_for_deletes() {
+    let mut rig = Rig::new(0);
+    rig.drive.set_capacity(48 * MIB);
+    let stored = (0..).take_while(|&slot| rig.merge(write(object(slot), 0..32, 1, 0)).is_ok()).count() as u32;
+    assert!(stored >= 300, "only {stored} fitted");
+    assert!(rig.drive.used_space() <= 45 * MIB && rig.store.usage().free_bytes < MIB);
+
+    // Now something else takes the rest.
+    rig.drive.set_capacity(rig.drive.used_space());
+    assert_eq!(rig.merge(write(object(stored), 0..32, 1, 0)), Err(WriteError::Full));
+    rig.run(rig.store.merge(vec![write(object(stored), 0..256, 1, 0)], Space::Reserve)).unwrap();
+    (0..stored).for_each(|slot| rig.store.remove(object(slot)));
+    rig.world.run_for(std::time::Duration::from_millis(200));
+    assert!(rig.drive.used_space() < 24 * MIB);
+    rig.merge(write(object(0), 0..1024, 2, 0)).unwrap();
+    rig.assert_empties();
+}
+
+#[test]
+fn overwritten_blocks_go_back_to_the_drive_when_writing_stops() {
+    let mut rig = Rig::new(0);
+    for position in 1..400 {
+        let indices = (0..40).map(|_| rig.world.random().below(1024) as u16);
+        rig.merge(write(object(position as u32 % 2), indices, position, 0)).unwrap();
+    }
+    rig.rest();
+    let (used, taken) = (rig.store.usage().used_bytes, rig.drive.used_space());
+    assert!(used < 9 * MIB && taken < used + 5 * MIB, "{used} of {taken}");
+    rig.assert_empties();
+}
+
+#[test]
+fn many_deltas_leave_memory_without_loss() {
+    let mut rig = Rig::new(0);
+    let discards = |slot, position| {
+        let mut change = write(object(slot), [], position, 0);
+        let template = write(object(slot), [0], position, position - 1).blocks.remove(0);
+        let content = kelpie_types::Content::Discarded;
+        change.blocks.extend((0..1024).map(|index| kelpie_types::Block {
+            index,
+            content: content.clone(),
+            ..template
+        }));
+        change
+    };
+    // Two million entries are twice what the cache holds.
+    for position in 1..=4 {
+        for first in (0..512).step_by(64) {
+            let changes = (first..first + 64).map(|slot| discards(slot, position)).collect();
+            rig.run(rig.store.merge(changes, Space::Normal)).unwrap();
+        }
+    }
+    rig.power_cycle();
+    (0..512).for_each(|slot| assert_eq!(rig.blocks(object(slot)).len(), 4096));
+    rig.assert_empties();
+}
