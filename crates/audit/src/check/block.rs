@@ -1,0 +1,170 @@
+//! The story of one 4 KiB block of one volume: which writes could explain a value, and until when.
+
+use std::collections::HashMap;
+
+use super::horizon::{Horizon, Witness};
+use super::index::Index;
+use crate::history::{Id, Kind, Micros, NEVER, Reply, Request, Volume};
+use crate::sector::{BLOCK, Value};
+
+/// A block's sectors, where they are known.
+pub type Sectors = [Option<Value>; BLOCK as usize];
+
+/// A successful read, or a write with any outcome, cut down to this block.
+pub struct Touch<'a> {
+    pub request: &'a Request,
+    pub sectors: Sectors,
+    /// `Index::saved`.
+    pub saved: Micros,
+}
+
+/// Something that may have put a value in the block: a write, or with none the volume's first contents.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub write: Option<&'a Touch<'a>>,
+    pub start: Micros,
+    /// It took effect by this time, if it ever did.
+    pub known: Micros,
+}
+
+impl Source<'_> {
+    fn writes(&self, sector: usize) -> bool {
+        self.write.is_some_and(|write| write.sectors[sector].is_some())
+    }
+}
+
+pub struct Block<'a> {
+    index: &'a Index<'a>,
+    volume: &'a Volume,
+    /// In order of start.
+    touches: &'a [Touch<'a>],
+    base: Sectors,
+    data: HashMap<Id, Source<'a>>,
+    /// Zeros don't say who wrote them, so any of these may be their source.
+    zeros: Vec<Source<'a>>,
+}
+
+/// The witnesses of one sector.
+pub struct Horizons<'a> {
+    /// Those that bind everyone.
+    saved: Horizon<'a>,
+    /// Cached writes bind their own session at once, since it can't outlive them.
+    cached: HashMap<Id, Horizon<'a>>,
+}
+
+impl<'a> Horizons<'a> {
+    pub fn against(&self, value: Value, source: &Source, session: Option<Id>) -> Option<Witness<'a>> {
+        let horizons = [Some(&self.saved), session.and_then(|session| self.cached.get(&session))];
+        let witnesses = horizons.into_iter().filter_map(|horizon| horizon?.against(value, source.known));
+        witnesses.min_by_key(|witness| witness.binds)
+    }
+}
+
+impl<'a> Block<'a> {
+    pub fn new(index: &'a Index, volume: &'a Volume, touches: &'a [Touch<'a>], base: Sectors) -> Block<'a> {
+        let mut block = Block { index, volume, touches, base, data: HashMap::new(), zeros: Vec::new() };
+        for touch in touches.iter().filter(|touch| touch.request.op.changes_data()) {
+            let request = touch.request;
+            let answered = if matches!(request.reply, Reply::Unanswered) { NEVER } else { request.span.end };
+            let known = answered.min(index.sessions[&request.session].concluded);
+            let source = Source { write: Some(touch), start: request.span.start, known };
+            if request.op.kind == Kind::Write {
+                block.data.insert(request.id, source);
+            } else {
+                block.zeros.push(source);
+            }
+        }
+        for read in touches.iter().filter(|touch| touch.request.op.kind == Kind::Read) {
+            for value in read.sectors {
+                if let Some(Value::Data(id)) = value {
+                    block.data.entry(id).and_modify(|s| s.known = s.known.min(read.request.span.end));
+                }
+            }
+        }
+        block
+    }
+
+    /// All that could have put `value` in `sector` by `time`, latest first.
+    pub fn sources(&self, sector: usize, value: Value, time: Micros) -> impl Iterator<Item = Source<'a>> {
+        let writes = match value {
+            Value::Zero => &self.zeros[..self.zeros.partition_point(|zero| zero.start <= time)],
+            Value::Data(id) => self.data.get(&id).map_or(&[][..], std::slice::from_ref),
+            Value::Misplaced(_) | Value::Garbage => &[],
+        };
+        let base = (self.base[sector] == Some(value)).then_some(Source { write: None, start: 0, known: 0 });
+        writes
+            .iter()
+            .rev()
+            .copied()
+            .filter(move |write| write.start <= time && write.writes(sector))
+            .chain(base)
+    }
+
+    /// Whether `sector` has the same story as the one before it, so that judging it would add nothing.
+    pub fn repeats(&self, sector: usize) -> bool {
+        let alike = |sectors: &Sectors| sectors[sector] == sectors[sector - 1];
+        sector > 0 && alike(&self.base) && self.touches.iter().all(|touch| alike(&touch.sectors))
+    }
+
+    pub fn horizons(&self, sector: usize) -> Horizons<'a> {
+        let mut saved = Vec::new();
+        let mut cached: HashMap<Id, Vec<Witness>> = HashMap::new();
+        for touch in self.touches.iter().filter(|touch| touch.request.succeeded()) {
+            let (request, Some(value)) = (touch.request, touch.sectors[sector]) else { continue };
+            let mut binds = touch.saved;
+            if request.op.kind == Kind::Read {
+                // An impossible read is reported once, and not held against the reads that follow.
+                if self.sources(sector, value, request.span.end).next().is_none() {
+                    continue;
+                } else if binds > request.span.end {
+                    binds = binds.min(self.sighting_saved(sector, value, request));
+                }
+            }
+            saved.push(Witness { request, value, binds });
+            if self.volume.writeback {
+                let witness = Witness { request, value, binds: request.span.end };
+                cached.entry(request.session).or_default().push(witness);
+            }
+        }
+        let cached = cached.into_iter().map(|(session, list)| (session, Horizon::new(&list))).collect();
+        Horizons { saved: Horizon::new(&saved), cached }
+    }
+
+    /// Reading a cached write doesn't save it. But a write seen through another node isn't in a cache.
+    fn sighting_saved(&self, sector: usize, value: Value, read: &Request) -> Micros {
+        let node = |request: &Request| &self.index.sessions[&request.session].attach.node;
+        let writes = self.sources(sector, value, read.span.end).filter_map(|source| source.write);
+        let local = writes.filter(|write| node(write.request) == node(read));
+        let saved = local.map(|write| match (write.request.op.fua, write.request.succeeded()) {
+            (true, _) => read.span.end,
+            (false, true) => write.saved,
+            (false, false) => NEVER,
+        });
+        saved.fold(read.span.end, Micros::max)
+    }
+
+    /// A sector of `seen` whose write is missing from another sector that the same write covered.
+    pub fn torn(&self, seen: &Sectors, time: Micros) -> Option<usize> {
+        let values = || seen.iter().enumerate().filter_map(|(sector, value)| Some((sector, (*value)?)));
+        let (_, first) = values().next()?;
+        let possible = |(sector, value)| self.sources(sector, value, time).next().is_some();
+        if values().all(|(_, value)| value == first) || !values().all(possible) {
+            return None;
+        }
+        // Where a write is hidden, it must be by a later write, and one that leaves this sector alone.
+        let whole = |sector: usize, value: Value, write: Source| {
+            values().filter(|(other, theirs)| *theirs != value && write.writes(*other)).all(
+                |(other, theirs)| {
+                    let mut covers = self.sources(other, theirs, time);
+                    covers.any(|cover| {
+                        cover.write.is_some() && cover.known >= write.start && !cover.writes(sector)
+                    })
+                },
+            )
+        };
+        let torn = |&(sector, value): &(usize, Value)| {
+            !self.sources(sector, value, time).any(|write| whole(sector, value, write))
+        };
+        values().find(torn).map(|(sector, _)| sector)
+    }
+}

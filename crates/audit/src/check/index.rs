@@ -1,0 +1,180 @@
+//! A history arranged for the rules, with what can be deduced about each session.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::report::seconds;
+use crate::history::{
+    Admission, Attach, Command, Detach, Event, Fault, FaultKind, Id, Kind, Micros, NEVER, Reply, Request,
+    Snapshot, Span, Target, Volume,
+};
+
+pub struct Session<'a> {
+    pub attach: &'a Attach,
+    pub detach: Option<Detach>,
+    pub requests: Vec<&'a Request>,
+    /// When another node was first known to have the disk.
+    pub superseded: Micros,
+    /// By when its unanswered writes have happened or never will. A live gateway may still be working
+    /// through a connection that the client has abandoned, so hanging up is not enough.
+    pub concluded: Micros,
+    /// Successful flushes in order of start, each with the earliest end of it and all that follow.
+    flushes: Vec<Span>,
+}
+
+impl Session<'_> {
+    pub fn open_until(&self) -> Micros {
+        self.detach.map_or(NEVER, |detach| detach.at)
+    }
+
+    /// When a flush that covers all that was acknowledged by `time` was first answered.
+    fn flushed_after(&self, time: Micros) -> Micros {
+        let next = self.flushes.partition_point(|flush| flush.start <= time);
+        self.flushes.get(next).map_or(NEVER, |flush| flush.end)
+    }
+}
+
+#[derive(Default)]
+pub struct Index<'a> {
+    pub events: &'a [Event],
+    pub volumes: BTreeMap<Id, &'a Volume>,
+    pub snapshots: BTreeMap<Id, &'a Snapshot>,
+    pub sessions: BTreeMap<Id, Session<'a>>,
+    pub commands: Vec<&'a Command>,
+    pub faults_known: bool,
+    /// Each fault, with the span from its start until the cluster was next healthy.
+    pub faults: Vec<(&'a Fault, Span)>,
+    /// In order of start.
+    attaches: HashMap<Target, Vec<&'a Attach>>,
+}
+
+impl<'a> Index<'a> {
+    pub fn new(events: &'a [Event]) -> Index<'a> {
+        let mut index = Index { events, ..Index::default() };
+        let mut healthy = Vec::new();
+        for event in events {
+            match event {
+                Event::FaultsAreKnown => index.faults_known = true,
+                Event::Volume(volume) => _ = index.volumes.insert(volume.id, volume),
+                Event::Snapshot(snapshot) => _ = index.snapshots.insert(snapshot.id, snapshot),
+                Event::Attach(attach) => index.add_attach(attach),
+                Event::Detach(detach) => {
+                    index.sessions.entry(detach.session).and_modify(|s| s.detach = Some(*detach));
+                }
+                Event::Request(request) => {
+                    index.sessions.entry(request.session).and_modify(|s| s.requests.push(request));
+                }
+                Event::Fault(fault) => index.faults.push((fault, fault.span)),
+                Event::Healthy(at) => healthy.push(*at),
+                Event::Command(command) => index.commands.push(command),
+                Event::Incident(_) | Event::FinalRead(..) | Event::Verified => {}
+            }
+        }
+        for (fault, aftermath) in &mut index.faults {
+            aftermath.end = healthy.iter().copied().filter(|at| *at > fault.span.end).min().unwrap_or(NEVER);
+        }
+        index.attaches.values_mut().for_each(|attaches| attaches.sort_by_key(|attach| attach.span.start));
+        for session in index.sessions.values_mut() {
+            deduce(session, &index.attaches[&session.attach.target]);
+        }
+        index
+    }
+
+    fn add_attach(&mut self, attach: &'a Attach) {
+        self.attaches.entry(attach.target).or_default().push(attach);
+        if attach.admission == Admission::Granted {
+            let session = Session {
+                attach,
+                detach: None,
+                requests: Vec::new(),
+                superseded: NEVER,
+                concluded: NEVER,
+                flushes: Vec::new(),
+            };
+            self.sessions.insert(attach.session, session);
+        }
+    }
+
+    pub fn attaches(&self, target: Target) -> &[&'a Attach] {
+        self.attaches.get(&target).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn sessions_on(&self, target: Target) -> impl Iterator<Item = &Session<'a>> {
+        self.attaches(target).iter().filter_map(|attach| self.sessions.get(&attach.session))
+    }
+
+    /// Whether the cluster is known to have been whole and undisturbed throughout.
+    pub fn calm(&self, span: Span) -> bool {
+        self.calm_but_for(span, |_| false)
+    }
+
+    pub fn calm_but_for(&self, span: Span, ignore: impl Fn(&Fault) -> bool) -> bool {
+        self.faults_known && self.faults.iter().all(|(fault, felt)| ignore(fault) || !felt.overlaps(span))
+    }
+
+    /// From when the effect that `request` wrote or saw can no longer be lost with its gateway.
+    pub fn saved(&self, volume: &Volume, request: &Request) -> Micros {
+        let session = &self.sessions[&request.session];
+        if !volume.writeback || request.op.fua {
+            return request.span.end;
+        }
+        let flushed = session.flushed_after(request.span.end);
+        // Cached writes may be lost only if their gateway dies, not when it hands over or stops cleanly.
+        let until_handover = Span { start: request.span.start, end: session.superseded };
+        if session.superseded < flushed && self.calm_but_for(until_handover, |f| f.kind == FaultKind::Stop) {
+            return session.superseded.max(request.span.end);
+        }
+        flushed
+    }
+
+    pub fn name(&self, target: Target) -> String {
+        match target {
+            Target::Volume(id) => format!("{} (volume {id})", self.volumes.get(&id).map_or("?", |v| &v.name)),
+            Target::Snapshot(id) => self.snapshots.get(&id).map_or("?", |s| &s.name).to_owned(),
+        }
+    }
+
+    pub fn describe(&self, request: &Request) -> String {
+        let Request { id, session, op, span, reply } = request;
+        let outcome = match reply {
+            Reply::Done(_) => "done".into(),
+            Reply::Error(errno) => format!("errno {errno}"),
+            Reply::Unanswered => "unanswered".into(),
+        };
+        format!(
+            "{:?}{} #{id} [sectors {}+{}, session {session} on {}, {}..{}, {outcome}]",
+            op.kind,
+            if op.fua { " FUA" } else { "" },
+            op.first,
+            op.count,
+            self.sessions[session].attach.node,
+            seconds(span.start),
+            seconds(span.end),
+        )
+    }
+}
+
+fn deduce(session: &mut Session, attaches: &[&Attach]) {
+    let flushes = session.requests.iter().filter(|r| r.op.kind == Kind::Flush && r.succeeded());
+    session.flushes = flushes.map(|flush| flush.span).collect();
+    session.flushes.sort_by_key(|flush| flush.start);
+    let mut earliest = NEVER;
+    for flush in session.flushes.iter_mut().rev() {
+        earliest = earliest.min(flush.end);
+        flush.end = earliest;
+    }
+
+    // Any number of nodes may serve a snapshot at once.
+    let own = session.attach;
+    if matches!(own.target, Target::Snapshot(_)) {
+        return;
+    }
+    let granted_after = |time: Micros| {
+        let later = &attaches[attaches.partition_point(|attach| attach.span.start < time)..];
+        later.iter().filter(|attach| attach.admission == Admission::Granted)
+    };
+    let elsewhere = granted_after(own.span.end).find(|attach| attach.node != own.node);
+    session.superseded = elsewhere.map_or(NEVER, |attach| attach.span.end);
+    let hung_up = session.detach.filter(|detach| detach.by_server);
+    let reopened = hung_up.and_then(|detach| granted_after(detach.at).next());
+    session.concluded = session.superseded.min(reopened.map_or(NEVER, |attach| attach.span.end));
+}

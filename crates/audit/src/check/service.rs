@@ -1,0 +1,171 @@
+//! The rules about who is served and how soon: attachment, fencing, errors, stalls and exit statuses.
+
+use super::index::{Index, Session};
+use super::report::{Report, Rule, seconds};
+use crate::history::{
+    Admission, Attach, Command, Event, Fault, FaultKind, IncidentKind, Micros, Reply, Request, SECOND, Span,
+    Target,
+};
+
+/// Allowed on top of each promised time, since the recorder shares its machine with the nodes.
+const SLACK: Micros = 2 * SECOND;
+/// Our stopwatch starts before the gateway's and stops after it, so this needs slack only for clock rate.
+const EARLIEST_ERROR: Micros = 25 * SECOND - SECOND / 10;
+const LONGEST_STALL: Micros = 30 * SECOND + SLACK;
+const LONGEST_TAKEOVER: Micros = 5 * SECOND + SLACK;
+/// How long a node may go on with an attach whose client has given up.
+const LINGERING_ATTACH: Micros = 60 * SECOND;
+
+pub fn check(index: &Index, report: &mut Report) {
+    for session in index.sessions.values() {
+        check_session(index, session, report);
+    }
+    for event in index.events {
+        match event {
+            Event::Attach(attach) => check_attach(index, attach, report),
+            Event::Command(command) => check_command(index, command, report),
+            Event::Incident(incident) => {
+                let rule = match incident.kind {
+                    IncidentKind::GaveUp => continue,
+                    IncidentKind::Crash => Rule::Crash,
+                    IncidentKind::NeverHealthy | IncidentKind::CheckFailed => Rule::Recovery,
+                    IncidentKind::BadNbd => Rule::Protocol,
+                    IncidentKind::SecretLogged => Rule::Secret,
+                };
+                let (kind, at) = (incident.kind, seconds(incident.at));
+                report.breach(rule, || format!("{kind:?} at {at}: {}", incident.detail));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn check_session(index: &Index, session: &Session, report: &mut Report) {
+    let name = index.name(session.attach.target);
+    let fenced = first_chance_of_fencing(index, session);
+    for &request in &session.requests {
+        let describe = || format!("{name}: {}", index.describe(request));
+        match request.reply {
+            Reply::Done(_) if request.span.start > session.superseded => report.breach(Rule::Fenced, || {
+                format!("{}, though another node had the disk by {}", describe(), seconds(session.superseded))
+            }),
+            Reply::Error(_) if request.span.length() < EARLIEST_ERROR && request.span.end < fenced => {
+                report.breach(Rule::EarlyError, describe);
+            }
+            _ => {}
+        }
+        // Without the list of faults, a gateway that has no power looks just like one that hangs.
+        if index.faults_known || !matches!(request.reply, Reply::Unanswered) {
+            let stall = stall(index, session, request);
+            report.counts.longest_stall_ms = report.counts.longest_stall_ms.max(stall / 1000);
+            if index.faults_known && stall > LONGEST_STALL {
+                report.breach(Rule::Stall, describe);
+            }
+        }
+    }
+    if let Some(detach) = session.detach.filter(|detach| detach.by_server && detach.at < fenced) {
+        let node = &session.attach.node;
+        let lifetime = Span { start: session.attach.span.start, end: detach.at };
+        let survivable = |fault: &Fault| {
+            !fault.nodes.contains(node) || matches!(fault.kind, FaultKind::Isolate | FaultKind::Pause)
+        };
+        if index.calm_but_for(lifetime, survivable) {
+            let (id, at) = (detach.session, seconds(detach.at));
+            report.breach(Rule::EarlyError, || format!("{name}: {node} hung up on session {id} at {at}"));
+        }
+    }
+}
+
+/// The earliest time at which something else may have taken the session's disk.
+fn first_chance_of_fencing(index: &Index, session: &Session) -> Micros {
+    let own = session.attach;
+    if matches!(own.target, Target::Snapshot(_)) {
+        return Micros::MAX;
+    }
+    let rivals = index.attaches(own.target).iter().filter(|rival| {
+        rival.node != own.node
+            && match rival.admission {
+                Admission::Granted => rival.span.end > own.span.start,
+                Admission::Unknown => rival.span.end + LINGERING_ATTACH > own.span.start,
+                // A slow refusal may be an attach that timed out and took effect all the same.
+                Admission::Refused(_) => rival.span.end > own.span.start && rival.span.length() > SLACK,
+                Admission::Unreachable => false,
+            }
+    });
+    let commands = index.commands.iter().filter(|c| c.despite == Some(own.session) && !c.refused());
+    let starts = rivals.map(|rival| rival.span.start).chain(commands.map(|command| command.span.start));
+    starts.min().unwrap_or(Micros::MAX)
+}
+
+fn stall(index: &Index, session: &Session, request: &Request) -> Micros {
+    let span = request.span;
+    if span.length() < SECOND / 10 {
+        return span.length();
+    }
+    let pauses = index.faults.iter().map(|(fault, _)| fault);
+    let own =
+        pauses.filter(|fault| fault.kind == FaultKind::Pause && fault.nodes.contains(&session.attach.node));
+    let paused =
+        own.map(|pause| pause.span.end.min(span.end).saturating_sub(pause.span.start.max(span.start)));
+    span.length().saturating_sub(paused.sum())
+}
+
+fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
+    let Attach { target, node, span, admission, .. } = attach;
+    let describe = |why: &str| {
+        let (name, start, end) = (index.name(*target), seconds(span.start), seconds(span.end));
+        format!("{name}: attach through {node}, {start}..{end}, was {admission:?}, though {why}")
+    };
+    let exclusive = matches!(target, Target::Volume(_));
+    let earlier =
+        index.sessions_on(*target).filter(|session| exclusive && session.attach.session < attach.session);
+    let owner = earlier.last().filter(|owner| owner.attach.node != *node);
+    let calm = index.calm(Span { start: span.start.saturating_sub(SLACK), end: span.end });
+    let granted = *admission == Admission::Granted;
+
+    if calm && granted && owner.is_some_and(|owner| owner.open_until() > span.end) {
+        report.breach(Rule::Exclusive, || describe("another gateway was alive and had a client"));
+    }
+    let vacant = owner.is_none_or(|owner| owner.open_until().saturating_add(SLACK) < span.start);
+    if calm && vacant && matches!(admission, Admission::Refused(_) | Admission::Unknown) {
+        report.breach(Rule::Takeover, || describe("no other gateway had a client"));
+    }
+
+    let Some(owner) = owner.filter(|_| *admission != Admission::Unreachable) else { return };
+    for (fault, _) in &index.faults {
+        let silenced = matches!(fault.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Isolate)
+            && fault.nodes == [owner.attach.node.as_str()];
+        let clock_start = if granted { fault.span.start.max(span.start) } else { fault.span.start };
+        let overdue = span.end > clock_start + LONGEST_TAKEOVER && span.end < fault.span.end;
+        let since_fault = Span { start: fault.span.start, end: span.end };
+        if silenced && overdue && index.calm_but_for(since_fault, |other| std::ptr::eq(other, *fault)) {
+            let why =
+                format!("the only fault was its gateway's {:?} at {}", fault.kind, seconds(fault.span.start));
+            report.breach(Rule::Takeover, || describe(&why));
+        }
+    }
+}
+
+fn check_command(index: &Index, command: &Command, report: &mut Report) {
+    let calm = index.calm(command.span);
+    let blocker = command.despite.and_then(|id| index.sessions.get(&id));
+    let complaint = if command.exits.iter().flatten().any(|exit| ![0, 1, 3].contains(exit)) {
+        "the interface allows no such status here"
+    } else if command.done() && command.took_effect == Some(false) {
+        "a listing afterwards didn't show it"
+    } else if command.refused() && command.took_effect == Some(true) {
+        "it took effect"
+    } else if calm && command.done() && blocker.is_some_and(|session| session.open_until() > command.span.end)
+    {
+        "a client was on the disk"
+    } else if calm && blocker.is_none() && !command.done() && command.took_effect != Some(true) {
+        "nothing stood in its way"
+    } else {
+        return;
+    };
+    report.breach(Rule::Command, || {
+        let Command { line, exits, said, span, .. } = command;
+        let (start, end) = (seconds(span.start), seconds(span.end));
+        format!("`{line}`, {start}..{end}, exited {exits:?}, but {complaint} ({said})")
+    });
+}

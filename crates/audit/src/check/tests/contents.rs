@@ -1,0 +1,213 @@
+//! What reads and snapshots may return.
+
+use super::*;
+use crate::sector::Value::Zero;
+
+const WRITETHROUGH: bool = false;
+const WRITEBACK: bool = true;
+
+fn attached(writeback: bool) -> (Story, Id) {
+    let mut story = Story::new(writeback);
+    let session = story.attach("n0", 0);
+    (story, session)
+}
+
+#[test]
+fn a_saved_write_is_never_replaced_by_older_data_or_zeros() {
+    let (mut story, first) = attached(WRITETHROUGH);
+    let old = story.write(first, 1, 2);
+    let new = story.write(first, 3, 4);
+    let second = story.attach("n1", 5);
+    story.clone().read(second, 6, 7, new).passes();
+    story.clone().read(second, 6, 7, old).breaks(Rule::Saved);
+    story.read(second, 6, 7, Zero).breaks(Rule::Saved);
+}
+
+#[test]
+fn overlapping_writes_land_in_either_order_but_only_one() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    let (a, b) = (story.write(session, 1, 4), story.write(session, 2, 3));
+    story.clone().read(session, 5, 6, a).passes();
+    story.read(session, 5, 6, b).passes();
+    story.read(session, 7, 8, a).breaks(Rule::Settled);
+}
+
+#[test]
+fn a_write_that_has_been_seen_is_not_unseen_even_while_in_flight() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    let value = story.write(session, 1, 10);
+    story.read(session, 2, 3, Zero).read(session, 4, 5, value).passes();
+    story.read(session, 6, 7, Zero).breaks(Rule::Settled);
+}
+
+#[test]
+fn cached_writes_are_visible_in_their_session_and_may_die_with_it() {
+    let (mut story, first) = attached(WRITEBACK);
+    let value = story.write(first, 1, 2);
+    story.clone().read(first, 3, 4, Zero).breaks(Rule::Fresh);
+    story.read(first, 3, 4, value);
+    let second = story.attach("n1", 5);
+    story.clone().read(second, 6, 7, value).passes();
+    story.clone().read(second, 6, 7, value).read(second, 8, 9, Zero).breaks(Rule::Settled);
+    story.read(second, 6, 7, Zero).passes();
+    let third = story.attach("n0", 8);
+    story.read(third, 9, 10, value).breaks(Rule::Settled);
+}
+
+#[test]
+fn a_flush_saves_only_what_was_acknowledged_before_it() {
+    let (mut story, first) = attached(WRITEBACK);
+    let covered = story.write(first, 1, 2);
+    story.write(first, 3, 5);
+    story.flush(first, 4, 6);
+    let second = story.attach("n1", 7);
+    story.clone().read(second, 8, 9, covered).passes();
+    story.read(second, 8, 9, Zero).breaks(Rule::Saved);
+}
+
+#[test]
+fn fua_saves_a_write() {
+    let (mut story, first) = attached(WRITEBACK);
+    story.request(first, Op { fua: true, ..op(Kind::Write, 0, 8) }, span(1, 2), done());
+    let second = story.attach("n1", 3);
+    story.read(second, 4, 5, Zero).breaks(Rule::Saved);
+}
+
+#[test]
+fn cached_writes_survive_a_calm_move_and_a_clean_stop() {
+    let (mut story, first) = attached(WRITEBACK);
+    story.write(first, 1, 2);
+    story.detach(first, 3, false);
+    let second = story.attach("n1", 6);
+    story.read(second, 7, 8, Zero).know_faults().breaks(Rule::Saved);
+    story.clone().fault(FaultKind::Stop, "n0", span(4, 9)).breaks(Rule::Saved);
+    story.fault(FaultKind::Kill, "n0", span(4, 9)).passes();
+}
+
+#[test]
+fn an_unanswered_write_is_settled_by_the_first_read_after_its_gateway_is_gone() {
+    let (mut story, first) = attached(WRITETHROUGH);
+    let value = story.request(first, op(Kind::Write, 0, 8), span(1, 2), Reply::Unanswered);
+    for (hung_up, node, settled) in [(true, "n0", true), (false, "n1", true), (false, "n0", false)] {
+        let mut story = story.clone();
+        story.detach(first, 2, hung_up);
+        let second = story.attach(node, 3);
+        story.clone().read(second, 4, 5, value).passes();
+        story.read(second, 4, 5, Zero).passes();
+        story.read(second, 6, 7, value);
+        assert_eq!(story.broken() == [Rule::Settled], settled);
+    }
+}
+
+#[test]
+fn a_failed_write_may_land_but_not_on_a_later_one() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    let failed = story.request(session, op(Kind::Write, 0, 8), span(1, 27), Reply::Error(5));
+    story.clone().read(session, 30, 31, failed).passes();
+    story.clone().read(session, 30, 31, Zero).passes();
+    story.write(session, 28, 29);
+    story.read(session, 30, 31, failed).breaks(Rule::FailedWrite);
+}
+
+#[test]
+fn zeros_need_a_trim_that_could_be_the_latest_write() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    let value = story.write(session, 1, 2);
+    story.request(session, op(Kind::Trim, 0, 16), span(3, 4), done());
+    story.clone().read(session, 5, 6, value).breaks(Rule::Saved);
+    story.read(session, 5, 6, Zero).passes();
+    story.write(session, 7, 8);
+    story.read(session, 9, 10, Zero).breaks(Rule::Saved);
+}
+
+#[test]
+fn a_block_is_never_torn() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    let whole = story.request(session, op(Kind::Write, 0, 16), span(1, 9), done());
+    let rival = story.write(session, 1, 9);
+    let part = story.request(session, op(Kind::Write, 4, 4), span(1, 9), done());
+    let reading = |runs: &[(u32, Value)]| {
+        let mut story = story.clone();
+        story.request(session, Op::read(0, 16), span(2, 3), Reply::Done(runs.to_vec()));
+        story
+    };
+    reading(&[(8, Zero), (8, whole)]).passes();
+    reading(&[(4, whole), (4, part), (8, Zero)]).passes();
+    reading(&[(4, whole), (12, Zero)]).breaks(Rule::Atomic);
+    reading(&[(4, whole), (4, rival), (8, Zero)]).breaks(Rule::Atomic);
+}
+
+#[test]
+fn a_partial_write_does_not_undo_its_neighbour() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    story.request(session, op(Kind::Write, 0, 1), span(1, 2), done());
+    let right = story.request(session, op(Kind::Write, 1, 7), span(1, 2), done());
+    story.request(session, Op::read(0, 8), span(3, 4), Reply::Done(vec![(1, Zero), (7, right)]));
+    story.breaks(Rule::Saved);
+}
+
+#[test]
+fn bytes_from_elsewhere_or_from_the_future_are_foreign() {
+    let (mut story, first) = attached(WRITETHROUGH);
+    let theirs = story.write(first, 1, 2);
+    story.begin_volume(WRITETHROUGH, None);
+    let second = story.attach("n0", 3);
+    let future = story.write(second, 8, 9);
+    for value in [theirs, future, Value::Garbage, Value::Misplaced(1)] {
+        story.clone().read(second, 4, 5, value).breaks(Rule::Foreign);
+    }
+}
+
+#[test]
+fn a_snapshot_is_one_point_within_its_command() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    let before = story.write(session, 1, 2);
+    let first = story.write(session, 4, 5);
+    let second = story.request(session, op(Kind::Write, 8, 8), span(6, 7), done());
+    let after = story.write(session, 9, 10);
+    let showing = |blocks| {
+        let mut story = story.clone();
+        story.snapshot(span(3, 8), blocks);
+        story
+    };
+    for blocks in [[before, Zero], [first, Zero], [first, second]] {
+        showing(blocks).passes();
+    }
+    for blocks in [[Zero, Zero], [before, second], [after, second]] {
+        showing(blocks).breaks(Rule::SnapshotPoint);
+    }
+    showing([first, Value::Garbage]).breaks(Rule::Foreign);
+}
+
+#[test]
+fn a_snapshot_has_the_cached_writes_of_a_gateway_that_outlives_it() {
+    let (mut story, session) = attached(WRITEBACK);
+    let value = story.write(session, 1, 2);
+    story.snapshot(span(3, 4), [Zero, Zero]);
+    story.passes();
+    story.read(session, 5, 6, value).breaks(Rule::SnapshotPoint);
+}
+
+#[test]
+fn a_snapshot_never_changes() {
+    let (mut story, session) = attached(WRITETHROUGH);
+    let value = story.write(session, 1, 9);
+    let snapshot = story.snapshot(span(2, 3), [Zero, Zero]);
+    story.read_snapshot(snapshot, 10 * SECOND, vec![(8, value), (8, Zero)]);
+    story.breaks(Rule::SnapshotChanged);
+}
+
+#[test]
+fn a_clone_or_rollback_starts_as_its_snapshot() {
+    let (mut story, first) = attached(WRITETHROUGH);
+    let kept = story.write(first, 1, 2);
+    let snapshot = story.snapshot(span(3, 4), [kept, Zero]);
+    let later = story.write(first, 5, 6);
+    story.begin_volume(WRITETHROUGH, Some(snapshot));
+    let second = story.attach("n1", 7);
+    story.clone().read(second, 8, 9, later).breaks(Rule::Foreign);
+    story.clone().read(second, 8, 9, Zero).breaks(Rule::Foreign);
+    story.read(second, 8, 9, kept).passes();
+    story.write(second, 10, 11);
+    story.read(second, 12, 13, kept).breaks(Rule::Saved);
+}

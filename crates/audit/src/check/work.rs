@@ -1,0 +1,84 @@
+//! Counts what a run did, and fails one that did too little to prove anything.
+
+use super::index::Index;
+use super::report::{Counts, Report, Rule};
+use crate::history::{Admission, Event, IncidentKind, Kind, NEVER, Reply, Target};
+use crate::sector::SECTOR;
+
+pub fn check(index: &Index, least_requests: u64, report: &mut Report) {
+    count(index, &mut report.counts);
+    let counts = &report.counts;
+    let some = least_requests.min(1);
+    let final_reads = index.events.iter().filter(|event| matches!(event, Event::FinalRead(..))).count();
+    let verdicts = index.events.iter().filter(|event| match event {
+        Event::Incident(incident) => {
+            matches!(incident.kind, IncidentKind::CheckFailed | IncidentKind::NeverHealthy)
+        }
+        event => matches!(event, Event::Verified),
+    });
+    let quotas = [
+        ("successful requests", counts.reads + counts.writes + counts.flushes, least_requests),
+        ("reads", counts.reads, least_requests / 5),
+        ("writes", counts.writes, least_requests / 5),
+        ("flushes", counts.flushes, least_requests / 200),
+        ("snapshots", counts.snapshots, some),
+        ("moves between gateways", counts.moves, some),
+        ("final reads", final_reads as u64, some),
+        ("closing checks", verdicts.count() as u64, some),
+    ];
+    for (what, done, least) in quotas {
+        if done < least {
+            report.breach(Rule::TooLittleWork, || format!("{done} {what}, of at least {least}"));
+        }
+    }
+    for event in index.events {
+        if let Event::FinalRead(target, None) = event {
+            report.breach(Rule::Recovery, || format!("{} couldn't be read at the end", index.name(*target)));
+        }
+    }
+}
+
+fn count(index: &Index, counts: &mut Counts) {
+    let (mut sectors_read, mut sectors_written) = (0, 0);
+    for session in index.sessions.values() {
+        counts.sessions += 1;
+        counts.moves += u64::from(session.superseded != NEVER);
+        counts.takeovers += u64::from(session.superseded < session.open_until());
+        // Reading snapshots is no evidence that a live disk works.
+        let live = u64::from(matches!(session.attach.target, Target::Volume(_)));
+        for request in &session.requests {
+            counts.requests += 1;
+            counts.fenced_probes += u64::from(request.span.start > session.superseded);
+            match (&request.reply, request.op.kind) {
+                (Reply::Error(_), _) => counts.errors += 1,
+                (Reply::Unanswered, _) => counts.unanswered += 1,
+                (_, Kind::Flush) => counts.flushes += 1,
+                (_, Kind::Read) => {
+                    counts.reads += live;
+                    sectors_read += u64::from(request.op.count);
+                }
+                _ => {
+                    counts.writes += 1;
+                    sectors_written += u64::from(request.op.count);
+                }
+            }
+        }
+    }
+    counts.read_mib = (sectors_read * SECTOR as u64) >> 20;
+    counts.written_mib = (sectors_written * SECTOR as u64) >> 20;
+    for event in index.events {
+        match event {
+            Event::Attach(attach) => {
+                counts.refused_attaches += u64::from(matches!(attach.admission, Admission::Refused(_)));
+            }
+            Event::Volume(volume) => counts.clones_and_rollbacks += u64::from(volume.base.is_some()),
+            Event::Snapshot(_) => counts.snapshots += 1,
+            Event::Command(_) => counts.commands += 1,
+            Event::Fault(_) => counts.faults += 1,
+            Event::Incident(incident) => {
+                counts.nodes_gave_up += u64::from(incident.kind == IncidentKind::GaveUp)
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Runs many trials side by side, each in namespaces of its own, and sums them up.
+
+use std::fs::{self, File};
+use std::path::{self, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use std::time::Instant;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+use super::scenario::Scenario;
+use super::tool;
+use super::trial::Trial;
+use crate::check::Report;
+use crate::error::{Error, Result, at};
+use crate::record::Load;
+
+const CORES_PER_TRIAL: usize = 3;
+
+#[derive(Clone, clap::Args, Serialize, Deserialize)]
+pub struct Options {
+    /// The scenarios to run, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',')]
+    scenario: Vec<Scenario>,
+    /// The first seed. It fixes the choice of faults and requests, but not their timing.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many seeds to run each scenario with.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// Seconds after which a trial starts no new fault.
+    #[arg(long, default_value_t = 25)]
+    pub duration: u64,
+    /// Trials at once [default: one for every three cores]
+    #[arg(long)]
+    parallel: Option<usize>,
+    /// Where to keep summary.json, and the history and logs of each failed trial.
+    #[arg(long, default_value = "target/audit")]
+    out: PathBuf,
+    /// Keep the history and logs of trials that pass, too.
+    #[arg(long)]
+    keep: bool,
+    /// Put the nodes' folders here, rather than in memory. Scenarios that fill drives still use memory.
+    #[arg(long)]
+    pub data: Option<PathBuf>,
+    /// The binary under test.
+    #[arg(long, default_value = crate::DEFAULT_BINARY)]
+    pub kelpie: PathBuf,
+    /// For the nodes. Smaller than a disk, so that blocks are evicted.
+    #[arg(long, default_value = "16M")]
+    pub cache_size: String,
+    /// For the nodes.
+    #[arg(long, default_value = "8s")]
+    pub repair_after: String,
+    /// Fail a trial in which fewer requests succeed.
+    #[arg(long, default_value_t = crate::LEAST_REQUESTS)]
+    pub least_requests: u64,
+    #[command(flatten)]
+    pub load: Load,
+}
+
+#[derive(Serialize)]
+struct Row {
+    scenario: Scenario,
+    seed: u64,
+    seconds: u64,
+    passed: bool,
+    /// `None` if the trial couldn't be finished.
+    report: Option<Report>,
+}
+
+/// Whether every trial passed.
+pub fn run(mut options: Options) -> Result<bool> {
+    options.kelpie = fs::canonicalize(&options.kelpie).map_err(at(&options.kelpie))?;
+    options.out = path::absolute(&options.out).map_err(at(&options.out))?;
+    tool(isolated().args(["nft", "flush", "ruleset"]), "")
+        .map_err(|error| Error::NoNamespaces(error.into()))?;
+
+    let scenarios = if options.scenario.is_empty() { Scenario::value_variants() } else { &options.scenario };
+    let seeds = options.seed..options.seed + options.seeds;
+    let queue = Mutex::new(seeds.flat_map(|seed| scenarios.iter().map(move |scenario| (*scenario, seed))));
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let parallel = options.parallel.unwrap_or(cores / CORES_PER_TRIAL).max(1);
+
+    println!("scenario    seed  seconds  requests  faults  takeovers  snapshots  stall ms  verdict");
+    let work = || -> Result<Vec<Row>> {
+        let next = || queue.lock().unwrap().next();
+        std::iter::from_fn(next).map(|(scenario, seed)| run_trial(&options, scenario, seed)).collect()
+    };
+    let rows = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..parallel).map(|_| scope.spawn(work)).collect();
+        workers
+            .into_iter()
+            .map(|worker| worker.join().expect("a worker panicked"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    summarise(&options, &rows.into_iter().flatten().collect::<Vec<_>>())
+}
+
+/// `unshare`, ready for the program to run as the first process of new namespaces.
+fn isolated() -> Command {
+    let mut command = Command::new("unshare");
+    if !rustix::process::geteuid().is_root() {
+        command.args(["--user", "--map-root-user"]);
+    }
+    command.args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
+    // An ordinary user's path often lacks `ip` and `nft`.
+    command.env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default()));
+    command
+}
+
+fn run_trial(options: &Options, scenario: Scenario, seed: u64) -> Result<Row> {
+    let mut trial = Trial { scenario, seed, folder: PathBuf::new(), options: options.clone() };
+    trial.folder = options.out.join(trial.name());
+    let folder = &trial.folder;
+    if folder.exists() {
+        fs::remove_dir_all(folder).map_err(at(folder))?;
+    }
+    fs::create_dir_all(folder).map_err(at(folder))?;
+
+    let began = Instant::now();
+    let log = folder.join("audit.log");
+    let spawn_error = |source| Error::Spawn { program: "unshare".into(), source };
+    let mut child = isolated()
+        .arg(std::env::current_exe().map_err(spawn_error)?)
+        .args(["trial", &serde_json::to_string(&trial).expect("paths given as arguments are UTF-8")])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(File::create(&log).map_err(at(&log))?)
+        .spawn()
+        .map_err(spawn_error)?;
+    // The trial ends when this pipe closes, so it can't outlive us.
+    let _lifeline = child.stdin.take();
+    let output = child.wait_with_output().map_err(spawn_error)?;
+    let report: Option<Report> = serde_json::from_slice(&output.stdout).ok();
+    if trial.drives().exists() {
+        fs::remove_dir_all(trial.drives()).map_err(at(&trial.drives()))?;
+    }
+
+    let passed = report.as_ref().is_some_and(Report::passed);
+    if passed && !options.keep {
+        fs::remove_dir_all(folder).map_err(at(folder))?;
+    } else if let Some(report) = &report {
+        fs::write(folder.join("report.txt"), format!("{report}\n")).map_err(at(folder))?;
+    }
+    let row = Row { scenario, seed, seconds: began.elapsed().as_secs(), passed, report };
+    print_row(&row, &trial);
+    Ok(row)
+}
+
+fn print_row(row: &Row, trial: &Trial) {
+    let folder = trial.folder.display();
+    let head = format!("{:<10} {:>5} {:>8}", row.scenario.name(), row.seed, row.seconds);
+    let Some(Report { counts, breaches }) = &row.report else {
+        return println!("{head}  didn't finish: see {folder}/audit.log");
+    };
+    let verdict =
+        if row.passed { "pass".into() } else { format!("FAIL {:?}: see {folder}", breaches.keys()) };
+    println!(
+        "{head} {:>9} {:>7} {:>10} {:>10} {:>9}  {verdict}",
+        counts.requests, counts.faults, counts.takeovers, counts.snapshots, counts.longest_stall_ms
+    );
+}
+
+fn summarise(options: &Options, rows: &[Row]) -> Result<bool> {
+    let path = options.out.join("summary.json");
+    fs::write(&path, serde_json::to_string_pretty(rows).expect("rows are plain data")).map_err(at(&path))?;
+    let counts = || rows.iter().filter_map(|row| Some(&row.report.as_ref()?.counts));
+    let passed = rows.iter().filter(|row| row.passed).count();
+    println!(
+        "{passed} of {} trials passed: {} s in all, {} requests, {} faults, longest stall {} ms",
+        rows.len(),
+        rows.iter().map(|row| row.seconds).sum::<u64>(),
+        counts().map(|counts| counts.requests).sum::<u64>(),
+        counts().map(|counts| counts.faults).sum::<u64>(),
+        counts().map(|counts| counts.longest_stall_ms).max().unwrap_or(0),
+    );
+    Ok(passed == rows.len())
+}

@@ -1,0 +1,128 @@
+//! The node processes of one trial.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::drive::Drive;
+use super::network::{self, address};
+use super::trial::Trial;
+use crate::error::{Error, Result, at};
+use crate::kelpie::Endpoint;
+
+/// Nodes in the cluster at rest: five keepers, and two to take the place of two that are lost.
+pub const MEMBERS: usize = 7;
+/// With spares, which join later.
+pub const MACHINES: usize = MEMBERS + 2;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(40);
+
+pub struct Cluster<'a> {
+    trial: &'a Trial,
+    pub drives: Vec<Drive>,
+    processes: Vec<Option<Child>>,
+}
+
+pub fn name(node: usize) -> String {
+    format!("n{node}")
+}
+
+pub fn endpoint(node: usize) -> Endpoint {
+    let ip = address(node);
+    Endpoint { name: name(node), api: format!("{ip}:7401"), nbd: format!("{ip}:7402") }
+}
+
+impl<'a> Cluster<'a> {
+    pub fn found(trial: &'a Trial) -> Result<Cluster<'a>> {
+        network::build(MACHINES).map_err(|error| Error::NoNamespaces(error.into()))?;
+        let binary = &trial.options.kelpie;
+        let secret = Command::new(binary).arg("secret").output().map_err(at(binary))?;
+        fs::write(trial.secret_file(), secret.stdout).map_err(at(&trial.secret_file()))?;
+        let in_memory = trial.options.data.is_none() || trial.scenario.fills_drives();
+        let drives = (0..MACHINES).map(|node| Drive::new(trial.drives().join(name(node)), in_memory));
+        let processes = (0..MACHINES).map(|_| None).collect();
+        let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes };
+        cluster.spawn(0, &["--bootstrap"])?;
+        (1..MEMBERS).try_for_each(|node| cluster.start(node))?;
+        Ok(cluster)
+    }
+
+    /// Does nothing to a node that is running.
+    pub fn start(&mut self, node: usize) -> Result<()> {
+        if self.processes[node].is_some() { Ok(()) } else { self.spawn(node, &[]) }
+    }
+
+    fn spawn(&mut self, node: usize, extra: &[&str]) -> Result<()> {
+        let (options, path) = (&self.trial.options, self.log_path(node));
+        let log = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
+        let Endpoint { name, api, nbd } = endpoint(node);
+        let peer = |node| format!("{}:7400", address(node));
+        let peers: Vec<_> = (0..MACHINES).map(peer).collect();
+        let child = network::inside(node, &options.kelpie)
+            .args(["node", "--name", &name, "--host", &name, "--api", &api, "--nbd", &nbd])
+            .args(["--listen", &peer(node), "--join", &peers.join(",")])
+            .args(["--cache-size", &options.cache_size, "--repair-after", &options.repair_after])
+            .arg("--data")
+            .arg(self.drives[node].data())
+            .arg("--secret-file")
+            .arg(self.trial.secret_file())
+            .args(extra)
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(log)
+            .spawn();
+        self.processes[node] =
+            Some(child.map_err(|source| Error::Spawn { program: "nsenter".into(), source })?);
+        Ok(())
+    }
+
+    pub fn signal(&self, nodes: &[usize], signal: Signal) {
+        for child in nodes.iter().filter_map(|node| self.processes[*node].as_ref()) {
+            // It fails only for a process that has exited, which `exited` will notice.
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    /// All at the same instant, as nearly as can be.
+    pub fn kill(&mut self, nodes: &[usize]) {
+        self.signal(nodes, Signal::KILL);
+        for mut child in nodes.iter().filter_map(|node| self.processes[*node].take()) {
+            child.wait().expect("a child can be waited for");
+        }
+    }
+
+    /// SIGTERM. Says what went wrong if the node didn't stop cleanly.
+    pub fn stop(&mut self, node: usize) -> Option<String> {
+        self.processes[node].as_ref()?;
+        self.signal(&[node], Signal::TERM);
+        let asked = Instant::now();
+        while asked.elapsed() < STOP_TIMEOUT {
+            match self.exited(node) {
+                Some(status) => {
+                    return (!status.success()).then(|| format!("answered SIGTERM with {status}"));
+                }
+                None => std::thread::sleep(Duration::from_millis(20)),
+            }
+        }
+        self.kill(&[node]);
+        Some(format!("was still running {STOP_TIMEOUT:?} after SIGTERM"))
+    }
+
+    /// Reports, once, that a node has exited by itself.
+    pub fn exited(&mut self, node: usize) -> Option<ExitStatus> {
+        let status = self.processes[node].as_mut()?.try_wait().expect("a child can be waited for")?;
+        self.processes[node] = None;
+        Some(status)
+    }
+
+    pub fn log(&self, node: usize) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_path(node)).unwrap_or_default()).into_owned()
+    }
+
+    fn log_path(&self, node: usize) -> PathBuf {
+        self.trial.folder.join(format!("{}.log", name(node)))
+    }
+}

@@ -1,0 +1,138 @@
+//! A node's drive, and the harm that can come to it.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use fastrand::Rng;
+use rustix::fs::SeekFrom;
+
+use super::tool;
+use crate::error::{Result, at};
+
+/// A limit only: a tmpfs takes memory as it is used.
+const ROOMY: u64 = 16 << 30;
+
+pub struct Drive {
+    root: PathBuf,
+}
+
+impl Drive {
+    /// Only a drive in memory can be filled.
+    pub fn new(root: PathBuf, in_memory: bool) -> Result<Drive> {
+        fs::create_dir_all(&root).map_err(at(&root))?;
+        if in_memory {
+            tool(
+                Command::new("mount")
+                    .args(["-t", "tmpfs", "-o", &format!("size={ROOMY}"), "audit"])
+                    .arg(&root),
+                "",
+            )?;
+        }
+        let drive = Drive { root };
+        drive.empty()?;
+        Ok(drive)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.root.join("data")
+    }
+
+    pub fn empty(&self) -> Result<()> {
+        let data = self.data();
+        if data.exists() {
+            fs::remove_dir_all(&data).map_err(at(&data))?;
+        }
+        fs::create_dir(&data).map_err(at(&data))
+    }
+
+    /// The node must be paused, so that this is what a crash would have left.
+    pub fn back_up(&self) -> Result<()> {
+        copy(&self.data(), &self.root.join("backup"))
+    }
+
+    /// In place, files keep their inodes, as when a VM or a filesystem is rolled back. That is harder to notice.
+    pub fn restore(&self, in_place: bool) -> Result<()> {
+        let (data, backup) = (self.data(), self.root.join("backup"));
+        if in_place {
+            for file in files(&data) {
+                if !backup.join(file.strip_prefix(&data).expect("it was found there")).exists() {
+                    fs::remove_file(&file).map_err(at(&file))?;
+                }
+            }
+        } else {
+            self.empty()?;
+        }
+        copy(&backup, &data)?;
+        fs::remove_dir_all(&backup).map_err(at(&backup))
+    }
+
+    pub fn fill(&self) -> Result<()> {
+        // Shrinking first saves memory. The margin is for what the node writes meanwhile.
+        let usage = rustix::fs::statvfs(&self.root).map_err(|errno| at(&self.root)(errno.into()))?;
+        self.resize((usage.f_blocks - usage.f_bfree) * usage.f_frsize + (256 << 20))?;
+        let path = self.root.join("filler");
+        let mut filler = File::create(&path).map_err(at(&path))?;
+        match io::copy(&mut io::repeat(1), &mut filler) {
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(at(&path)(error)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn make_room(&self) -> Result<()> {
+        let path = self.root.join("filler");
+        fs::remove_file(&path).map_err(at(&path))?;
+        self.resize(ROOMY)
+    }
+
+    fn resize(&self, bytes: u64) -> Result<()> {
+        let options = format!("remount,size={bytes}");
+        tool(Command::new("mount").args(["--options-mode", "ignore", "-o", &options]).arg(&self.root), "")
+    }
+
+    /// Flips bits in about half of the files, more in the larger ones. Returns how many.
+    pub fn flip_bits(&self, rng: &mut Rng) -> usize {
+        let mut flipped = 0;
+        for path in files(&self.data()) {
+            // A running node may delete or shorten a file under us; that one just escapes.
+            let Ok(file) = File::options().read(true).write(true).open(&path) else { continue };
+            let length = file.metadata().map_or(0, |metadata| metadata.len());
+            if length > 0 && rng.bool() {
+                let flips = rng.u64(1..=1 + (length >> 18).min(200));
+                flipped += (0..flips).filter(|_| flip_one(&file, length, rng).is_some()).count();
+            }
+        }
+        flipped
+    }
+}
+
+/// Looks for a byte that isn't zero, since most of a large file may be holes or unused room.
+fn flip_one(file: &File, length: u64, rng: &mut Rng) -> Option<()> {
+    (0..50).find_map(|_| {
+        let guess = rng.u64(..length);
+        let start = rustix::fs::seek(file, SeekFrom::Data(guess)).ok()?;
+        let offset = if start == guess { guess } else { start + rng.u64(..4096) };
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).ok().filter(|()| byte != [0])?;
+        file.write_all_at(&[byte[0] ^ (1 << rng.u8(..8))], offset).ok()
+    })
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    tool(Command::new("cp").args(["-a", "--no-target-directory"]).arg(from).arg(to), "")
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut found = Vec::new();
+    for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if path.is_dir() {
+            found.extend(files(&path));
+        } else if path.is_file() {
+            found.push(path);
+        }
+    }
+    found.sort();
+    found
+}

@@ -1,0 +1,207 @@
+//! The means of doing harm, the record of it, and the budget that keeps it within the promises.
+//!
+//! The budget: between two truthful `health: ok`s, at most two nodes have their data lost, rolled back
+//! or damaged, and a node that is silent meanwhile counts as one of the two.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::cluster::{self, Cluster, MACHINES, MEMBERS};
+use super::network;
+use crate::error::Result;
+use crate::history::{Event, Fault, FaultKind, IncidentKind, Micros, SECOND};
+use crate::record::Recorder;
+
+/// `health: ok` may lag a fault by a few seconds, so it isn't believed sooner than this after one.
+const HEALTH_LAG_MS: u64 = 5000;
+const WATCH_EVERY: Micros = SECOND / 10;
+
+pub struct Nemesis<'a> {
+    pub cluster: Cluster<'a>,
+    pub recorder: Arc<Recorder>,
+    pub rng: Rng,
+    pub members: Vec<usize>,
+    /// Nodes with flipped bits. Health can't know of damage that nobody has read, so these stay
+    /// charged to the budget until they are emptied.
+    pub rotten: Vec<usize>,
+    pub full: Vec<usize>,
+    /// A node that is cut off while another fault runs.
+    pub silent: Option<usize>,
+    /// Whether there has been no fault since the cluster was last healthy.
+    pub settled: bool,
+    /// Whether health failed to return, after which more harm would be beyond the promises.
+    pub stuck: bool,
+    /// Nodes that exited by themselves: since when, and when to start them again.
+    fallen: Vec<(usize, Micros, Micros)>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(cluster: Cluster<'a>, recorder: Arc<Recorder>, seed: u64) -> Nemesis<'a> {
+        Nemesis {
+            cluster,
+            recorder,
+            // Not the recorder's stream.
+            rng: Rng::with_seed(!seed),
+            members: (0..MEMBERS).collect(),
+            rotten: Vec::new(),
+            full: Vec::new(),
+            silent: None,
+            settled: true,
+            stuck: false,
+            fallen: Vec::new(),
+        }
+    }
+
+    /// Records a fault that lasts as long as `harm` does.
+    pub fn fault(
+        &mut self,
+        kind: FaultKind,
+        nodes: &[usize],
+        harm: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let start = self.recorder.journal.now();
+        let result = harm(self);
+        self.log_fault(kind, nodes, start);
+        result
+    }
+
+    fn log_fault(&mut self, kind: FaultKind, nodes: &[usize], start: Micros) {
+        let journal = &self.recorder.journal;
+        let nodes = nodes.iter().copied().map(cluster::name).collect();
+        journal.log(Event::Fault(Fault { kind, nodes, span: journal.since(start) }));
+        self.settled = false;
+    }
+
+    /// Lets a random time in the range go by, watching the nodes.
+    pub fn hold(&mut self, milliseconds: std::ops::RangeInclusive<u64>) -> Result<()> {
+        let until = self.recorder.journal.now() + self.rng.u64(milliseconds) * 1000;
+        while let Some(left) = until.checked_sub(self.recorder.journal.now()) {
+            std::thread::sleep(Duration::from_micros(left.min(WATCH_EVERY)));
+            self.watch()?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the budget is whole again.
+    pub fn settle(&mut self) -> Result<()> {
+        while !self.settled && !self.stuck {
+            self.settled = true;
+            self.hold(HEALTH_LAG_MS..=HEALTH_LAG_MS)?;
+            let mut watched = Ok(());
+            self.stuck = !self.recorder.clone().await_health(|| {
+                if watched.is_ok() {
+                    watched = self.watch();
+                }
+            });
+            watched?;
+        }
+        Ok(())
+    }
+
+    /// Notices nodes that have exited by themselves, and restarts them as a service manager would.
+    pub fn watch(&mut self) -> Result<()> {
+        let now = self.recorder.journal.now();
+        for node in 0..MACHINES {
+            let Some(status) = self.cluster.exited(node) else { continue };
+            let excused = self.rotten.contains(&node) || self.full.contains(&node);
+            let kind = if excused { IncidentKind::GaveUp } else { IncidentKind::Crash };
+            self.report(kind, node, &format!("exited with {status}"));
+            // It may have died a while ago, if we were busy.
+            self.fallen.push((node, now.saturating_sub(10 * SECOND), now + SECOND));
+        }
+        for (node, since, due) in std::mem::take(&mut self.fallen) {
+            if due > now {
+                self.fallen.push((node, since, due));
+                continue;
+            }
+            self.log_fault(FaultKind::Kill, &[node], since);
+            if self.rotten.contains(&node) {
+                self.cluster.kill(&[node]);
+                self.cluster.drives[node].empty()?;
+            }
+            if self.members.contains(&node) {
+                self.cluster.start(node)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn report(&self, kind: IncidentKind, node: usize, what: &str) {
+        let log = self.cluster.log(node);
+        let mut last_words: Vec<_> = log.lines().rev().take(4).collect();
+        last_words.reverse();
+        self.recorder
+            .journal
+            .incident(kind, format!("{} {what}: {}", cluster::name(node), last_words.join(" | ")));
+    }
+
+    pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.cluster.start(*node))
+    }
+
+    pub fn set_members(&mut self, members: Vec<usize>) {
+        *self.recorder.kelpie.members.write().unwrap() =
+            members.iter().copied().map(cluster::endpoint).collect();
+        self.members = members;
+    }
+
+    /// Up to `count` members, starting with those in `preferred`, and fewer while another is silent.
+    pub fn victims(&mut self, count: usize, mut preferred: Vec<usize>) -> Vec<usize> {
+        let mut others = self.members.clone();
+        self.rng.shuffle(&mut preferred);
+        self.rng.shuffle(&mut others);
+        let mut victims = Vec::new();
+        for node in preferred.into_iter().chain(others) {
+            if self.members.contains(&node) && self.silent != Some(node) && !victims.contains(&node) {
+                victims.push(node);
+            }
+        }
+        victims.truncate(if self.silent.is_some() { 1 } else { count });
+        victims
+    }
+
+    pub fn one_or_two(&mut self) -> Vec<usize> {
+        let count = self.rng.usize(1..=2);
+        self.victims(count, Vec::new())
+    }
+
+    pub fn others(&self, nodes: &[usize]) -> Vec<usize> {
+        self.members.iter().copied().filter(|node| !nodes.contains(node)).collect()
+    }
+
+    /// The nodes that guests are using.
+    pub fn gateways(&self) -> Vec<usize> {
+        let guests = self.recorder.guests();
+        (0..MACHINES)
+            .filter(|node| guests.iter().any(|guest| guest.gateway == cluster::name(*node)))
+            .collect()
+    }
+
+    /// The `holders` or `log_keepers` of a busy place on a busy disk.
+    pub fn locate(&mut self, role: &str) -> Vec<usize> {
+        let Some(guest) = self.rng.choice(self.recorder.guests()) else { return Vec::new() };
+        let line = format!("disk locate {} --offset {}", guest.disk, self.rng.u64(0..2) << 22);
+        let kelpie = &self.recorder.kelpie;
+        let silent = self.silent.map(cluster::name);
+        let located = kelpie.query(&kelpie.pick(&mut self.rng, silent.as_deref()), &line).unwrap_or_default();
+        let names = located[role].as_array().cloned().unwrap_or_default();
+        (0..MACHINES).filter(|node| names.contains(&cluster::name(*node).into())).collect()
+    }
+
+    /// Loses all that `from` sends to `to`, and with `both_ways` the reverse, while `meanwhile` runs.
+    pub fn cut(
+        &mut self,
+        from: &[usize],
+        to: &[usize],
+        both_ways: bool,
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let back = if both_ways { from } else { &[] };
+        to.iter().try_for_each(|node| network::deafen(*node, from))?;
+        back.iter().try_for_each(|node| network::deafen(*node, to))?;
+        meanwhile(self)?;
+        to.iter().chain(back).try_for_each(|node| network::deafen(*node, &[]))
+    }
+}

@@ -1,0 +1,312 @@
+//! The faults, one round of each.
+
+use clap::ValueEnum;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+
+use super::cluster::MACHINES;
+use super::nemesis::Nemesis;
+use crate::error::Result;
+use crate::history::{FaultKind, IncidentKind};
+
+/// The slowest come first, so that a batch doesn't end by waiting for them.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Most nodes paused for longer than a request may wait, so that requests fail
+    Outage,
+    /// All the others in random order, some with another node cut off meanwhile
+    Shuffle,
+    /// Nodes come back on older copies of their folders
+    Older,
+    /// A node is lost for good, and new ones join during the recovery
+    Join,
+    /// Bits flip in the files of two nodes
+    Rot,
+    /// Two holders of a busy object are destroyed
+    Holders,
+    /// Two keepers of a busy log are destroyed, sometimes with its gateway killed too
+    Keepers,
+    /// Nodes come back on empty folders
+    Empty,
+    /// Drives fill up
+    Full,
+    /// Every node is killed at once
+    Blackout,
+    /// A node's link goes down and up, again and again
+    Flap,
+    /// A two-sided partition
+    Split,
+    /// Some nodes can send but not hear, or hear but not send
+    OneWay,
+    /// Two groups can each reach a third, but not each other
+    Bridge,
+    /// A gateway in use is killed, paused or cut off
+    Gateway,
+    /// SIGKILL
+    Kill,
+    /// SIGSTOP
+    Pause,
+    /// SIGTERM
+    Stop,
+    /// Nodes are killed and restarted at once, one after another
+    Restart,
+    /// No faults
+    Calm,
+}
+
+impl Scenario {
+    pub fn name(self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().to_owned()
+    }
+
+    pub fn fills_drives(self) -> bool {
+        matches!(self, Scenario::Full | Scenario::Shuffle)
+    }
+
+    fn harms_data(self) -> bool {
+        use Scenario::*;
+        matches!(self, Older | Join | Rot | Holders | Keepers | Empty)
+    }
+}
+
+impl Nemesis<'_> {
+    /// Leaves every member running and the network whole.
+    pub fn round(&mut self, scenario: Scenario) -> Result<()> {
+        if scenario.harms_data() && self.silent.is_none() {
+            self.settle()?;
+        }
+        if self.stuck {
+            return Ok(());
+        }
+        match scenario {
+            Scenario::Outage => {
+                let victims = self.victims(5, Vec::new());
+                self.pause(&victims, 28_000..=33_000)
+            }
+            Scenario::Shuffle => self.shuffle(),
+            Scenario::Older => self.roll_back(),
+            Scenario::Join => self.join(),
+            Scenario::Rot => self.rot(),
+            Scenario::Holders => self.destroy_two("holders"),
+            Scenario::Keepers => self.destroy_two("log_keepers"),
+            Scenario::Empty => {
+                let victims = self.one_or_two();
+                self.destroy(&victims, &[], 0..=3000)
+            }
+            Scenario::Full => self.fill(),
+            Scenario::Blackout => self.kill(&self.members.clone(), 0..=3000),
+            Scenario::Flap => self.flap(),
+            Scenario::Split => {
+                let size = self.rng.usize(1..=3);
+                let side = self.victims(size, self.gateways());
+                self.isolate(&side, |this| this.hold(2000..=12_000))
+            }
+            Scenario::OneWay => self.one_way(),
+            Scenario::Bridge => self.bridge(),
+            Scenario::Gateway => {
+                let gateway = self.victims(1, self.gateways());
+                match self.rng.u32(0..3) {
+                    0 => self.kill(&gateway, 8000..=10_000),
+                    1 => self.pause(&gateway, 8000..=10_000),
+                    _ => self.isolate(&gateway, |this| this.hold(8000..=10_000)),
+                }
+            }
+            Scenario::Kill => {
+                let victims = self.one_or_two();
+                self.kill(&victims, 500..=12_000)
+            }
+            Scenario::Pause => {
+                let victims = self.one_or_two();
+                self.pause(&victims, 500..=12_000)
+            }
+            Scenario::Stop => self.stop(),
+            Scenario::Restart => self.victims(4, Vec::new()).into_iter().try_for_each(|node| {
+                self.kill(&[node], 0..=100)?;
+                self.hold(200..=2000)
+            }),
+            Scenario::Calm => self.hold(1000..=1000),
+        }
+    }
+
+    fn shuffle(&mut self) -> Result<()> {
+        use Scenario::*;
+        let rare = self.rng.u32(0..4) == 0;
+        let all = Scenario::value_variants().iter().copied();
+        let choices: Vec<_> =
+            all.filter(|s| !matches!(s, Shuffle | Calm) && (rare || *s != Outage)).collect();
+        let scenario = self.rng.choice(choices).expect("there are scenarios");
+        if matches!(scenario, Kill | Pause | Empty | Older | Holders | Keepers | Full)
+            && self.rng.u32(0..3) == 0
+        {
+            self.settle()?;
+            let silent = self.victims(1, Vec::new());
+            self.silent = Some(silent[0]);
+            self.isolate(&silent, |this| this.round(scenario))?;
+            self.silent = None;
+        } else {
+            self.round(scenario)?;
+        }
+        if !self.rotten.is_empty() {
+            // The only way to get these nodes' share of the budget back.
+            self.settle()?;
+            self.destroy(&self.rotten.clone(), &[], 0..=1000)?;
+            self.rotten.clear();
+        }
+        // Later rounds may silence more nodes than the budget has room for beside lost data.
+        if scenario.harms_data() { self.settle() } else { Ok(()) }
+    }
+
+    fn kill(&mut self, nodes: &[usize], down_ms: std::ops::RangeInclusive<u64>) -> Result<()> {
+        self.fault(FaultKind::Kill, nodes, |this| {
+            this.cluster.kill(nodes);
+            this.hold(down_ms)?;
+            this.start(nodes)
+        })
+    }
+
+    fn pause(&mut self, nodes: &[usize], paused_ms: std::ops::RangeInclusive<u64>) -> Result<()> {
+        self.fault(FaultKind::Pause, nodes, |this| {
+            this.cluster.signal(nodes, Signal::STOP);
+            this.hold(paused_ms)?;
+            this.cluster.signal(nodes, Signal::CONT);
+            Ok(())
+        })
+    }
+
+    fn stop(&mut self) -> Result<()> {
+        // A node that can't reach a quorum can't save its writes, and one just started may not be listening.
+        self.settle()?;
+        let nodes = self.victims(1, self.gateways());
+        self.fault(FaultKind::Stop, &nodes, |this| {
+            if let Some(complaint) = this.cluster.stop(nodes[0]) {
+                this.report(IncidentKind::Crash, nodes[0], &complaint);
+            }
+            this.hold(0..=4000)?;
+            this.start(&nodes)
+        })
+    }
+
+    fn isolate(&mut self, side: &[usize], meanwhile: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.fault(FaultKind::Isolate, side, |this| this.cut(side, &this.others(side), true, meanwhile))
+    }
+
+    /// Empties the folders of `victims`. The `bystanders` are killed with them, but keep theirs.
+    fn destroy(
+        &mut self,
+        victims: &[usize],
+        bystanders: &[usize],
+        down_ms: std::ops::RangeInclusive<u64>,
+    ) -> Result<()> {
+        let all = [victims, bystanders].concat();
+        self.fault(FaultKind::Empty, &all, |this| {
+            this.cluster.kill(&all);
+            victims.iter().try_for_each(|node| this.cluster.drives[*node].empty())?;
+            this.start(&this.others(victims))?;
+            this.hold(down_ms)?;
+            this.start(victims)
+        })
+    }
+
+    /// Guests flush many times a second, so any moment is just after a flush. Killing the gateways too
+    /// leaves the survivors' drives with the only copy.
+    fn destroy_two(&mut self, role: &str) -> Result<()> {
+        let located = self.locate(role);
+        let victims = self.victims(2, located);
+        let bystanders = if self.silent.is_none() && self.rng.bool() { self.gateways() } else { Vec::new() };
+        self.destroy(&victims, &bystanders, 1000..=12_000)
+    }
+
+    fn roll_back(&mut self) -> Result<()> {
+        let keepers = self.locate("log_keepers");
+        let victims = self.victims(2, keepers);
+        self.fault(FaultKind::Pause, &victims, |this| {
+            this.cluster.signal(&victims, Signal::STOP);
+            this.hold(100..=100)?;
+            victims.iter().try_for_each(|node| this.cluster.drives[*node].back_up())?;
+            this.cluster.signal(&victims, Signal::CONT);
+            Ok(())
+        })?;
+        self.hold(2000..=8000)?;
+        let bystanders = if self.silent.is_none() && self.rng.bool() { self.gateways() } else { Vec::new() };
+        let all = [&victims[..], &bystanders].concat();
+        self.fault(FaultKind::Older, &all, |this| {
+            this.cluster.kill(&all);
+            victims.iter().try_for_each(|node| this.cluster.drives[*node].restore(this.rng.bool()))?;
+            this.start(&all)
+        })
+    }
+
+    fn join(&mut self) -> Result<()> {
+        let lost = self.victims(2, Vec::new());
+        let spares: Vec<_> = (0..MACHINES).filter(|node| !self.members.contains(node)).collect();
+        self.fault(FaultKind::Join, &[&lost[..], &spares].concat(), |this| {
+            this.cluster.kill(&lost);
+            this.set_members(this.others(&lost));
+            lost.iter().try_for_each(|node| this.cluster.drives[*node].empty())?;
+            // Either side of the default --repair-after, when the re-copying starts.
+            this.hold(6000..=11_000)?;
+            for &spare in &spares {
+                this.start(&[spare])?;
+                this.set_members([&this.members[..], &[spare]].concat());
+                this.hold(500..=3000)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn rot(&mut self) -> Result<()> {
+        self.rotten = self.victims(2, self.rotten.clone());
+        let victims = self.rotten.clone();
+        self.fault(FaultKind::Rot, &victims, |this| {
+            for &node in &victims {
+                while this.cluster.drives[node].flip_bits(&mut this.rng) == 0 {
+                    this.hold(100..=100)?;
+                }
+            }
+            this.hold(1000..=4000)
+        })?;
+        // Some files are read only at start.
+        if self.rng.bool() { self.kill(&victims, 0..=500) } else { Ok(()) }
+    }
+
+    fn fill(&mut self) -> Result<()> {
+        self.full = self.one_or_two();
+        let victims = self.full.clone();
+        self.fault(FaultKind::Full, &victims, |this| {
+            victims.iter().try_for_each(|node| this.cluster.drives[*node].fill())?;
+            this.hold(5000..=12_000)?;
+            victims.iter().try_for_each(|node| this.cluster.drives[*node].make_room())?;
+            this.hold(500..=500)
+        })?;
+        self.full.clear();
+        Ok(())
+    }
+
+    fn flap(&mut self) -> Result<()> {
+        let node = self.victims(1, self.gateways());
+        self.fault(FaultKind::Flap, &node, |this| {
+            (0..4).try_for_each(|_| {
+                this.cut(&node, &this.others(&node), true, |this| this.hold(300..=3500))?;
+                this.hold(200..=1500)
+            })
+        })
+    }
+
+    fn one_way(&mut self) -> Result<()> {
+        let size = self.rng.usize(1..=2);
+        let few = self.victims(size, self.gateways());
+        let rest = self.others(&few);
+        let (from, to) = if self.rng.bool() { (&few, &rest) } else { (&rest, &few) };
+        self.fault(FaultKind::OneWay, &few, |this| this.cut(from, to, false, |this| this.hold(3000..=12_000)))
+    }
+
+    fn bridge(&mut self) -> Result<()> {
+        let count = self.rng.usize(2..self.members.len());
+        let parted = self.victims(count, self.gateways());
+        let (left, right) = parted.split_at(self.rng.usize(1..=count / 2));
+        self.fault(FaultKind::Bridge, &parted, |this| {
+            this.cut(left, right, true, |this| this.hold(3000..=12_000))
+        })
+    }
+}

@@ -1,0 +1,91 @@
+//! One scenario with one seed, from an empty cluster to the verdict. This runs inside the namespaces.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+use super::batch::Options;
+use super::cluster::{self, Cluster, MACHINES, MEMBERS};
+use super::nemesis::Nemesis;
+use super::scenario::Scenario;
+use crate::check::{Report, check};
+use crate::error::{Error, Result, at};
+use crate::history::{self, Event, IncidentKind, Journal, SECOND};
+use crate::kelpie::Kelpie;
+use crate::record::Recorder;
+
+#[derive(Serialize, Deserialize)]
+pub struct Trial {
+    pub scenario: Scenario,
+    pub seed: u64,
+    pub folder: PathBuf,
+    pub options: Options,
+}
+
+impl Trial {
+    pub fn name(&self) -> String {
+        format!("{}-{}", self.scenario.name(), self.seed)
+    }
+
+    pub fn secret_file(&self) -> PathBuf {
+        self.folder.join("secret")
+    }
+
+    pub fn drives(&self) -> PathBuf {
+        let own = format!("drives-{}", self.folder.file_name().unwrap_or_default().display());
+        self.options.data.as_ref().unwrap_or(&self.folder).join(own)
+    }
+
+    pub fn run(&self) -> Result<Report> {
+        let path = self.folder.join("history");
+        let journal = Journal::create(&path)?;
+        let epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        eprintln!("the history's clock starts at Unix time {:.3}", epoch.as_secs_f64());
+        journal.log(Event::FaultsAreKnown);
+        let cluster = Cluster::found(self)?;
+        let kelpie = Kelpie {
+            binary: self.options.kelpie.clone(),
+            secret_file: self.secret_file(),
+            members: (0..MEMBERS).map(cluster::endpoint).collect::<Vec<_>>().into(),
+        };
+        let recorder = Recorder::new(journal, kelpie, self.options.load.clone());
+        if !recorder.await_health(|| ()) {
+            return Err(Error::NeverServed);
+        }
+
+        let mut nemesis = Nemesis::new(cluster, recorder.clone(), self.seed);
+        recorder.record(self.seed, || self.torment(&mut nemesis))?;
+        nemesis.watch()?;
+        if !nemesis.stuck && recorder.await_health(|| ()) {
+            recorder.verify(!nemesis.rotten.is_empty());
+        }
+        nemesis.watch()?;
+        nemesis.cluster.kill(&nemesis.members);
+
+        let secret = fs::read_to_string(self.secret_file()).map_err(at(&self.secret_file()))?;
+        for node in (0..MACHINES).filter(|node| nemesis.cluster.log(*node).contains(secret.trim())) {
+            recorder.journal.incident(IncidentKind::SecretLogged, cluster::name(node));
+        }
+        recorder.journal.flush()?;
+        Ok(check(&history::load(&path)?, self.options.least_requests))
+    }
+
+    fn torment(&self, nemesis: &mut Nemesis) -> Result<()> {
+        let until = nemesis.recorder.journal.now() + self.options.duration * SECOND;
+        // Time for there to be something to lose.
+        nemesis.hold(4000..=6000)?;
+        loop {
+            nemesis.round(self.scenario)?;
+            // Half the time the next fault finds the cluster still recovering from this one.
+            if nemesis.rng.bool() {
+                nemesis.settle()?;
+            }
+            nemesis.hold(500..=2500)?;
+            if nemesis.stuck || nemesis.recorder.journal.now() > until {
+                return nemesis.settle();
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Runs a management command until its outcome is known, as its exit status tells a script to.
+
+use fastrand::Rng;
+
+use super::{Recorder, sleep_ms};
+use crate::history::{Command, Event, Id, Span};
+use crate::kelpie::COMMAND_TIMEOUT;
+
+/// Enough to outlast a node's noticing that a client has just left.
+const REFUSALS: usize = 8;
+
+/// How to see from outside whether a command took effect.
+pub struct Evidence {
+    listing: String,
+    name: String,
+    present: bool,
+}
+
+impl Evidence {
+    pub fn disk(name: &str, present: bool) -> Option<Evidence> {
+        Some(Evidence { listing: "disk list".into(), name: name.into(), present })
+    }
+
+    /// `name` is DISK@SNAP.
+    pub fn snapshot(name: &str, present: bool) -> Option<Evidence> {
+        let (disk, name) = name.split_once('@')?;
+        Some(Evidence { listing: format!("snapshot list {disk}"), name: name.into(), present })
+    }
+}
+
+pub enum Verdict {
+    Done(Span),
+    Refused,
+    /// The recorder ran out of time first.
+    Unknown,
+}
+
+impl Recorder {
+    pub(super) fn command(&self, line: &str, evidence: Option<Evidence>, rng: &mut Rng) -> Verdict {
+        let mut command = self.begin(line, None);
+        let verdict = loop {
+            self.attempt(&mut command, rng);
+            let last_refused = command.exits.last() == Some(&Some(1));
+            if let Some(evidence) = evidence.as_ref().filter(|_| command.done() || last_refused) {
+                command.took_effect = self.look(evidence, rng);
+            }
+            if command.done() {
+                break Verdict::Done(command.span);
+            } else if command.took_effect == Some(true) {
+                break Verdict::Done(self.journal.since(command.span.start));
+            } else if command.refused() && command.exits.len() >= REFUSALS {
+                break Verdict::Refused;
+            } else if self.out_of_time() {
+                break Verdict::Unknown;
+            }
+            sleep_ms(400);
+        };
+        self.journal.log(Event::Command(command));
+        verdict
+    }
+
+    /// One try at a command that `session` should block. True if it was refused.
+    pub(super) fn command_despite(&self, line: &str, session: Id, rng: &mut Rng) -> bool {
+        let mut command = self.begin(line, Some(session));
+        self.attempt(&mut command, rng);
+        let refused = command.refused();
+        self.journal.log(Event::Command(command));
+        refused
+    }
+
+    fn begin(&self, line: &str, despite: Option<Id>) -> Command {
+        let span = self.journal.since(self.journal.now());
+        Command {
+            line: line.into(),
+            span,
+            exits: Vec::new(),
+            took_effect: None,
+            despite,
+            said: String::new(),
+        }
+    }
+
+    fn attempt(&self, command: &mut Command, rng: &mut Rng) {
+        let node = self.kelpie.pick(rng, None);
+        let outcome = self.kelpie.run(&node, &command.line, COMMAND_TIMEOUT);
+        command.span.end = self.journal.now();
+        command.exits.push(outcome.exit);
+        if outcome.exit != Some(0) {
+            command.said = format!("{}: {} {}", node.name, outcome.stderr, outcome.stdout);
+        }
+    }
+
+    fn look(&self, evidence: &Evidence, rng: &mut Rng) -> Option<bool> {
+        while !self.out_of_time() {
+            if let Some(listing) = self.kelpie.query(&self.kelpie.pick(rng, None), &evidence.listing) {
+                let present = listing.as_array()?.iter().any(|entry| entry["name"] == evidence.name);
+                return Some(present == evidence.present);
+            }
+            sleep_ms(200);
+        }
+        None
+    }
+}

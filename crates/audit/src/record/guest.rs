@@ -1,0 +1,166 @@
+//! A lane's guest: keeps its disk busy, moves it from node to node, and fights for it when a gateway
+//! goes quiet. Connections that lose the disk are kept, and must never work again.
+
+use std::sync::{Arc, Mutex};
+use std::thread::{self, Scope};
+
+use fastrand::Rng;
+
+use super::lane::Lane;
+use super::session::Session;
+use super::workload::Workload;
+use super::{Recorder, Whereabouts, sleep_ms};
+use crate::history::{Micros, Op, SECOND, Target, Volume};
+
+/// Longer than any request may wait.
+const GIVE_UP_AFTER: Micros = 40 * SECOND;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pace {
+    Busy,
+    /// Send one last flush, then go idle.
+    Flushing,
+    /// Finish the burst, then go idle.
+    Finishing,
+    Idle,
+    /// Another node has the disk.
+    Superseded,
+}
+
+/// A session, and the pace of the thread that feeds it.
+struct Visit {
+    session: Arc<Session>,
+    pace: Arc<Mutex<Pace>>,
+}
+
+struct Guest<'scope, 'env> {
+    scope: &'scope Scope<'scope, 'env>,
+    lane: &'env Lane,
+    recorder: &'env Arc<Recorder>,
+    workload: &'env Mutex<Workload>,
+    rng: Rng,
+}
+
+pub fn run(lane: &Lane, mut rng: Rng) {
+    let recorder = &lane.recorder;
+    let workload = Mutex::new(Workload::new(rng.fork(), recorder.sectors()));
+    thread::scope(|scope| {
+        let mut guest = Guest { scope, lane, recorder, workload: &workload, rng };
+        while !recorder.stopping() {
+            let Some(volume) = lane.volume(&mut guest.rng) else { continue };
+            let mut visit = guest.attach(&volume, None);
+            if visit.is_none() {
+                sleep_ms(100);
+                continue;
+            }
+            while let Some(current) = visit {
+                visit = guest.stay(&volume, current);
+            }
+            if guest.rng.u32(0..4) == 0 && !recorder.stopping() {
+                lane.reshape(&mut guest.rng);
+            }
+        }
+    });
+}
+
+impl Guest<'_, '_> {
+    fn attach(&mut self, volume: &Volume, avoid: Option<&str>) -> Option<Visit> {
+        let (recorder, workload) = (self.recorder, self.workload);
+        let node = recorder.kelpie.pick(&mut self.rng, avoid);
+        let session = Session::open(recorder, &node, Target::Volume(volume.id), &volume.name, &mut self.rng)?;
+        let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: node.name };
+        recorder.guests.lock().unwrap().insert(self.lane.index, whereabouts);
+        workload.lock().unwrap().review();
+        let pace = Arc::new(Mutex::new(Pace::Busy));
+        let visit = Visit { session: session.clone(), pace: pace.clone() };
+        self.scope.spawn(move || feed(recorder, &session, &pace, workload));
+        Some(visit)
+    }
+
+    /// Watches over a visit until it ends. Returns the next one if it ended in a takeover.
+    fn stay(&mut self, volume: &Volume, visit: Visit) -> Option<Visit> {
+        let (journal, session) = (&self.recorder.journal, &visit.session);
+        let leave_at = journal.now() + self.rng.u64(SECOND..7 * SECOND);
+        let mut intrude_at = journal.now() + self.rng.u64(0..12 * SECOND);
+        // Some guests sit a fault out, as a VM would; others act like a scheduler that restarts the VM.
+        let patience =
+            if self.rng.u32(0..5) < 2 { GIVE_UP_AFTER } else { self.rng.u64(SECOND / 2..2 * SECOND) };
+        while !session.closed() {
+            sleep_ms(50);
+            let (now, waiting) = (journal.now(), session.waiting());
+            if waiting > Some(patience) || session.failed() || now > intrude_at {
+                intrude_at = Micros::MAX;
+                if let Some(next) = self.attach(volume, Some(&session.node)) {
+                    *visit.pace.lock().unwrap() = Pace::Superseded;
+                    return Some(next);
+                }
+                sleep_ms(150);
+            }
+            let pace = *visit.pace.lock().unwrap();
+            if session.waiting() > Some(GIVE_UP_AFTER) {
+                session.close();
+            } else if pace == Pace::Idle && session.waiting().is_none() {
+                if self.rng.u32(0..5) == 0 && !session.failed() {
+                    self.lane.meddle(session, &mut self.rng);
+                }
+                session.close();
+            } else if pace == Pace::Busy && (now > leave_at || self.recorder.stopping()) {
+                match self.rng.u32(0..5) {
+                    0 if waiting < Some(SECOND / 2) => session.close(),
+                    1 | 2 => *visit.pace.lock().unwrap() = Pace::Flushing,
+                    _ => *visit.pace.lock().unwrap() = Pace::Finishing,
+                }
+            }
+        }
+        None
+    }
+}
+
+fn feed(recorder: &Recorder, session: &Session, pace: &Mutex<Pace>, workload: &Mutex<Workload>) {
+    let (journal, load) = (&recorder.journal, &recorder.load);
+    let (mut burst_left, mut next_burst) = (0, 0);
+    while !session.closed() {
+        let current = *pace.lock().unwrap();
+        match current {
+            Pace::Busy if burst_left > 0 => {
+                if session.has_room(load.depth) {
+                    let op = workload.lock().unwrap().next();
+                    session.submit(op);
+                    burst_left -= 1;
+                }
+            }
+            Pace::Busy if journal.now() >= next_burst => {
+                // Twice the depth, so that the second half starts while the first is being answered.
+                burst_left = 2 * load.depth as u64;
+                next_burst = journal.now() + burst_left * SECOND / load.rate;
+            }
+            Pace::Busy | Pace::Idle => sleep_ms(5),
+            Pace::Flushing | Pace::Finishing => {
+                if current == Pace::Flushing {
+                    session.submit(Op::FLUSH);
+                }
+                let mut pace = pace.lock().unwrap();
+                if *pace == current {
+                    *pace = Pace::Idle;
+                }
+            }
+            Pace::Superseded => probe(recorder, session, workload),
+        }
+    }
+}
+
+/// Tries a superseded session for long enough that its node may wake up, or be given the disk again.
+fn probe(recorder: &Recorder, session: &Session, workload: &Mutex<Workload>) {
+    for _ in 0..100 {
+        if session.closed() || recorder.stopping() {
+            break;
+        }
+        let op = workload.lock().unwrap().probe();
+        session.submit(op);
+        sleep_ms(100);
+    }
+    while session.waiting().is_some_and(|waited| waited < GIVE_UP_AFTER) {
+        sleep_ms(100);
+    }
+    session.close();
+}
