@@ -39,9 +39,8 @@ impl DataFile {
         match &self.ring {
             Some(ring) => ring.write(&self.stored, offset, &parts, synced),
             None => self.run(move |stored| {
-                let written = stored.write(offset, &parts);
-                stored.changed();
-                written.and_then(|()| if synced { stored.sync() } else { Ok(()) })
+                stored.write(offset, &parts)?;
+                if synced { stored.sync() } else { Ok(()) }
             }),
         }
     }

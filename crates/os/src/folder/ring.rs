@@ -54,22 +54,19 @@ struct Operation {
 
 enum Step {
     Read(Transfer),
-    Write(Transfer, Durability),
-    Sync { changes: u64 },
+    /// The sync is a step of its own, though `RWF_DSYNC` is cheaper on a quiet host. That flag leaves
+    /// the flush to a kernel thread tied to one core, which waits milliseconds if a guest is busy there.
+    Write {
+        transfer: Transfer,
+        then_sync: bool,
+    },
+    Sync,
 }
 
 struct Transfer {
     offset: u64,
     buffer: Aligned,
     done: usize,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Durability {
-    None,
-    /// Nothing else in the file needs a sync, so the write can see to its own, with no worker thread.
-    Alone,
-    ThenSync,
 }
 
 impl Ring {
@@ -101,7 +98,7 @@ impl Ring {
         file: &Arc<Stored>,
         offset: u64,
         parts: &[Bytes],
-        synced: bool,
+        then_sync: bool,
     ) -> Local<'static, Result<(), FileError>> {
         let mut buffer = Aligned::new(parts.iter().map(Bytes::len).sum());
         let mut filled = 0;
@@ -109,17 +106,13 @@ impl Ring {
             buffer[filled..][..part.len()].copy_from_slice(part);
             filled += part.len();
         }
-        let durability = match (synced, file.is_synced()) {
-            (false, _) => Durability::None,
-            (true, true) => Durability::Alone,
-            (true, false) => Durability::ThenSync,
-        };
-        let outcome = self.queue(file, Step::Write(Transfer { offset, buffer, done: 0 }, durability));
+        let outcome =
+            self.queue(file, Step::Write { transfer: Transfer { offset, buffer, done: 0 }, then_sync });
         Box::pin(async { outcome.await.map(drop) })
     }
 
     pub fn sync(&self, file: &Arc<Stored>) -> Local<'static, Result<(), FileError>> {
-        let outcome = self.queue(file, Step::Sync { changes: file.changes() });
+        let outcome = self.queue(file, Step::Sync);
         Box::pin(async { outcome.await.map(drop) })
     }
 
@@ -157,12 +150,11 @@ impl Operation {
                 let (address, length, offset) = transfer.rest();
                 opcode::Read::new(file, address, length).offset(offset).build()
             }
-            Step::Write(transfer, durability) => {
+            Step::Write { transfer, .. } => {
                 let (address, length, offset) = transfer.rest();
-                let flags = if *durability == Durability::Alone { libc::RWF_DSYNC } else { 0 };
-                opcode::Write::new(file, address, length).offset(offset).rw_flags(flags).build()
+                opcode::Write::new(file, address, length).offset(offset).build()
             }
-            Step::Sync { .. } => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
+            Step::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
         }
     }
 
@@ -174,12 +166,9 @@ impl Operation {
             (step, Err(error)) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {
                 return Some(Self { file, step, caller });
             }
-            (Step::Sync { .. }, Err(error)) => Err(sync_error(error)),
+            (Step::Sync, Err(error)) => Err(sync_error(error)),
             (_, Err(error)) => Err(file_error(error)),
-            (Step::Sync { changes }, Ok(_)) => {
-                file.synced(changes);
-                Ok(Bytes::new())
-            }
+            (Step::Sync, Ok(_)) => Ok(Bytes::new()),
             (Step::Read(mut transfer), Ok(count)) => {
                 transfer.done += count;
                 let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
@@ -189,22 +178,19 @@ impl Operation {
                 transfer.buffer[transfer.done..].fill(0);
                 Ok(Bytes::from_owner(transfer.buffer))
             }
-            (Step::Write(transfer, _), Ok(0)) if !transfer.buffer.is_empty() => {
+            (Step::Write { transfer, .. }, Ok(0)) if !transfer.buffer.is_empty() => {
                 Err(file_error(ErrorKind::WriteZero.into()))
             }
-            (Step::Write(mut transfer, durability), Ok(count)) => {
+            (Step::Write { mut transfer, then_sync }, Ok(count)) => {
                 transfer.done += count;
                 if count > 0 {
                     file.grew_to(transfer.offset + transfer.done as u64);
                 }
-                if durability != Durability::Alone {
-                    file.changed();
-                }
                 if transfer.done < transfer.buffer.len() {
-                    return Some(Self { file, step: Step::Write(transfer, durability), caller });
+                    return Some(Self { file, step: Step::Write { transfer, then_sync }, caller });
                 }
-                if durability == Durability::ThenSync {
-                    return Some(Self { step: Step::Sync { changes: file.changes() }, file, caller });
+                if then_sync {
+                    return Some(Self { file, step: Step::Sync, caller });
                 }
                 Ok(Bytes::new())
             }

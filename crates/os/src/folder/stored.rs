@@ -24,9 +24,6 @@ pub struct Stored {
     pub direct: bool,
     pub fingerprint: u64,
     size: AtomicU64,
-    /// Counts the finished operations that need a sync, and how many of them have had one.
-    changes: AtomicU64,
-    changes_synced: AtomicU64,
     _folder_lock: Arc<fs::File>,
 }
 
@@ -45,16 +42,7 @@ impl Stored {
         // Not the device's number, which can change at a reboot.
         let born = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         let fingerprint = metadata.ino().rotate_left(32) ^ born.map_or(0, |born| born.as_nanos() as u64);
-        Ok(Self {
-            file,
-            direct,
-            fingerprint,
-            size: metadata.len().into(),
-            // Whoever had the file before may have left changes unsynced.
-            changes: 1.into(),
-            changes_synced: 0.into(),
-            _folder_lock: folder_lock,
-        })
+        Ok(Self { file, direct, fingerprint, size: metadata.len().into(), _folder_lock: folder_lock })
     }
 
     pub fn size(&self) -> u64 {
@@ -63,24 +51,6 @@ impl Stored {
 
     pub fn grew_to(&self, end: u64) {
         self.size.fetch_max(end, SeqCst);
-    }
-
-    pub fn changed(&self) {
-        self.changes.fetch_add(1, SeqCst);
-    }
-
-    /// To be read before a sync starts, and given to [`synced`](Self::synced) if it succeeds.
-    pub fn changes(&self) -> u64 {
-        self.changes.load(SeqCst)
-    }
-
-    pub fn synced(&self, changes: u64) {
-        self.changes_synced.fetch_max(changes, SeqCst);
-    }
-
-    /// Whether every finished operation is durable.
-    pub fn is_synced(&self) -> bool {
-        self.changes_synced.load(SeqCst) == self.changes()
     }
 
     /// Succeeds only if the whole range is in the page cache.
@@ -123,10 +93,7 @@ impl Stored {
     }
 
     pub fn sync(&self) -> Result<(), FileError> {
-        let changes = self.changes();
-        self.file.sync_data().map_err(sync_error)?;
-        self.synced(changes);
-        Ok(())
+        self.file.sync_data().map_err(sync_error)
     }
 
     pub fn reserve(&self, offset: u64, length: u64) -> Result<(), FileError> {
@@ -139,7 +106,6 @@ impl Stored {
         };
         // Even a failure may have grown the file.
         let size = self.file.metadata().map(|metadata| self.grew_to(metadata.len()));
-        self.changed();
         outcome.and(size).map_err(file_error)
     }
 
@@ -149,14 +115,12 @@ impl Stored {
                 Err(Errno::OPNOTSUPP) => self.write_zeros(offset, self.size().min(offset + length)),
                 outcome => outcome.map_err(io::Error::from),
             };
-        self.changed();
         outcome.map_err(file_error)
     }
 
     pub fn truncate(&self, size: u64) -> Result<(), FileError> {
         self.file.set_len(size).map_err(file_error)?;
         self.size.store(size, SeqCst);
-        self.changed();
         Ok(())
     }
 
