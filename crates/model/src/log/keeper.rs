@@ -1,0 +1,134 @@
+//! What happens on a keeper: faults, fences, appends and retirement.
+
+use super::state::{Answer, Folder, Generation, Node, Record, SIDES, Seat, Stamp, State};
+use super::{Action, Log, Payload, Request, Rule};
+
+/// Each begins a new life. No rollback is ever detected, since that could only make writers more careful.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Restart,
+    RollBack,
+    Loss,
+}
+
+impl Node {
+    pub fn answer(&self) -> Answer {
+        Answer { seat: self.seat(), lives: self.folder.lives }
+    }
+}
+
+impl State {
+    /// Offers `request` with no fault before it, and with each that the budget allows.
+    pub fn ask(&self, generation: Generation, node: usize, request: Request, actions: &mut Vec<Action>) {
+        let has_log = self.nodes[node].folder.tenure != 0;
+        let faults = [
+            (Fault::Restart, self.budget.restarts > 0),
+            (Fault::RollBack, self.budget.harms > 0),
+            // To a takeover, a lost keeper is no different from a silent one.
+            (Fault::Loss, self.budget.harms > 0 && request == Request::Install),
+        ];
+        let faults =
+            faults.into_iter().filter(|&(_, allowed)| allowed && has_log).map(|(fault, _)| Some(fault));
+        actions.extend(faults.chain([None]).map(|fault| Action::Ask(generation, node, fault, request)));
+    }
+
+    pub fn suffer(&mut self, node: usize, fault: Fault) {
+        let node = &mut self.nodes[node];
+        node.life += 1;
+        if fault == Fault::Restart {
+            self.budget.restarts -= 1;
+        } else {
+            self.budget.harms -= 1;
+            node.harmed_in = node.life;
+            node.folder = if fault == Fault::RollBack { node.backup } else { Folder::default() };
+        }
+        node.folder.lives |= 1 << node.life;
+    }
+
+    pub fn back_up(&mut self, node: usize) -> Option<()> {
+        let node = &mut self.nodes[node];
+        (node.backup != node.folder).then(|| {
+            node.backup = node.folder;
+            self.budget.backups -= 1;
+        })
+    }
+
+    /// Returns nothing if the keeper refuses. One without the log still tells of its forwarding pointer.
+    pub fn fence(&mut self, generation: Generation, node: usize) -> Option<()> {
+        let node = &mut self.nodes[node];
+        if node.folder.promise > generation {
+            return None;
+        }
+        if node.folder.tenure != 0 {
+            node.folder.promise = generation;
+        }
+        node.view_mut(generation).answer = Some(node.answer());
+        let folder = node.folder;
+        self.writer_mut(generation).merge(&folder);
+        Some(())
+    }
+}
+
+impl Log {
+    /// Whether the node would accept an append meant for `seat`.
+    pub fn accepts(&self, node: &Node, generation: Generation, seat: Seat) -> bool {
+        let same_life = node.life == seat.life() || !self.keeps(Rule::AppendsNameTheLife);
+        seat != Seat::NONE
+            && seat.tenure() == node.folder.tenure
+            && same_life
+            && node.folder.promise <= generation
+    }
+
+    pub fn send(&self, state: &mut State, generation: Generation, node: usize, payload: Payload) {
+        let writer = *state.writer(generation);
+        let node = &mut state.nodes[node];
+        let with_mark = payload == Payload::Mark || self.keeps(Rule::MarkRidesAlong);
+
+        let folder = &mut node.folder;
+        folder.promise = generation;
+        folder.roster = folder.roster.max(writer.roster);
+        let mut position_bit = 0;
+        if let Payload::Record(position) = payload {
+            folder.records[usize::from(position)] = writer.log[usize::from(position)];
+            position_bit = 1 << position;
+        }
+        if with_mark {
+            folder.mark = folder.mark.max(writer.mark);
+        }
+        folder.records[..=usize::from(folder.mark)].fill(Record::HOLE);
+
+        for side in SIDES {
+            if self.accepts(node, generation, node.seat_in(writer.quorum, side)) {
+                let acks = &mut node.view_mut(generation).acks[side as usize];
+                acks.records |= position_bit;
+                acks.roster = true;
+                acks.mark |= with_mark;
+            }
+        }
+        node.view_mut(generation).awaited = false;
+    }
+
+    /// Being told to retire and finding out for oneself come to the same: both follow a majority's
+    /// storing a single-set roster, after any delay.
+    pub fn retire_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for roster in Stamp::all().filter(|roster| state.settled & roster.bit() != 0) {
+            for index in state.distinct_nodes() {
+                let node = &state.nodes[index];
+                let left_out = node.folder.tenure != 0 && node.seats_in(roster) == [Seat::NONE; 2];
+                let reinstalled =
+                    node.folder.installed >= roster && self.keeps(Rule::InstallOutranksRetirement);
+                let late = reinstalled || node.folder.roster > roster;
+                if left_out && !(late && self.keeps(Rule::LateRetirementRefused)) {
+                    actions.push(Action::Retire(index, roster));
+                }
+            }
+        }
+    }
+
+    pub fn retire(&self, state: &mut State, node: usize, roster: Stamp) {
+        state.budget.retirements -= 1;
+        let folder = &mut state.nodes[node].folder;
+        let roster = if self.keeps(Rule::ForwardingPointer) { roster } else { Stamp::default() };
+        *folder = Folder { roster, lives: folder.lives, ..Folder::default() };
+    }
+}

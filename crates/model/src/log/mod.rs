@@ -1,0 +1,212 @@
+//! The log of `docs/log.md`: holes, takeover, moves, marks, retirement and forgetful keepers, together.
+//!
+//! A [`Scenario`] is a series of *acts*. The writers of an act run side by side, their steps interleaved
+//! in every way, and at any moment they may all die and the next act begin. After the last comes the
+//! *audit*, which tries every takeover that the rules would let one more writer make.
+//!
+//! Five things keep this small enough to check without dropping behaviour:
+//!
+//! - **There is no network.** A keeper handles a request in one step, and the writer remembers the answer
+//!   for as long as it likes, so it acts on answers from lives that ended long ago. A lost request is a
+//!   step not taken. A lost answer only leaves a writer able to do less.
+//! - **Only a writer's present roster and mark travel.** A late append either meets a higher promise and
+//!   is refused, or could as well have come before the writer moved on. That isn't true of a late
+//!   retirement, which can arrive at any time.
+//! - **Faults wait to be noticed.** A restart only disables steps until the keeper is next fenced or
+//!   installed, so it happens as part of that step.
+//! - **Keepers have no identity.** All that anybody knows about a node is kept in that node, rosters
+//!   included, so sorting the nodes gives symmetric states one form.
+//! - **There is no clock.** The wait for silent keepers may always have run out, and leases never stop a fence.
+
+mod keeper;
+mod moves;
+mod properties;
+mod rules;
+pub mod scenarios;
+mod state;
+mod takeover;
+mod writer;
+
+use stateright::{Model, Property};
+
+use crate::check::{Narrate, Report, Search, check};
+use keeper::Fault;
+pub use rules::Rule;
+use scenarios::Scenario;
+use state::{Generation, NODES, Phase, Side, Stamp, State};
+
+/// Explores `scenario` under all the rules but `without`.
+pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
+    check(Log { scenario, without }, search)
+}
+
+struct Log {
+    scenario: Scenario,
+    without: Option<Rule>,
+}
+
+/// Nodes are given by their present index in the sorted state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Write(Generation, Step),
+    /// A fault, if any, and then a request that any life of the node would answer.
+    Ask(Generation, usize, Option<Fault>, Request),
+    Send(Generation, usize, Payload),
+    Retire(usize, Stamp),
+    BackUp(usize),
+    RollBack(usize),
+    NextAct,
+}
+
+/// What a writer does by itself, at a time of its choosing.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    StopFencing,
+    ConfirmRoster,
+    Mark,
+    AdoptJoint { leavers: u8 },
+    SendFinal(Side),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Request {
+    Fence,
+    Install,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Payload {
+    Roster,
+    Mark,
+    Record(u8),
+}
+
+impl Log {
+    fn keeps(&self, rule: Rule) -> bool {
+        match self.without {
+            Some(Rule::RosterFirstOrCommitInNewSet) => {
+                !matches!(rule, Rule::StrongRosterFirst | Rule::CommitInNewSet)
+            }
+            without => without != Some(rule),
+        }
+    }
+
+    fn auditing(&self, state: &State) -> bool {
+        usize::from(state.act) == self.scenario.acts.len()
+    }
+
+    fn begin_act(&self, state: &mut State) {
+        let present = state.act;
+        for (generation, _) in self.scenario.writers().filter(|&(_, act)| act == present) {
+            state.writer_mut(generation).phase = Phase::Fencing;
+        }
+    }
+}
+
+impl Model for Log {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::new(self.scenario.spares, self.scenario.budget);
+        self.begin_act(&mut state);
+        state.serve_first_writer();
+        self.advance(&mut state, 1);
+        state.normalise();
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        // Where any life may answer an append, a fault can't wait for the next fence.
+        if self.auditing(state) || !self.keeps(Rule::AppendsNameTheLife) {
+            let keepers = state.distinct_nodes().filter(|&node| state.nodes[node].tenures > 0);
+            actions.extend(keepers.filter(|_| state.budget.harms > 0).map(Action::RollBack));
+        }
+        if !self.auditing(state) {
+            for generation in state.generations() {
+                if state.writer(generation).phase == Phase::Fencing {
+                    self.takeover_actions(state, generation, actions);
+                } else {
+                    self.writer_actions(state, generation, actions);
+                    self.move_actions(state, generation, actions);
+                }
+            }
+            if state.budget.backups > 0 && state.budget.harms > 0 {
+                actions.extend(state.distinct_nodes().map(Action::BackUp));
+            }
+            actions.push(Action::NextAct);
+        }
+        self.retire_actions(state, actions);
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        match action {
+            Action::Write(generation, step) => {
+                match step {
+                    Step::StopFencing => self.stop_fencing(&mut state, generation)?,
+                    Step::ConfirmRoster => state.confirm_roster(generation),
+                    Step::Mark => state.mark(generation),
+                    Step::AdoptJoint { leavers } => self.adopt_joint(&mut state, generation, leavers),
+                    Step::SendFinal(side) => state.send_final(generation, side),
+                }
+                self.advance(&mut state, generation);
+            }
+            Action::Ask(generation, node, fault, request) => {
+                if let Some(fault) = fault {
+                    state.suffer(node, fault);
+                }
+                match request {
+                    Request::Fence => state.fence(generation, node)?,
+                    Request::Install => self.install(&mut state, generation, node)?,
+                }
+            }
+            Action::Send(generation, node, payload) => {
+                self.send(&mut state, generation, node, payload);
+                self.advance(&mut state, generation);
+            }
+            Action::Retire(node, roster) => self.retire(&mut state, node, roster),
+            Action::BackUp(node) => state.back_up(node)?,
+            Action::RollBack(node) => state.suffer(node, Fault::RollBack),
+            Action::NextAct => {
+                state.end_act();
+                self.begin_act(&mut state);
+                if self.auditing(&state) {
+                    state.forget_all_but_audit();
+                }
+            }
+        }
+        state.normalise();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        properties::of(&self.scenario)
+    }
+}
+
+impl Narrate for Log {
+    fn setting(&self, _: &State) -> String {
+        "W1 is serving, on keepers A to E".to_owned()
+    }
+
+    fn step(&self, before: &State, action: &Action) -> String {
+        let name = |node: usize| before.nodes[node].name.0;
+        match *action {
+            Action::Write(writer, Step::AdoptJoint { leavers }) => {
+                let leavers: String = (0..NODES).filter(|node| leavers >> node & 1 == 1).map(name).collect();
+                format!("W{writer} adopts a joint roster, with leavers [{leavers}]")
+            }
+            Action::Write(writer, step) => format!("W{writer}: {step:?}"),
+            Action::Ask(writer, node, None, request) => format!("W{writer} -> {}: {request:?}", name(node)),
+            Action::Ask(writer, node, Some(fault), request) => {
+                format!("W{writer} -> {}: {request:?}, after its {fault:?}", name(node))
+            }
+            Action::Send(writer, node, payload) => format!("W{writer} -> {}: {payload:?}", name(node)),
+            Action::Retire(node, roster) => format!("{} retires for roster {roster}", name(node)),
+            Action::BackUp(node) => format!("{}'s folder is copied", name(node)),
+            Action::RollBack(node) => format!("{} rolls back", name(node)),
+            Action::NextAct => "the writers die".to_owned(),
+        }
+    }
+}

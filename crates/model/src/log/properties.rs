@@ -1,0 +1,113 @@
+//! What must always hold of the log, and the situations that a scenario can be required to reach.
+
+use stateright::Property;
+
+use super::Log;
+use super::scenarios::{Scenario, Sight};
+use super::state::{Generation, NODES, Node, POSITIONS, Phase, Record, Seat, Side, State, Writer};
+use super::takeover::{Answers, MAJORITY};
+
+pub fn of(scenario: &Scenario) -> Vec<Property<Log>> {
+    let mut properties = vec![
+        Property::always("writers agree on every committed position", |_, state: &State| !state.forked),
+        Property::always("a committed record follows what its author put it after", |_, state: &State| {
+            state.history.windows(2).all(|pair| pair[1] == Record::HOLE || pair[1].follows(pair[0]))
+        }),
+        Property::always("every further takeover recovers just what it should", |log: &Log, state| {
+            !log.auditing(state) || log.audit(state, 0, &mut [None; NODES], &Writer::default())
+        }),
+    ];
+    properties.extend(scenario.reaches.iter().map(|&sight| sometimes(sight)));
+    properties
+}
+
+impl Log {
+    /// Tries a takeover with every choice of answers from `node` on. Its generation is the highest, so
+    /// whenever it may go on, those that answered would also let it commit START.
+    fn audit(&self, state: &State, node: usize, answers: &mut Answers, heard: &Writer) -> bool {
+        let Some(keeper) = state.nodes.get(node) else {
+            return answers.iter().flatten().count() < MAJORITY
+                || self.recovers_history(state, heard)
+                || self.case(state, Generation::MAX, heard.roster, answers).is_none();
+        };
+        answers[node] = None;
+        if !self.audit(state, node + 1, answers, heard) {
+            return false;
+        }
+        let mut heard = *heard;
+        heard.merge(&keeper.folder);
+        answers[node] = Some(keeper.answer());
+        keeper.tenures == 0 || self.audit(state, node + 1, answers, &heard)
+    }
+
+    fn recovers_history(&self, state: &State, heard: &Writer) -> bool {
+        let (mark, end) = (usize::from(heard.mark), usize::from(self.prefix_end(heard, &state.history)));
+        let mut log = state.history;
+        log[mark + 1..].fill(Record::HOLE);
+        log[mark + 1..=end].copy_from_slice(&heard.log[mark + 1..=end]);
+        (0..POSITIONS).all(|at| [Record::HOLE, log[at].accepted_under(0)].contains(&state.history[at]))
+            && log[..=end].windows(2).all(|pair| pair[1].follows(pair[0]))
+    }
+}
+
+fn sometimes(sight: Sight) -> Property<Log> {
+    match sight {
+        Sight::Hole => {
+            Property::sometimes("a keeper lacks a record before a committed one", |_, state: &State| {
+                let has_hole = |records: &[Record]| records[1] == Record::HOLE && records[2] != Record::HOLE;
+                state.history[2] != Record::HOLE
+                    && state.nodes.iter().any(|node| node.folder.mark == 0 && has_hole(&node.folder.records))
+            })
+        }
+        Sight::StartFromMark => Property::sometimes("a takeover starts from a mark", |_, state| {
+            any_writer(state, |writer| writer.phase == Phase::CommittingStart && writer.mark > 0)
+        }),
+        Sight::WeakTakeoverServes => Property::sometimes("a weak takeover commits START", |_, state| {
+            any_writer(state, |writer| writer.phase == Phase::Serving && state.is_provisional(writer.roster))
+        }),
+        Sight::HarmedKeeperSeated => Property::sometimes("a keeper that forgot sits again", |_, state| {
+            any_writer(state, |writer| {
+                let seat = |node: &Node| node.seat_in(writer.quorum, Side::Old);
+                writer.phase == Phase::Serving
+                    && state
+                        .nodes
+                        .iter()
+                        .any(|node| node.harmed_in > 0 && seat(node).life() >= node.harmed_in)
+            })
+        }),
+        Sight::StaleWriterServes => Property::sometimes("two writers serve at once", |_, state: &State| {
+            state.generations().filter(|&generation| state.writer(generation).phase == Phase::Serving).count()
+                > 1
+        }),
+        Sight::RivalTakeovers => {
+            Property::sometimes("two takeovers have both gone on", |_, state: &State| {
+                state
+                    .generations()
+                    .filter(|&writer| state.writer(writer).phase == Phase::StoringRoster)
+                    .count()
+                    > 1
+            })
+        }
+        Sight::MoveEnds => Property::sometimes("a move ends in its new set", |_, state| {
+            any_writer(state, |writer| writer.ending_in == Some(Side::New))
+        }),
+        Sight::MoveTurnsBack => Property::sometimes("a move ends in its old set", |_, state| {
+            any_writer(state, |writer| writer.ending_in == Some(Side::Old))
+        }),
+        Sight::JointInherited => Property::sometimes("a takeover inherits a joint roster", |_, state| {
+            any_writer(state, |writer| {
+                writer.phase == Phase::CommittingStart && state.is_joint(writer.roster)
+            })
+        }),
+        Sight::Retired => Property::sometimes("a keeper retires", |_, state: &State| {
+            state
+                .nodes
+                .iter()
+                .any(|node| node.tenures > 0 && node.harmed_in == 0 && node.seat() == Seat::NONE)
+        }),
+    }
+}
+
+fn any_writer(state: &State, test: impl Fn(&Writer) -> bool) -> bool {
+    state.generations().any(|generation| test(state.writer(generation)))
+}

@@ -1,0 +1,52 @@
+//! The rules of the log that can be switched off. Each comment says what happens instead.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// Two acknowledgements commit.
+    CommitOnThree,
+    /// Any life of a keeper may answer an append for its seat.
+    AppendsNameTheLife,
+    /// A restarted keeper counts as trusted in a takeover, and is relabelled.
+    DistrustRestarted,
+    /// A strong takeover relabels restarted seats, with no joint roster.
+    StrongTakeoverKeepsLabels,
+    /// A majority is enough to store a weak takeover's roster.
+    WeakRosterOnAll,
+    /// A weak takeover's roster is as good as any other from the start.
+    ProvisionalRoster,
+    /// A weak takeover goes on without the keepers that refuse it, on top of the silent ones.
+    RefusalEndsTakeover,
+    /// A takeover stops only at a hole.
+    AuthorOrder,
+    /// A strong takeover leaves the roster under its old stamp.
+    RestampRoster,
+    /// The recovered records are committed under the generation that they were found with.
+    RestampRecords,
+    /// A strong takeover sends records before a majority has stored its roster.
+    StrongRosterFirst,
+    /// Marks travel by themselves, and nothing waits for them.
+    MarkRidesAlong,
+    /// A move goes straight to the new set.
+    JointRoster,
+    /// The final roster is sent without waiting for the joint one to be stored.
+    JointStoredFirst,
+    /// The old set alone commits during a move.
+    CommitInNewSet,
+    /// Both `StrongRosterFirst` and `CommitInNewSet` are left out. Each makes up for the other.
+    RosterFirstOrCommitInNewSet,
+    /// The new set alone commits from the start of a move.
+    CommitInOldSet,
+    /// The chosen set alone commits as soon as the final roster is sent.
+    BothSetsUntilFinalStored,
+    /// The final roster is sent without waiting for the records to be copied.
+    CopyTail,
+    /// A keeper retires whenever it is told to, however long ago that was.
+    LateRetirementRefused,
+    /// A keeper retires even if it was installed after the roster that leaves it out.
+    InstallOutranksRetirement,
+    /// A retired keeper keeps no roster.
+    ForwardingPointer,
+    /// An assumption, not a rule: keepers that have since left don't count among the faults of the roster
+    /// that a weak takeover acts on.
+    BudgetCoversOldRosters,
+}
