@@ -1,0 +1,63 @@
+# The keeper's files
+
+A durable guest write waits for one sync on each of three keepers, so that sync has to be as cheap as
+the drive allows. The files must also stay small when idle, stay bounded when one log is slow, work on a
+full drive, and never pass damage off as a torn tail. The code is `crates/wal`.
+
+## What was chosen, and why
+
+- **Written-through, recycled segments.** A sync that grows a file, or first touches reserved space, has
+  metadata to commit too. When the writer is about to run dry, new segments skip the zeros.
+- **A frame is whole pages.** A 4 KiB put costs 8 KiB, and no synced sector is written again. The padding
+  carries a second copy of the table, so one flipped bit never hides which keys a frame changed.
+- **Segments retire oldest first**, so a removal needs no bookkeeping of its own. The price is that pinned
+  entries are copied on every lap. Cleaning waits until closed segments exceed twice what is live plus four
+  seconds of writes (512 MiB at most), and its copies ride in the appends' frames.
+- **Bodies are cut into 64 KiB parts.** Otherwise an idle node would need an 8 MiB segment ready, and as
+  much again in reserve. It starts with three of 1 MiB.
+- **A manifest** in two copies lists the segments and their salts. It shows up a missing file, and recycling
+  is just a new salt. It also *seals* the last frame once writes pause.
+
+Only thought about, not built: cleaning the emptiest segment first (less copying, but removals must then be
+tracked); one ring file (can't shrink); a stamp in every sector (tells torn from damaged exactly, but every
+body has to be copied to make room for the stamps).
+
+## Measured
+
+`examples/commits.rs`, twice, on ext4 on a virtual drive shared with compilers (load average 8 to 9).
+The two runs disagree a good deal, so trust only the large differences.
+
+| Waits in µs | p50 | p99 | Rate |
+|---|---|---|---|
+| bare 8 KiB synced write, growing the file | 857, 255 | 3,087, 466 | |
+| the same, into reserved space | 538, 168 | 4,129, 268 | |
+| the same, into written space | 295, 160 | 630, 463 | |
+| 4 KiB put, depth 1 | 181, 256 | 4,011, 3,972 | 3,008, 2,839 a second |
+| 4 KiB puts, depth 256 | 1,786, 1,469 | 8,308, 8,669 | 109,000, 113,000 a second |
+| 256 KiB puts, depth 64 | 16,867, 13,654 | 24,202, 35,700 | 1,001, 1,117 MB/s |
+| the same, with 32 MB pinned | 14,911, 15,893 | 29,222, 39,089 | 1,060, 956 MB/s |
+
+Written space beat a growing file both times, but beat reserved space only in the first run. The p99 of
+4 ms at depth 1 is unexplained: bare writes showed it at times too, but recycling's syncs may play a part.
+After the 1 GB/s runs the folder held 1.1 to 1.2 GB, for about 150 MB live.
+
+On the fake drive, with 1.6 MB/s of 16 KiB puts and one in fifty never removed: 326 MB put, 564 MB written,
+8 MB live at the end, and at most 32 MB of files.
+
+## What went wrong
+
+All were found by the full-drive test, and all were in the accounting of space.
+
+- Garbage in the open segment was out of reach, so an emptied map still refused guests. That segment can now
+  be closed early.
+- Small puts were refused in the midst of cleaning. The first guess was that the cleaner's reserve was
+  still being demanded while it was being spent. Allowing for that did not cure it: a frame under way was also
+  charged both as space used and as space still needed.
+
+## Known limits
+
+- A bad body in the very last frame passes for a torn tail if the node stopped before the seal: within
+  0.1 s of its last write, or 1 s of the seal before.
+- If both tables of a frame are lost, what it replaced or removed may come back. `damaged` is then set.
+- On a full drive, garbage behind live segments is won back only by rewriting all of them.
+- A read that the drive refuses stops the node if the cleaner made it, and fails `open`.
