@@ -59,6 +59,20 @@ impl ReadyQueue {
     fn pop(&self) -> Option<TaskId> {
         self.0.lock().expect("nothing panics under the lock").pop_front()
     }
+
+    /// Runs a poll of `polled`, and queues the tasks that it wakes by age, itself last. The order of
+    /// waking can't be kept: tokio's `watch` wakes its receivers in an order that no seed controls.
+    fn sorting<T>(&self, polled: TaskId, poll: impl FnOnce() -> T) -> T {
+        let before = self.0.lock().expect("nothing panics under the lock").len();
+        let outcome = poll();
+        let mut queue = self.0.lock().expect("nothing panics under the lock");
+        if queue.len() > before + 1 {
+            let mut woken: Vec<_> = queue.drain(before..).collect();
+            woken.sort_unstable_by_key(|&id| (id == polled, id));
+            queue.extend(woken);
+        }
+        outcome
+    }
 }
 
 struct Bell {
@@ -220,7 +234,8 @@ impl Executor {
             self.note(id);
             task.bell.queued.store(false, Ordering::Relaxed);
             self.polling.replace(Some(group.clone()));
-            finished = task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready();
+            let poll = || task.future.as_mut().poll(&mut Context::from_waker(&task.waker));
+            finished = self.ready.sorting(id, poll).is_ready();
             self.polling.take();
         }
         if finished {

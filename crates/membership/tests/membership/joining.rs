@@ -23,6 +23,15 @@ fn clusters_of_every_small_size_form_and_then_stay_still() {
 fn a_seed_replays_exactly() {
     let run = || {
         let mut cluster = Cluster::formed(1, 7);
+        let process = cluster.machine(2).process().expect("it runs");
+        for _ in 0..8 {
+            let (mut views, rt) = (cluster.membership(2).views(), process.rt());
+            process.rt().spawn(async move {
+                while views.changed().await.is_ok() {
+                    rt.sleep(rt.jitter(secs(1))).await;
+                }
+            });
+        }
         cluster.machine(0).kill();
         cluster.start(1);
         cluster.run_for(secs(10));
