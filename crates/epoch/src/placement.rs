@@ -2,6 +2,9 @@
 //!
 //! Each partition ranks all nodes by a hash. Nodes are picked in that order, skipping hosts that are
 //! taken, and racks that have had their turn while another rack hasn't.
+//!
+//! The winners are nearly always among the few highest hashes, so a look-up first tries a shortlist of
+//! those, and ranks everybody only if that can't prove its answer.
 
 use kelpie_types::{COPIES, KEEPERS, Map, NodeId, Partition};
 use smallvec::SmallVec;
@@ -12,60 +15,105 @@ use crate::{Epoch, State, View};
 /// A short list of nodes, best first.
 pub type Nodes = SmallVec<[NodeId; 8]>;
 
+/// The mean length of a shortlist.
+const SHORTLIST: f64 = 14.0;
+
 struct Candidate {
     id: NodeId,
-    seed: u64,
     weight: f64,
     host: u32,
     rack: u32,
     up: bool,
 }
 
+/// The little that a look-up reads of every candidate.
+struct Ticket {
+    seed: u64,
+    /// A hash of at least this makes the shortlist. It stands for the same score whatever the weight.
+    bar: u64,
+}
+
+impl Ticket {
+    fn hash(&self, partition: Partition) -> u64 {
+        let mut hash = self.seed ^ u64::from(partition.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
+    }
+}
+
 /// The nodes that can be placed on.
 pub(crate) struct Table {
     candidates: Vec<Candidate>,
+    tickets: Vec<Ticket>,
+    racks: usize,
     equal_weights: bool,
+}
+
+type Picked<'a> = SmallVec<[&'a Candidate; 8]>;
+
+fn crowd(picked: &Picked, rack: u32) -> usize {
+    picked.iter().filter(|taken| taken.rack == rack).count()
+}
+
+fn number<'a>(labels: &mut Map<&'a str, u32>, label: &'a str) -> u32 {
+    let next = labels.len() as u32;
+    *labels.entry(label).or_insert(next)
 }
 
 impl Table {
     pub(crate) fn new(epoch: &Epoch) -> Self {
-        let mut labels: Map<&str, u32> = Map::default();
-        let mut number = |label| {
-            let next = labels.len() as u32;
-            *labels.entry(label).or_insert(next)
-        };
-        let candidates: Vec<_> = (epoch.members.iter())
-            .filter(|member| member.state != State::Out && !member.draining)
+        let members = || epoch.members.iter().filter(|member| member.state != State::Out && !member.draining);
+        let (mut hosts, mut racks) = (Map::default(), Map::default());
+        let candidates: Vec<_> = members()
             .map(|member| Candidate {
                 id: member.id,
-                seed: xxh3_64(member.name.as_bytes()),
                 weight: f64::from(member.weight.max(1)),
-                host: number(&member.host),
-                rack: number(&member.rack),
+                host: number(&mut hosts, &member.host),
+                rack: number(&mut racks, &member.rack),
                 up: member.state == State::Up,
             })
             .collect();
+        let total: f64 = candidates.iter().map(|candidate| candidate.weight).sum();
+        let tickets = (members().zip(&candidates))
+            .map(|(member, candidate)| Ticket {
+                seed: xxh3_64(member.name.as_bytes()),
+                bar: ((-SHORTLIST * candidate.weight / total).exp() * u64::MAX as f64) as u64,
+            })
+            .collect();
         let equal_weights = candidates.windows(2).all(|pair| pair[0].weight == pair[1].weight);
-        Self { candidates, equal_weights }
+        Self { candidates, tickets, racks: racks.len(), equal_weights }
     }
 
     /// Higher is better.
-    fn score(&self, candidate: &Candidate, partition: Partition) -> f64 {
-        let mut hash = candidate.seed ^ u64::from(partition.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    fn score(&self, candidate: &Candidate, hash: u64) -> f64 {
         let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
         // The logarithm keeps the order, so it is only needed to compare different weights.
         if self.equal_weights { uniform } else { uniform.ln() / candidate.weight }
     }
 
     fn pick(&self, partition: Partition, count: usize, only_up: bool) -> Nodes {
-        let scored: Vec<_> = (self.candidates.iter())
-            .filter(|candidate| candidate.up || !only_up)
-            .map(|candidate| (self.score(candidate, partition), candidate))
-            .collect();
-        let mut picked: SmallVec<[&Candidate; 8]> = SmallVec::new();
+        let worth_a_try = self.candidates.len() as f64 > SHORTLIST;
+        let quick = worth_a_try.then(|| self.rank(partition, count, only_up, true));
+        let picked = match quick {
+            Some((picked, true)) => picked,
+            _ => self.rank(partition, count, only_up, false).0,
+        };
+        picked.iter().map(|candidate| candidate.id).collect()
+    }
+
+    /// Also says whether nodes with lower scores than those ranked could have changed nothing.
+    fn rank(&self, partition: Partition, count: usize, only_up: bool, shortlist: bool) -> (Picked<'_>, bool) {
+        let mut scored: SmallVec<[(f64, &Candidate); 32]> = SmallVec::new();
+        for (ticket, candidate) in self.tickets.iter().zip(&self.candidates) {
+            let hash = ticket.hash(partition);
+            if (hash >= ticket.bar || !shortlist) && (candidate.up || !only_up) {
+                scored.push((self.score(candidate, hash), candidate));
+            }
+        }
+        let (mut picked, mut certain) = (Picked::new(), true);
         while picked.len() < count {
+            // The emptiest rack has no more than this, and has exactly this if no pick has done worse.
+            let least_possible = picked.len() / self.racks.max(1);
             let mut best: Option<(usize, f64, &Candidate)> = None;
             for &(score, candidate) in &scored {
                 if best.is_some_and(|(crowd, top, _)| crowd == 0 && score <= top)
@@ -73,15 +121,16 @@ impl Table {
                 {
                     continue;
                 }
-                let crowd = picked.iter().filter(|taken| taken.rack == candidate.rack).count();
+                let crowd = crowd(&picked, candidate.rack);
                 if best.is_none_or(|(least, top, _)| crowd < least || (crowd == least && score > top)) {
                     best = Some((crowd, score, candidate));
                 }
             }
-            let Some((_, _, candidate)) = best else { break };
+            let Some((crowd, _, candidate)) = best else { return (picked, false) };
+            certain &= crowd == least_possible;
             picked.push(candidate);
         }
-        picked.iter().map(|candidate| candidate.id).collect()
+        (picked, certain)
     }
 }
 
@@ -120,5 +169,40 @@ impl View {
 
     pub fn same_host(&self, a: NodeId, b: NodeId) -> bool {
         a == b || self.member(a).zip(self.member(b)).is_some_and(|(a, b)| a.host == b.host)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_types::Life;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Member;
+
+    proptest! {
+        #[test]
+        fn the_shortlist_changes_no_answer(
+            nodes in prop::collection::vec((0..60u32, 0..60u32, 0..60u32, prop::bool::weighted(0.8)), 0..120),
+            (racks, weights, count, only_up) in (1..9u32, 1..9u32, 1..9usize, any::<bool>()),
+        ) {
+            let members = nodes.into_iter().zip(0..).map(|((host, rack, weight, up), index)| Member {
+                id: NodeId(index),
+                life: Life(1),
+                name: format!("n{index}"),
+                address: "unused:1".into(),
+                host: host.to_string(),
+                rack: (rack % racks).to_string(),
+                weight: 1 + weight % weights,
+                state: if up { State::Up } else { State::Down },
+                draining: false,
+                maintenance: false,
+            });
+            let table = Table::new(&Epoch { members: members.collect(), ..Epoch::default() });
+            for partition in (0..100).map(Partition) {
+                let (everybody, _) = table.rank(partition, count, only_up, false);
+                prop_assert!(table.pick(partition, count, only_up).iter().eq(everybody.iter().map(|it| &it.id)));
+            }
+        }
     }
 }

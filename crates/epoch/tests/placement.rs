@@ -1,0 +1,92 @@
+//! What placement promises, at full size where size matters.
+
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::{epoch, fullest, loads, movement};
+use kelpie_epoch::{Epoch, Nodes, State, View};
+use kelpie_types::{NodeId, Partition};
+
+fn layout(epoch: Epoch) -> Vec<Nodes> {
+    let view = View::new(epoch);
+    (0..Partition::COUNT).map(|partition| view.homes(Partition(partition))).collect()
+}
+
+fn some_partitions() -> impl Iterator<Item = Partition> {
+    (0..2000).map(Partition)
+}
+
+fn distinct(nodes: &Nodes, label: impl Fn(u64) -> u64) -> usize {
+    nodes.iter().map(|node| label(node.0)).collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn six_hundred_hosts_fill_evenly_across_racks_and_move_little() {
+    let before = layout(epoch(600, 30));
+    assert!(fullest(&loads(&before, 600)) <= 1.1);
+    assert!(before.iter().all(|homes| distinct(homes, |node| node % 30) == 3));
+    assert!(movement(&before, &layout(epoch(601, 30)), NodeId(600)) <= 1.1);
+    assert!(movement(&before, &layout(epoch(599, 30)), NodeId(599)) <= 1.1);
+}
+
+#[test]
+fn a_node_of_twice_the_weight_takes_about_twice_as_much() {
+    let mut epoch = epoch(100, 1);
+    epoch.members[..50].iter_mut().for_each(|member| member.weight = 2);
+    let loads = loads(&layout(epoch), 100);
+    let ratio = loads[..50].iter().sum::<usize>() as f64 / loads[50..].iter().sum::<usize>() as f64;
+    assert!((1.9..2.1).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn copies_never_share_a_host_and_use_every_rack_there_is() {
+    let mut epoch = epoch(8, 2);
+    epoch.members.iter_mut().for_each(|member| member.host = format!("h{}", member.id.0 % 4));
+    let view = View::new(epoch);
+    for partition in some_partitions() {
+        let (homes, keepers) = (view.homes(partition), view.keepers(partition));
+        assert_eq!((distinct(&homes, |node| node % 4), distinct(&homes, |node| node % 2)), (3, 2));
+        assert_eq!((keepers.len(), distinct(&keepers, |node| node % 4)), (4, 4));
+    }
+}
+
+#[test]
+fn an_empty_folder_under_an_old_name_takes_the_old_place() {
+    let mut replaced = epoch(10, 3);
+    replaced.members[9].id = NodeId(99);
+    let (before, after) = (View::new(epoch(10, 3)), View::new(replaced));
+    let names =
+        |view: &View, partition| view.homes(partition).iter().map(|&id| view.name_of(id)).collect::<Vec<_>>();
+    assert!(some_partitions().all(|partition| names(&before, partition) == names(&after, partition)));
+}
+
+#[test]
+fn a_node_that_is_down_keeps_its_place_and_one_that_is_out_or_draining_loses_it() {
+    let healthy = View::new(epoch(9, 1));
+    let mut epoch = epoch(9, 1);
+    epoch.members[0].state = State::Down;
+    let down = View::new(epoch.clone());
+    epoch.members[0].state = State::Out;
+    epoch.members[1].draining = true;
+    let gone = View::new(epoch);
+    for partition in some_partitions() {
+        let (homes, holders) = (healthy.homes(partition), down.holders(partition));
+        assert_eq!((&down.homes(partition), down.keepers(partition)), (&homes, healthy.keepers(partition)));
+        assert!(holders.len() == 3 && !holders.contains(&NodeId(0)));
+        assert!(homes.iter().all(|node| node.0 == 0 || holders.contains(node)));
+        assert!(gone.keepers(partition).iter().all(|node| node.0 > 1));
+    }
+}
+
+#[test]
+fn two_keepers_that_are_down_give_up_their_seats_as_far_as_others_can_take_them() {
+    for (hosts, up) in [(5, 3), (6, 4), (7, 5)] {
+        let mut epoch = epoch(hosts, 1);
+        let usual = View::new(epoch.clone()).keepers(Partition(0));
+        usual[..2].iter().for_each(|node| epoch.members[node.0 as usize].state = State::Down);
+        let view = View::new(epoch);
+        let keepers = view.keepers(Partition(0));
+        assert_eq!((keepers.len(), keepers.iter().filter(|&&node| view.is_up(node)).count()), (5, up));
+    }
+}
