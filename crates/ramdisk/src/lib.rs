@@ -58,6 +58,7 @@ impl Exports for RamDisks {
             return Err(error);
         }
         disk.clients.send_modify(|count| *count += 1);
+        disk.most_clients.set(disk.most_clients.get().max(disk.clients()));
         Ok(RamVolume(disk))
     }
 }
@@ -68,6 +69,7 @@ pub struct RamDisk {
     read_only: bool,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
+    most_clients: Cell<usize>,
     calls: watch::Sender<Vec<Call>>,
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
@@ -104,6 +106,11 @@ impl RamDisk {
 
     pub fn clients(&self) -> usize {
         *self.clients.borrow()
+    }
+
+    /// The most that there have ever been at once.
+    pub fn most_clients(&self) -> usize {
+        self.most_clients.get()
     }
 
     pub async fn until_clients(&self, count: usize) {

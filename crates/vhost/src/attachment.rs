@@ -1,0 +1,66 @@
+//! When a QEMU counts as the disk's client.
+//!
+//! Not on connecting: a migration's destination connects while the source is still running. It attaches
+//! when it starts a ring, and stays attached through pauses and reboots, until it leaves or migrates away.
+
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use kelpie_front::{Error, Exports, Refusal};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+/// Ample for a migration's source to let go. Any longer, and a VM started twice by mistake would lie
+/// in wait to snatch the disk.
+const IN_USE_WAIT_MAX: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(50);
+
+pub enum Attachment<V> {
+    Detached,
+    Opening(LocalBoxFuture<'static, Option<V>>),
+    Open(Rc<V>),
+    /// Requests fail until the device is started again.
+    Refused,
+}
+
+impl<V: 'static> Attachment<V> {
+    pub fn open<E: Exports<Volume = V>>(&mut self, exports: &Rc<E>, export: &Rc<str>) {
+        if matches!(self, Self::Detached | Self::Refused) {
+            *self = Self::Opening(Box::pin(open(exports.clone(), export.clone())));
+        }
+    }
+
+    /// Whether requests can be given an answer, good or bad.
+    pub fn poll_settled(&mut self, cx: &mut Context<'_>) -> bool {
+        if let Self::Opening(opening) = self
+            && let Poll::Ready(volume) = opening.as_mut().poll(cx)
+        {
+            *self = volume.map_or(Self::Refused, |volume| Self::Open(Rc::new(volume)));
+        }
+        matches!(self, Self::Open(_) | Self::Refused)
+    }
+
+    pub fn volume(&self) -> Option<&Rc<V>> {
+        if let Self::Open(volume) = self { Some(volume) } else { None }
+    }
+}
+
+async fn open<E: Exports>(exports: Rc<E>, export: Rc<str>) -> Option<E::Volume> {
+    let mut first_in_use = None;
+    loop {
+        match exports.open(&export).await {
+            Ok(volume) => return Some(volume),
+            Err(Error::Refused(Refusal::InUse { .. }))
+                if first_in_use.get_or_insert_with(Instant::now).elapsed() < IN_USE_WAIT_MAX => {}
+            Err(Error::Refused(refusal)) => {
+                warn!(export = &*export, %refusal, "cannot attach a guest's disk, so its requests will fail");
+                return None;
+            }
+            // A guest survives waiting better than errors.
+            Err(Error::Unavailable | Error::Unknown) => {}
+        }
+        sleep(RETRY).await;
+    }
+}

@@ -1,0 +1,281 @@
+//! Decodes QEMU's messages. The `vhost` crate blocks, so this has a thread; no guest request crosses it.
+
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use tokio::sync::{mpsc, oneshot};
+use tracing::warn;
+use vhost::vhost_user::message::*;
+use vhost::vhost_user::{BackendReqHandler, Error, GpuBackend, Result, VhostUserBackendReqHandler};
+
+use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
+use crate::inflight;
+
+pub enum Command {
+    Features(u64),
+    MemoryTable(Vec<(VhostUserMemoryRegion, File)>),
+    Log(VhostUserLog, File),
+    Inflight(VhostUserInflight, File),
+    /// The socket on which QEMU hears of changes to the config space.
+    Notices(OwnedFd),
+    /// Answered with the disk's size.
+    GetSize,
+    Ring(usize, RingCommand),
+}
+
+pub enum RingCommand {
+    Size(u32),
+    Addresses {
+        descriptors: u64,
+        available: u64,
+        used: u64,
+    },
+    Base(u32),
+    Call(Option<File>),
+    /// Starts the ring.
+    Kick(File),
+    Enable(bool),
+    /// Answered, once no request is under way, with the index to carry on from.
+    Stop,
+}
+
+/// A session that dislikes a command hangs up instead of answering.
+pub type Message = (Command, oneshot::Sender<u64>);
+
+/// Dropping it ends the thread.
+pub struct Control {
+    pub messages: mpsc::Receiver<Message>,
+    stream: UnixStream,
+}
+
+impl Control {
+    pub fn start(stream: UnixStream, read_only: bool) -> io::Result<Self> {
+        stream.set_nonblocking(false)?;
+        let (session, messages) = mpsc::channel(1);
+        let relay = Arc::new(Relay { session, read_only });
+        let (decoded, peeked) = (stream.try_clone()?, stream.try_clone()?);
+        std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
+            let mut handler = BackendReqHandler::from_stream(decoded, relay.clone());
+            let end = loop {
+                if let Err(error) = relay.catch_notices(&peeked).and_then(|()| handler.handle_request()) {
+                    break error;
+                }
+            };
+            if !matches!(end, Error::Disconnected | Error::SocketBroken(_)) && !relay.session.is_closed() {
+                warn!(error = %end, "cannot understand a vhost-user client");
+            }
+        })?;
+        Ok(Self { messages, stream })
+    }
+}
+
+impl Drop for Control {
+    fn drop(&mut self) {
+        // It fails only if the client has gone, and then so has the thread.
+        let _ = self.stream.shutdown(Shutdown::Both);
+    }
+}
+
+struct Relay {
+    session: mpsc::Sender<Message>,
+    read_only: bool,
+}
+
+impl Relay {
+    fn ask(&self, command: Command) -> Result<u64> {
+        let (reply, answer) = oneshot::channel();
+        self.session.blocking_send((command, reply)).map_err(|_| Error::Disconnected)?;
+        answer.blocking_recv().map_err(|_| Error::Disconnected)
+    }
+
+    fn tell(&self, command: Command) -> Result<()> {
+        self.ask(command).map(drop)
+    }
+
+    fn ring(&self, index: impl Into<u32>, command: RingCommand) -> Result<()> {
+        self.tell(Command::Ring(index.into() as usize, command))
+    }
+
+    /// The `vhost` crate hides the notice socket in a type that can't announce a new config, so take a
+    /// copy while its message is still waiting to be read.
+    fn catch_notices(&self, stream: &UnixStream) -> Result<()> {
+        let mut code = [0; 4];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut attached = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::PEEK | RecvFlags::CMSG_CLOEXEC;
+        rustix::io::retry_on_intr(|| {
+            recvmsg(stream, &mut [IoSliceMut::new(&mut code)], &mut attached, flags)
+        })
+        .map_err(|_| Error::Disconnected)?;
+        if u32::from_ne_bytes(code) == u32::from(FrontendReq::SET_BACKEND_REQ_FD)
+            && let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = attached.drain().next()
+            && let Some(socket) = sockets.next()
+        {
+            self.tell(Command::Notices(socket))?;
+        }
+        Ok(())
+    }
+}
+
+fn not_offered<T>() -> Result<T> {
+    Err(Error::InvalidOperation("that feature was not offered"))
+}
+
+impl VhostUserBackendReqHandler for Relay {
+    fn set_owner(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// The specification recommends ignoring it.
+    fn reset_owner(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_features(&self) -> Result<u64> {
+        Ok(config::features(self.read_only))
+    }
+
+    fn set_features(&self, features: u64) -> Result<()> {
+        self.tell(Command::Features(features))
+    }
+
+    fn get_protocol_features(&self) -> Result<VhostUserProtocolFeatures> {
+        Ok(PROTOCOL_FEATURES)
+    }
+
+    fn set_protocol_features(&self, _: u64) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_queue_num(&self) -> Result<u64> {
+        Ok(QUEUES_MAX.into())
+    }
+
+    fn get_config(&self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
+        let space = config::space(self.ask(Command::GetSize)?);
+        Ok(space.into_iter().chain(std::iter::repeat(0)).skip(offset as usize).take(size as usize).collect())
+    }
+
+    /// No field is writable. The guest is behind this message, so it is no reason to hang up.
+    fn set_config(&self, _: u32, _: &[u8], _: VhostUserConfigFlags) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_mem_table(
+        &self,
+        regions: &[VhostUserMemoryRegion],
+        files: Vec<File>,
+        _: Option<bool>,
+    ) -> Result<Option<Vec<u64>>> {
+        self.tell(Command::MemoryTable(regions.iter().copied().zip(files).collect())).map(|()| None)
+    }
+
+    fn set_log_base(&self, log: &VhostUserLog, file: File) -> Result<()> {
+        self.tell(Command::Log(*log, file))
+    }
+
+    fn get_inflight_fd(&self, shape: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
+        inflight::create(shape).map_err(Error::ReqHandlerError)
+    }
+
+    fn set_inflight_fd(&self, shape: &VhostUserInflight, file: File) -> Result<()> {
+        self.tell(Command::Inflight(*shape, file))
+    }
+
+    fn set_vring_num(&self, index: u32, size: u32) -> Result<()> {
+        self.ring(index, RingCommand::Size(size))
+    }
+
+    /// The address for logging is always the used ring's own, so it isn't needed.
+    fn set_vring_addr(
+        &self,
+        index: u32,
+        _: VhostUserVringAddrFlags,
+        descriptors: u64,
+        used: u64,
+        available: u64,
+        _: u64,
+    ) -> Result<()> {
+        self.ring(index, RingCommand::Addresses { descriptors, available, used })
+    }
+
+    fn set_vring_base(&self, index: u32, base: u32) -> Result<()> {
+        self.ring(index, RingCommand::Base(base))
+    }
+
+    fn get_vring_base(&self, index: u32) -> Result<VhostUserVringState> {
+        Ok(VhostUserVringState::new(
+            index,
+            self.ask(Command::Ring(index as usize, RingCommand::Stop))? as u32,
+        ))
+    }
+
+    fn set_vring_kick(&self, index: u8, kick: Option<File>) -> Result<()> {
+        self.ring(index, RingCommand::Kick(kick.ok_or(Error::InvalidOperation("rings aren't polled"))?))
+    }
+
+    fn set_vring_call(&self, index: u8, call: Option<File>) -> Result<()> {
+        self.ring(index, RingCommand::Call(call))
+    }
+
+    /// QEMU would only log what is signalled there, and the node logs it already.
+    fn set_vring_err(&self, _: u8, _: Option<File>) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_vring_enable(&self, index: u32, enable: bool) -> Result<()> {
+        self.ring(index, RingCommand::Enable(enable))
+    }
+
+    fn reset_device(&self) -> Result<()> {
+        not_offered()
+    }
+
+    fn set_gpu_socket(&self, _: GpuBackend) -> Result<()> {
+        not_offered()
+    }
+
+    fn get_shared_object(&self, _: VhostUserSharedMsg) -> Result<File> {
+        not_offered()
+    }
+
+    fn get_max_mem_slots(&self) -> Result<u64> {
+        not_offered()
+    }
+
+    fn add_mem_region(
+        &self,
+        _: &VhostUserSingleMemoryRegion,
+        _: File,
+        _: Option<bool>,
+    ) -> Result<Option<u64>> {
+        not_offered()
+    }
+
+    fn remove_mem_region(&self, _: &VhostUserSingleMemoryRegion) -> Result<()> {
+        not_offered()
+    }
+
+    fn set_device_state_fd(
+        &self,
+        _: VhostTransferStateDirection,
+        _: VhostTransferStatePhase,
+        _: File,
+    ) -> Result<Option<File>> {
+        not_offered()
+    }
+
+    fn check_device_state(&self) -> Result<()> {
+        not_offered()
+    }
+
+    fn get_shmem_config(&self) -> Result<VhostUserShMemConfig> {
+        not_offered()
+    }
+}

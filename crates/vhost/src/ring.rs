@@ -1,0 +1,197 @@
+//! One virtqueue: takes chains from the guest, gives them back, and signals both ways.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::Write;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+
+use tokio::io::unix::AsyncFd;
+use tracing::warn;
+use virtio_queue::{Queue, QueueOwnedT, QueueT};
+use vm_memory::GuestAddress;
+
+use crate::chain::Chain;
+use crate::config::QUEUE_SIZE_MAX;
+use crate::inflight::Record;
+use crate::memory::Memory;
+use crate::{Hangup, watch};
+
+pub struct Ring {
+    pub queue: Queue,
+    pub enabled: bool,
+    /// Set from start to stop.
+    kick: Option<AsyncFd<File>>,
+    call: Option<File>,
+    record: Option<Record>,
+    /// Heads that an earlier life took and didn't answer.
+    inherited: VecDeque<u16>,
+    running: usize,
+    /// There are answers that the guest hasn't been told of.
+    untold: bool,
+    /// The guest corrupted it, and must reset the device.
+    broken: bool,
+}
+
+impl Ring {
+    pub fn new() -> Self {
+        Self {
+            queue: Queue::new(QUEUE_SIZE_MAX).expect("the size is a power of two"),
+            // QEMU before 7.2 never enables a block device's rings.
+            enabled: true,
+            kick: None,
+            call: None,
+            record: None,
+            inherited: VecDeque::new(),
+            running: 0,
+            untold: false,
+            broken: false,
+        }
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.queue.ready()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running == 0 && self.inherited.is_empty()
+    }
+
+    pub fn start(
+        &mut self,
+        memory: &Memory,
+        event_index: bool,
+        mut record: Option<Record>,
+    ) -> Result<(), Hangup> {
+        self.queue.set_ready(true);
+        self.queue.set_event_idx(event_index);
+        self.broken = !self.queue.is_valid(&memory.guest);
+        let used_index = self.queue.used_idx(&memory.guest, Ordering::Acquire);
+        let used_index = used_index.map_err(|_| Hangup::Protocol("a ring is outside the guest's memory"))?.0;
+        self.queue.set_next_used(used_index);
+        if let Some(record) = &mut record {
+            self.inherited = record.recover(used_index).into();
+            self.queue.set_next_avail(used_index.wrapping_add(self.inherited.len() as u16));
+        }
+        self.record = record;
+        // The last life may have died between an answer and its interrupt.
+        self.interrupt();
+        Ok(())
+    }
+
+    /// Only when idle. Returns where to carry on from.
+    pub fn stop(&mut self) -> u16 {
+        self.queue.set_ready(false);
+        (self.kick, self.record, self.enabled) = (None, None, true);
+        self.queue.next_avail()
+    }
+
+    pub fn set_kick(&mut self, kick: File) -> Result<(), Hangup> {
+        self.kick = None;
+        self.kick = Some(watch(kick)?);
+        Ok(())
+    }
+
+    pub fn set_call(&mut self, call: Option<File>) -> Result<(), Hangup> {
+        if let Some(call) = &call {
+            rustix::io::ioctl_fionbio(call, true).map_err(std::io::Error::from)?;
+        }
+        self.call = call;
+        // Answers may have been signalled on the old one, which nobody hears any more.
+        if self.is_started() {
+            self.interrupt();
+        }
+        Ok(())
+    }
+
+    /// Has the task woken by the next kick. The eventfd is never read: each write to it is a new edge
+    /// anyway, and that saves a system call for each kick.
+    pub fn await_kick(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
+        let Some(kick) = &self.kick else { return Ok(()) };
+        while let Poll::Ready(mut guard) = kick.poll_read_ready(cx)? {
+            if guard.ready().is_read_closed() {
+                return Err(Hangup::Protocol("a kick descriptor was closed"));
+            }
+            guard.clear_ready();
+        }
+        Ok(())
+    }
+
+    /// Once this returns nothing, the guest will kick for its next request.
+    pub fn take(&mut self, memory: &Memory) -> Option<(u16, Chain)> {
+        let head = self.inherited.pop_front().or_else(|| self.take_new(memory))?;
+        self.running += 1;
+        Some((
+            head,
+            Chain::read(&memory.guest, GuestAddress(self.queue.desc_table()), self.queue.size(), head),
+        ))
+    }
+
+    fn take_new(&mut self, memory: &Memory) -> Option<u16> {
+        if !self.is_started() || !self.enabled || self.broken {
+            return None;
+        }
+        let head = self.next_head(memory).unwrap_or_else(|error| self.break_down(&error))?;
+        if let Some(record) = &mut self.record {
+            record.taken(head);
+        }
+        Some(head)
+    }
+
+    fn next_head(&mut self, memory: &Memory) -> Result<Option<u16>, virtio_queue::Error> {
+        let mut chain = self.queue.iter(&memory.guest)?.next();
+        if chain.is_none() {
+            let raced = self.queue.enable_notification(&memory.guest)?;
+            self.mark_used_ring(memory);
+            if raced {
+                chain = self.queue.iter(&memory.guest)?.next();
+            }
+        }
+        match chain.map(|chain| chain.head_index()) {
+            Some(head) if head >= self.queue.size() => Err(virtio_queue::Error::InvalidDescriptorIndex),
+            head => Ok(head),
+        }
+    }
+
+    pub fn answer(&mut self, memory: &Memory, head: u16, written: u32) {
+        self.running -= 1;
+        self.untold = true;
+        if let Some(record) = &self.record {
+            record.answering(head, self.queue.next_used());
+        }
+        if let Err(error) = self.queue.add_used(&memory.guest, head, written) {
+            self.break_down(&error);
+        }
+        if let Some(record) = &self.record {
+            record.answered(head);
+        }
+    }
+
+    /// One interrupt at most, for all the answers since the last call.
+    pub fn tell_guest(&mut self, memory: &Memory) {
+        if std::mem::take(&mut self.untold) {
+            self.mark_used_ring(memory);
+            if self.queue.needs_notification(&memory.guest).unwrap_or(true) {
+                self.interrupt();
+            }
+        }
+    }
+
+    fn mark_used_ring(&self, memory: &Memory) {
+        memory.mark_written(GuestAddress(self.queue.used_ring()), 6 + 8 * u64::from(self.queue.size()));
+    }
+
+    fn interrupt(&self) {
+        if let Some(mut call) = self.call.as_ref() {
+            // An eventfd only refuses when an interrupt is pending already.
+            let _ = call.write(&1_u64.to_ne_bytes());
+        }
+    }
+
+    fn break_down(&mut self, error: &virtio_queue::Error) -> Option<u16> {
+        if !std::mem::replace(&mut self.broken, true) {
+            warn!(%error, "a guest corrupted its ring, which is ignored until the device is reset");
+        }
+        None
+    }
+}

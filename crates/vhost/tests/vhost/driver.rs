@@ -1,0 +1,198 @@
+//! Plays both QEMU and the guest's driver, and puts whatever a test likes on one ring.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight};
+use vhost::vhost_user::{Frontend, VhostUserFrontend};
+use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo, VringConfigData};
+use virtio_queue::desc::split::Descriptor;
+use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryMmap};
+use vmm_sys_util::eventfd::{EFD_NONBLOCK, EventFd};
+
+use crate::{MIB, until};
+
+pub const NEXT: u16 = 1;
+pub const WRITABLE: u16 = 2;
+pub const INDIRECT: u16 = 4;
+
+pub const IN: u32 = 0;
+pub const OUT: u32 = 1;
+pub const FLUSH: u32 = 4;
+pub const GET_ID: u32 = 8;
+pub const DISCARD: u32 = 11;
+pub const ZEROES: u32 = 13;
+
+pub const OK: u8 = 0;
+pub const IOERR: u8 = 1;
+pub const UNSUPP: u8 = 2;
+pub const UNTOUCHED: u8 = 0xff;
+
+pub const RING_SIZE: u16 = 64;
+pub const MEMORY_SIZE: u64 = 8 * MIB;
+const TABLE: u64 = 0x1000;
+pub const AVAILABLE: u64 = 0x2000;
+pub const USED: u64 = 0x3000;
+pub const HEADERS: u64 = 0x4000;
+pub const STATUSES: u64 = 0x5000;
+pub const DATA: u64 = 0x10_000;
+/// Where QEMU supposedly has the guest's memory.
+const HOST_BASE: u64 = 1 << 40;
+const LOG_ALL: u64 = 1 << 26;
+
+/// Address, length, flags, next.
+pub type Raw = (u64, u32, u16, u16);
+
+pub struct Driver {
+    memory: GuestMemoryMmap,
+    file: Arc<File>,
+    frontend: Option<Frontend>,
+    inflight: Option<(VhostUserInflight, Arc<File>)>,
+    kick: Arc<EventFd>,
+    offered: u16,
+    seen: u16,
+}
+
+impl Driver {
+    pub async fn start(socket: &Path) -> Self {
+        let file = Arc::new(tempfile::tempfile().unwrap());
+        file.set_len(MEMORY_SIZE).unwrap();
+        let range = (GuestAddress(0), MEMORY_SIZE as usize, Some(FileOffset::from_arc(file.clone(), 0)));
+        let memory = GuestMemoryMmap::from_ranges_with_files([range]).unwrap();
+        let kick = Arc::new(EventFd::new(EFD_NONBLOCK).unwrap());
+        let mut driver = Self { memory, file, frontend: None, inflight: None, kick, offered: 0, seen: 0 };
+        driver.connect(socket).await;
+        driver.start_ring().await;
+        driver
+    }
+
+    /// The front end blocks, and the back end needs this thread.
+    async fn control<T: Send + 'static>(
+        &self,
+        talk: impl FnOnce(Frontend) -> vhost::Result<T> + Send + 'static,
+    ) -> T {
+        let frontend = self.frontend.clone().unwrap();
+        tokio::task::spawn_blocking(move || talk(frontend)).await.unwrap().unwrap()
+    }
+
+    pub async fn connect(&mut self, socket: &Path) {
+        self.frontend = Some(Frontend::connect(socket, 1).unwrap());
+        let (file, inflight) = (self.file.clone(), self.inflight.take());
+        let talk = move |mut frontend: Frontend| {
+            frontend.set_features(frontend.get_features()? & !LOG_ALL)?;
+            let protocol = frontend.get_protocol_features()?;
+            frontend.set_protocol_features(protocol)?;
+            frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
+            let fresh = frontend.get_inflight_fd(&VhostUserInflight::new(0, 0, 1, RING_SIZE))?;
+            let (shape, records) = inflight.unwrap_or((fresh.0, Arc::new(fresh.1)));
+            frontend.set_inflight_fd(&shape, records.as_raw_fd())?;
+            frontend.set_mem_table(&[VhostUserMemoryRegionInfo {
+                guest_phys_addr: 0,
+                memory_size: MEMORY_SIZE,
+                userspace_addr: HOST_BASE,
+                mmap_offset: 0,
+                mmap_handle: file.as_raw_fd(),
+            }])?;
+            Ok((shape, records))
+        };
+        self.inflight = Some(self.control(talk).await);
+    }
+
+    /// From the used index, as QEMU does after losing its back end.
+    pub async fn start_ring(&self) {
+        let (kick, base) = (self.kick.clone(), self.used_index());
+        let addresses = VringConfigData {
+            queue_max_size: RING_SIZE,
+            queue_size: RING_SIZE,
+            desc_table_addr: HOST_BASE + TABLE,
+            used_ring_addr: HOST_BASE + USED,
+            avail_ring_addr: HOST_BASE + AVAILABLE,
+            ..VringConfigData::default()
+        };
+        self.control(move |frontend| {
+            frontend.set_vring_num(0, RING_SIZE)?;
+            frontend.set_vring_base(0, base)?;
+            frontend.set_vring_addr(0, &addresses)?;
+            frontend.set_vring_kick(0, &kick)
+        })
+        .await;
+    }
+
+    pub async fn stop_ring(&self) -> u32 {
+        self.control(|frontend| frontend.get_vring_base(0)).await
+    }
+
+    pub async fn start_logging(&self) -> Arc<File> {
+        let log = Arc::new(tempfile::tempfile().unwrap());
+        let mmap_size = MEMORY_SIZE / 4096 / 8;
+        log.set_len(mmap_size).unwrap();
+        let region = VhostUserDirtyLogRegion { mmap_size, mmap_offset: 0, mmap_handle: log.as_raw_fd() };
+        self.control(move |frontend| {
+            frontend.set_log_base(0, Some(region))?;
+            frontend.set_features(frontend.get_features()?)
+        })
+        .await;
+        log
+    }
+
+    pub fn put(&self, address: u64, bytes: &[u8]) {
+        self.memory.write_slice(bytes, GuestAddress(address)).unwrap();
+    }
+
+    pub fn get(&self, address: u64, length: u64) -> Vec<u8> {
+        let mut bytes = vec![0; length as usize];
+        self.memory.read_slice(&mut bytes, GuestAddress(address)).unwrap();
+        bytes
+    }
+
+    pub fn put_descriptors(&self, table: u64, descriptors: &[Raw]) {
+        for (index, &(address, length, flags, next)) in (0..).zip(descriptors) {
+            let descriptor = Descriptor::new(address, length, flags, next);
+            self.memory.write_obj(descriptor, GuestAddress(table + index * 16)).unwrap();
+        }
+    }
+
+    /// Each head has its own header and status byte.
+    pub fn prepare(&self, head: u16, kind: u32, sector: u64) -> (Raw, Raw) {
+        let (header, status) = (HEADERS + u64::from(head) * 16, STATUSES + u64::from(head));
+        self.put(header, &[u64::from(kind).to_le_bytes(), sector.to_le_bytes()].concat());
+        self.put(status, &[UNTOUCHED]);
+        ((header, 16, NEXT, head + 1), (status, 1, WRITABLE, 0))
+    }
+
+    pub fn offer(&mut self, head: u16, descriptors: &[Raw]) {
+        self.put_descriptors(TABLE + u64::from(head) * 16, descriptors);
+        self.put(AVAILABLE + 4 + u64::from(self.offered % RING_SIZE) * 2, &head.to_le_bytes());
+        self.offered = self.offered.wrapping_add(1);
+        self.memory.store(self.offered.to_le(), GuestAddress(AVAILABLE + 2), Ordering::SeqCst).unwrap();
+        self.kick.write(1).unwrap();
+    }
+
+    /// A well-formed chain of three descriptors, with its data at `DATA`.
+    pub fn submit(&mut self, head: u16, kind: u32, sector: u64, length: u64) {
+        let (header, status) = self.prepare(head, kind, sector);
+        let access = if matches!(kind, IN | GET_ID) { WRITABLE } else { 0 };
+        self.offer(head, &[header, (DATA, length as u32, NEXT | access, head + 2), status]);
+    }
+
+    pub fn used_index(&self) -> u16 {
+        u16::from_le(self.memory.load(GuestAddress(USED + 2), Ordering::Acquire).unwrap())
+    }
+
+    /// The next answer's head, status and length.
+    pub async fn answer(&mut self) -> (u16, u8, u32) {
+        until(|| self.used_index() != self.seen).await;
+        let entry = GuestAddress(USED + 4 + u64::from(self.seen % RING_SIZE) * 8);
+        let [head, length] = self.memory.read_obj::<[u32; 2]>(entry).unwrap().map(u32::from_le);
+        self.seen = self.seen.wrapping_add(1);
+        (head as u16, self.get(STATUSES + u64::from(head), 1)[0], length)
+    }
+
+    pub async fn ask(&mut self, kind: u32, sector: u64, length: u64) -> u8 {
+        self.submit(0, kind, sector, length);
+        self.answer().await.1
+    }
+}

@@ -1,0 +1,97 @@
+//! Linux guests.
+
+use kelpie_ramdisk::Call;
+
+use crate::vm::Vm;
+use crate::{MIB, Node, SIZE, run};
+
+/// Four writers that each read back what they wrote, past the page cache, until told to stop.
+const START_LOAD: &str = "for job in 1 2 3 4; do (while [ ! -e /tmp/stop ]; do \
+    head -c 262144 /dev/urandom >/tmp/$job && \
+    dd if=/tmp/$job of=/dev/vda bs=64k seek=$((job * 16)) oflag=direct conv=fsync status=none && \
+    dd if=/dev/vda bs=64k skip=$((job * 16)) count=4 iflag=direct status=none | cmp - /tmp/$job || touch /tmp/bad; \
+    done) & done";
+const STOP_LOAD: &str =
+    "touch /tmp/stop; wait; [ ! -e /tmp/bad ] && ! dmesg | grep -i -E 'I/O error|not a head'";
+
+async fn more_traffic(disk: &kelpie_ramdisk::RamDisk) {
+    let so_far = disk.calls().len();
+    disk.until_calls(|calls| calls.len() > so_far + 100).await;
+}
+
+#[test]
+fn a_guest_keeps_files_and_sees_its_disk_grow() {
+    run(async |node, disk| {
+        let mut vm = Vm::boot(&[&node.socket("disk").await, &node.socket("disk@snap").await]).await;
+        let facts = "cd /sys/block; echo $(cat vda/serial) $(cat vda/size vda/ro vdb/ro vda/queue/physical_block_size) \
+                     $(ls vda/mq) $(cat vda/queue/write_cache)";
+        assert_eq!(vm.run(facts).await, format!("disk {} 0 1 4096 0 1 write back", SIZE / 512));
+
+        vm.run("mke2fs /dev/vda && mount -t ext4 /dev/vda /mnt && head -c 9000000 /dev/urandom >/tmp/file")
+            .await;
+        vm.run("taskset 1 cp /tmp/file /mnt/0 && taskset 2 cp /tmp/file /mnt/1 && umount /mnt").await;
+        vm.run("echo 3 >/proc/sys/vm/drop_caches && mount -t ext4 /dev/vda /mnt").await;
+        vm.run("taskset 2 cmp /tmp/file /mnt/0 && taskset 1 cmp /tmp/file /mnt/1 && umount /mnt").await;
+        assert!(disk.calls().contains(&Call::Flush));
+        vm.run("blkdiscard /dev/vda").await;
+        assert!(disk.contents(0, SIZE as usize).iter().all(|&byte| byte == 0));
+
+        disk.resize(2 * SIZE);
+        vm.run(&format!("until [ $(cat vda/size) = {} ]; do sleep 0.1; done", 2 * SIZE / 512)).await;
+        vm.run("printf end | dd of=/dev/vda bs=1M seek=127 conv=fsync").await;
+        assert_eq!(disk.contents(127 * MIB, 3), b"end");
+        drop(vm);
+        disk.until_clients(0).await;
+    });
+}
+
+#[test]
+fn a_guest_sees_only_a_pause_when_its_node_restarts() {
+    run(async |mut node, disk| {
+        let socket = node.socket("disk").await;
+        let mut vm = Vm::boot(&[&socket]).await;
+        vm.run(START_LOAD).await;
+        for round in 10..13 {
+            // One write is overtaken by many others, and is still unanswered when the node dies.
+            let offset = round * MIB;
+            disk.hold(offset..offset + 1);
+            vm.run(&format!(
+                "echo held | dd of=/dev/vda bs=4k seek={} conv=sync oflag=direct status=none & held=$!",
+                offset / 4096
+            ))
+            .await;
+            disk.until_calls(|calls| calls.contains(&Call::Write { offset, length: 4096, fua: false })).await;
+            more_traffic(&disk).await;
+            node.kill().await;
+            disk.until_clients(0).await;
+            disk.hold(0..0);
+            assert_eq!(disk.contents(offset, 4), [0; 4]);
+
+            node.restart(&socket).await;
+            vm.run("wait $held").await;
+            assert_eq!(disk.contents(offset, 4), b"held");
+        }
+        more_traffic(&disk).await;
+        vm.run(STOP_LOAD).await;
+    });
+}
+
+#[test]
+fn a_busy_guest_migrates_with_never_two_writers() {
+    run(async |node, disk| {
+        let mut source = Vm::boot(&[&node.socket("disk").await]).await;
+        source.run(START_LOAD).await;
+        let other = Node::start(&node.disks);
+        let mut destination = Vm::launch(&[&other.socket("disk").await], &["-incoming", "defer"]).await;
+        let channel = format!("unix:{}/migration", other.folder.path().display());
+        destination.monitor(&format!("migrate_incoming {channel}")).await;
+        more_traffic(&disk).await;
+
+        source.monitor(&format!("migrate {channel}")).await;
+        let outcome = source.monitor("info migrate").await;
+        assert!(outcome.contains("Migration status: completed"), "{outcome}");
+        more_traffic(&disk).await;
+        destination.run(STOP_LOAD).await;
+        assert_eq!(disk.most_clients(), 1);
+    });
+}

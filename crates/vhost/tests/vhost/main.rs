@@ -1,0 +1,83 @@
+//! The back end against disks in memory: through a hand-driven ring, and under real guests.
+
+mod driver;
+mod guests;
+mod lifecycle;
+mod requests;
+mod vm;
+
+use std::fs;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_ramdisk::{RamDisk, RamDisks};
+use kelpie_vhost::{Folder, socket_path};
+use tempfile::TempDir;
+use tokio::task::{JoinHandle, LocalSet, spawn_local};
+
+const MIB: u64 = 1 << 20;
+const SIZE: u64 = 64 * MIB;
+
+/// One gateway's front end.
+struct Node {
+    disks: Rc<RamDisks>,
+    folder: TempDir,
+    task: JoinHandle<std::io::Result<()>>,
+}
+
+impl Node {
+    fn start(disks: &Rc<RamDisks>) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let task = spawn_local(Folder::open(folder.path()).unwrap().serve(disks.clone()));
+        Self { disks: disks.clone(), folder, task }
+    }
+
+    async fn socket(&self, export: &str) -> PathBuf {
+        let path = socket_path(self.folder.path(), export);
+        fs::write(&path, "").unwrap();
+        until(|| fs::metadata(&path).unwrap().file_type().is_socket()).await;
+        path
+    }
+
+    /// Nothing is tidied up on the way out, so to a guest this is the same as SIGKILL.
+    async fn kill(&mut self) {
+        self.task.abort();
+        (&mut self.task).await.unwrap_err();
+    }
+
+    async fn restart(&mut self, socket: &Path) {
+        use std::os::unix::fs::MetadataExt;
+        // A link keeps the old inode's number from being used again.
+        let old = self.folder.path().join("old");
+        fs::hard_link(socket, &old).unwrap();
+        // A child that another test is starting may hold a copy of the lock for a moment.
+        let mut folder = None;
+        until(|| {
+            folder = Folder::open(self.folder.path()).ok();
+            folder.is_some()
+        })
+        .await;
+        self.task = spawn_local(folder.unwrap().serve(self.disks.clone()));
+        until(|| fs::metadata(socket).unwrap().ino() != fs::metadata(&old).unwrap().ino()).await;
+        fs::remove_file(old).unwrap();
+    }
+}
+
+/// The disk is exported as `disk`, beside `disk@snap`.
+fn run(test: impl AsyncFnOnce(Node, Rc<RamDisk>)) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let disks = Rc::new(RamDisks::default());
+    let disk = disks.add("disk", SIZE);
+    disks.add("disk@snap", SIZE);
+    let limited =
+        async { tokio::time::timeout(Duration::from_secs(600), test(Node::start(&disks), disk)).await };
+    LocalSet::new().block_on(&runtime, limited).expect("the test is stuck");
+}
+
+async fn until(mut condition: impl FnMut() -> bool) {
+    while !condition() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}

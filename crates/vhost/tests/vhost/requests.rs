@@ -1,0 +1,145 @@
+//! Good requests, and malformed ones.
+
+use kelpie_ramdisk::Call;
+use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
+
+use crate::driver::*;
+use crate::{MIB, SIZE, run};
+
+fn range(sector: u64, sectors: u32, flags: u32) -> Vec<u8> {
+    [&sector.to_le_bytes()[..], &sectors.to_le_bytes(), &flags.to_le_bytes()].concat()
+}
+
+#[test]
+fn every_kind_of_request_works() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let data: Vec<u8> = (0..2 * MIB).map(|index| (index % 251) as u8).collect();
+        driver.put(DATA, &data);
+        assert_eq!(driver.ask(OUT, 1, 2 * MIB).await, OK);
+        let pieces = [(512, MIB - 512), (MIB, MIB), (2 * MIB, 512)];
+        assert_eq!(disk.calls(), pieces.map(|(offset, length)| Call::Write { offset, length, fua: false }));
+
+        driver.put(DATA, &[range(1, 1, 0), range(3, 2, 0)].concat());
+        assert_eq!(driver.ask(DISCARD, 0, 32).await, OK);
+        driver.put(DATA, &range(2, 1, 1));
+        assert_eq!(driver.ask(ZEROES, 0, 16).await, OK);
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+        assert_eq!(disk.calls().last(), Some(&Call::Flush));
+
+        driver.submit(0, IN, 1, 2 * MIB);
+        assert_eq!(driver.answer().await, (0, OK, (2 << 20) + 1));
+        assert!(driver.get(DATA, 2 * MIB) == [&[0; 2048], &data[2048..]].concat());
+        assert_eq!(driver.ask(GET_ID, 0, 20).await, OK);
+        assert_eq!(driver.get(DATA, 5), b"disk\0");
+    });
+}
+
+#[test]
+fn a_request_may_be_split_anywhere() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        disk.store(512, &[7; 512]);
+        driver.prepare(0, IN, 1);
+        let table = DATA + MIB;
+        let (front, back) = ((DATA, 500, NEXT | WRITABLE, 3), (STATUSES - 12, 13, WRITABLE, 0));
+        driver.put_descriptors(table, &[(HEADERS, 3, NEXT, 2), front, (HEADERS + 3, 13, NEXT, 1), back]);
+        driver.offer(0, &[(table, 64, INDIRECT, 0)]);
+        assert_eq!(driver.answer().await, (0, OK, 513));
+        assert_eq!([driver.get(DATA, 500), driver.get(STATUSES - 12, 12)].concat(), [7; 512]);
+    });
+}
+
+#[test]
+fn bad_requests_get_errors_and_change_nothing() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        assert_eq!(driver.ask(99, 0, 0).await, UNSUPP);
+        assert_eq!(driver.ask(OUT, 0, 511).await, IOERR);
+        assert_eq!(driver.ask(OUT, (SIZE - MIB) / 512, 2 * MIB).await, IOERR);
+        assert_eq!(driver.ask(IN, u64::MAX / 512, 512).await, IOERR);
+        assert_eq!(driver.ask(IN, u64::MAX, 512).await, IOERR);
+        for (kind, ranges, status) in [
+            (DISCARD, range(0, 8, 1), UNSUPP),
+            (ZEROES, range(0, 8, 2), UNSUPP),
+            (ZEROES, [range(0, 8, 0), range(SIZE / 512, 1, 0)].concat(), IOERR),
+            (DISCARD, range(0, 8, 0).repeat(33), IOERR),
+            (DISCARD, vec![0; 17], IOERR),
+        ] {
+            driver.put(DATA, &ranges);
+            assert_eq!(driver.ask(kind, 0, ranges.len() as u64).await, status);
+        }
+        assert_eq!(disk.calls(), []);
+        assert_eq!(Driver::start(&node.socket("disk@snap").await).await.ask(OUT, 0, 512).await, IOERR);
+    });
+}
+
+#[test]
+fn malformed_chains_are_given_back_with_an_error_wherever_one_can_go() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let (header, status) = driver.prepare(0, OUT, 0);
+        let nested = DATA + MIB;
+        driver.put_descriptors(nested, &[(nested, 16, INDIRECT, 0)]);
+        let chains: [(&str, &[Raw], u8); 13] = [
+            ("no status", &[(HEADERS, 16, 0, 0)], UNTOUCHED),
+            ("no header", &[status], IOERR),
+            ("short header", &[(HEADERS, 15, NEXT, 1), status], IOERR),
+            ("data outside memory", &[header, (MEMORY_SIZE - 256, 512, NEXT, 2), status], IOERR),
+            ("data wraps", &[header, (u64::MAX - 5, u32::MAX, NEXT, 2), status], IOERR),
+            ("data the wrong way", &[header, (DATA, 512, NEXT | WRITABLE, 2), status], IOERR),
+            ("data after status", &[header, (STATUSES, 1, NEXT | WRITABLE, 2), (DATA, 512, 0, 0)], IOERR),
+            ("status outside memory", &[header, (DATA, 512, NEXT, 2), (u64::MAX, 9, WRITABLE, 0)], UNTOUCHED),
+            ("loop", &[header, (STATUSES, 1, NEXT | WRITABLE, 1)], IOERR),
+            ("next outside the table", &[header, (STATUSES, 1, NEXT | WRITABLE, RING_SIZE)], IOERR),
+            ("nested tables", &[(nested, 16, INDIRECT, 0)], UNTOUCHED),
+            ("ragged table", &[(nested, 17, INDIRECT, 0)], UNTOUCHED),
+            ("table outside memory", &[(u64::MAX - 3, 32, INDIRECT, 0)], UNTOUCHED),
+        ];
+        for (name, chain, expected) in chains {
+            driver.prepare(0, OUT, 0);
+            driver.offer(0, chain);
+            assert_eq!(driver.answer().await, (0, expected, (expected == IOERR).into()), "{name}");
+        }
+        assert_eq!(disk.calls(), []);
+        assert_eq!(driver.ask(OUT, 0, 512).await, OK);
+    });
+}
+
+#[test]
+fn random_chains_all_come_back() {
+    let address =
+        prop_oneof![Just(HEADERS), DATA..DATA + 64, MEMORY_SIZE - 600..MEMORY_SIZE + 9, u64::MAX - 9..];
+    let length = prop_oneof![0..3_u32, Just(16), Just(512), 0..4096_u32, u32::MAX - 9..];
+    let chains = prop::collection::vec((address, length, 0..8_u16, 0..5_u16), 4);
+    run(async |node, _| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut runner = TestRunner::deterministic();
+        for round in 0..1000 {
+            driver.prepare(0, round % 15, 0);
+            driver.put_descriptors(DATA, &chains.new_tree(&mut runner).unwrap().current());
+            driver.offer(0, &chains.new_tree(&mut runner).unwrap().current());
+            assert_eq!(driver.answer().await.0, 0);
+        }
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+    });
+}
+
+#[test]
+fn a_corrupt_ring_is_ignored_until_it_is_reset() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        driver.offer(RING_SIZE, &[]);
+        driver.submit(0, FLUSH, 0, 0);
+        let mut neighbour = Driver::start(&node.socket("disk@snap").await).await;
+        assert_eq!(neighbour.ask(IN, 0, 512).await, OK);
+        driver.stop_ring().await;
+        assert_eq!((driver.used_index(), disk.calls()), (0, vec![]));
+
+        driver.put(AVAILABLE + 2, &[1, 0, 0, 0]);
+        driver.start_ring().await;
+        assert_eq!(driver.answer().await, (0, OK, 1));
+    });
+}
