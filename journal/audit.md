@@ -1,0 +1,31 @@
+# Judging a history without searching it
+
+**The problem.** A short trial records tens of thousands of requests at depth 64, and a soak millions. The
+promises aren't plain linearizability: cached writes may vanish, unanswered ones may or may not have happened,
+and a snapshot is a read of every block at one unknown instant.
+
+**Only thought about:** a general linearizability search. Its cost is exponential in the requests in flight, and
+its answer, "no order exists", doesn't say which promise broke.
+
+**What was built.** Every written sector names its write, so a read says which write it saw and no search is
+needed. A value is out of date once some *witness* (a write or read of another value, begun after the first value
+had taken effect) has *bound*: at its answer under `writethrough`, at the covering flush under `writeback`, and
+at once within its own session. That is one sort and one binary search for each read of a sector. A snapshot is
+the same question asked of every sector, with the answers intersected. A history of 436,329 requests is 15 MB and
+is judged in 2.1 s on one core.
+
+**What it costs.** Zeros name no write, so they get the benefit of every trim that might explain them.
+
+**Where the promises needed reading.**
+
+- A client that hangs up hasn't settled its unanswered writes: a live gateway may still be reading them from the
+  socket. They are settled when another node gets the disk, or when the gateway itself hung up and the disk is
+  opened again.
+- Reading a cached write doesn't save it, unless it was read through another node.
+- A write that was answered with an error is settled by the next read, like one that was never answered.
+- `health: ok` can't know of flipped bits that nothing has read, so damaged nodes stay charged to the budget of
+  two until their folders are emptied.
+
+**How we know that it is sound.** A toy store that uses every freedom in the promises passes on 1,000 seeds, and
+each of five flaws put into it is caught by the expected rule. The hand-written histories found one bug in the checker: an attach
+that took no time was taken for its own predecessor.
