@@ -139,10 +139,7 @@ impl Folder for DataFolder {
 
     fn remove(&self, name: &str) -> Local<'static, Result<(), FileError>> {
         let name = name.to_owned();
-        self.run(move |directory| match rustix::fs::unlinkat(&directory.handle, name, AtFlags::empty()) {
-            Err(rustix::io::Errno::NOENT) => Ok(()),
-            outcome => Ok(outcome?),
-        })
+        self.run(move |directory| Ok(rustix::fs::unlinkat(&directory.handle, name, AtFlags::empty())?))
     }
 
     fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>> {
