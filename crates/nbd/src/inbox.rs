@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use bytes::BufMut;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::Hangup;
+use crate::{Hangup, yield_turn};
 
 const BUFFER_SIZE: usize = 64 << 10;
 /// From this size on, a system call of its own costs less than copying the payload.
@@ -123,7 +123,7 @@ fn poll_read(
     reads_left: &mut u32,
 ) -> Poll<Result<(), Hangup>> {
     if *reads_left == 0 {
-        cx.waker().wake_by_ref();
+        yield_turn(cx);
         return Poll::Pending;
     }
     *reads_left -= 1;

@@ -10,12 +10,12 @@ use bytes::{Buf, Bytes};
 use kelpie_front::IoError;
 use tokio::io::AsyncWrite;
 
-use crate::Hangup;
 use crate::budget::Account;
 use crate::intake::is_unbroken_read;
 use crate::option::ALLOCATION_CONTEXT_ID;
 use crate::piece::{Finished, OVERHEAD, Piece};
 use crate::request::{Agreement, Command, Failure, Request};
+use crate::{Hangup, yield_turn};
 
 const SIMPLE_MAGIC: u32 = 0x6744_6698;
 const CHUNK_MAGIC: u32 = 0x668e_33ef;
@@ -166,7 +166,7 @@ impl Outbox {
         let mut sent = 0;
         while !self.parts.is_empty() {
             if sent >= BYTES_PER_TURN {
-                cx.waker().wake_by_ref();
+                yield_turn(cx);
                 return Poll::Pending;
             }
             let mut slices = Vec::with_capacity(self.parts.len().min(SLICES_MAX));

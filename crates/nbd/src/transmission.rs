@@ -11,12 +11,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
-use crate::Hangup;
 use crate::budget::Account;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Next};
 use crate::outbox::Outbox;
 use crate::request::{Agreement, Failure};
+use crate::{Hangup, yield_turn};
 
 /// How long a closing connection waits for a client that isn't taking its replies.
 const LINGER: Duration = Duration::from_secs(5);
@@ -55,7 +55,7 @@ pub async fn transmit(
             match finished.1 {
                 Err(Failure::Volume(IoError::ShuttingDown)) => {
                     intake.close();
-                    cx.waker().wake_by_ref();
+                    yield_turn(cx);
                 }
                 Err(Failure::Volume(IoError::Fenced)) => intake.fence(),
                 _ => {}
@@ -66,7 +66,7 @@ pub async fn transmit(
 
         match stopped_at {
             Poll::Ready(Next::Closed) if running.is_empty() && all_sent => return Poll::Ready(Ok(())),
-            Poll::Ready(Next::Full) if before != (running.len(), account.held()) => cx.waker().wake_by_ref(),
+            Poll::Ready(Next::Full) if before != (running.len(), account.held()) => yield_turn(cx),
             _ => {}
         }
         if intake.is_closed() && running.is_empty() {

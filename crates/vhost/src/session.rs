@@ -19,7 +19,6 @@ use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::QueueT;
 
-use crate::Hangup;
 use crate::attachment::Attachment;
 use crate::chain::Chain;
 use crate::config::QUEUES_MAX;
@@ -28,6 +27,7 @@ use crate::inflight::Records;
 use crate::memory::Memory;
 use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::ring::Ring;
+use crate::{Hangup, yield_turn};
 
 /// A guest's requests wait in its own memory once those under way cost this much.
 const COST_MAX: u64 = 8 << 20;
@@ -119,7 +119,7 @@ impl<E: Exports> Session<E> {
         }
         self.rings.iter_mut().for_each(|ring| ring.tell_guest(&self.memory.borrow()));
         if !drained && self.cost < COST_MAX {
-            cx.waker().wake_by_ref();
+            yield_turn(cx);
         }
         Ok(())
     }

@@ -1,6 +1,9 @@
 //! Linux guests.
 
-use kelpie_ramdisk::Call;
+use std::time::Duration;
+
+use kelpie_ramdisk::{Call, RamDisk};
+use tokio::time::timeout;
 
 use crate::vm::Vm;
 use crate::{MIB, Node, SIZE, run};
@@ -14,9 +17,9 @@ const START_LOAD: &str = "for job in 1 2 3 4; do (while [ ! -e /tmp/stop ]; do \
 const STOP_LOAD: &str =
     "touch /tmp/stop; wait; [ ! -e /tmp/bad ] && ! dmesg | grep -i -E 'I/O error|not a head'";
 
-async fn more_traffic(disk: &kelpie_ramdisk::RamDisk) {
+async fn more_traffic(disk: &RamDisk, requests: usize) {
     let so_far = disk.calls().len();
-    disk.until_calls(|calls| calls.len() > so_far + 100).await;
+    disk.until_calls(|calls| calls.len() >= so_far + requests).await;
 }
 
 #[test]
@@ -61,7 +64,7 @@ fn a_guest_sees_only_a_pause_when_its_node_restarts() {
             ))
             .await;
             disk.until_calls(|calls| calls.contains(&Call::Write { offset, length: 4096, fua: false })).await;
-            more_traffic(&disk).await;
+            more_traffic(&disk, 100).await;
             node.kill().await;
             disk.until_clients(0).await;
             disk.hold(0..0);
@@ -71,7 +74,7 @@ fn a_guest_sees_only_a_pause_when_its_node_restarts() {
             vm.run("wait $held").await;
             assert_eq!(disk.contents(offset, 4), b"held");
         }
-        more_traffic(&disk).await;
+        more_traffic(&disk, 100).await;
         vm.run(STOP_LOAD).await;
     });
 }
@@ -85,13 +88,26 @@ fn a_busy_guest_migrates_with_never_two_writers() {
         let mut destination = Vm::launch(&[&other.socket("disk").await], &["-incoming", "defer"]).await;
         let channel = format!("unix:{}/migration", other.folder.path().display());
         destination.monitor(&format!("migrate_incoming {channel}")).await;
-        more_traffic(&disk).await;
+        more_traffic(&disk, 100).await;
 
-        source.monitor(&format!("migrate {channel}")).await;
+        // This read ends only once the source has stopped, long after its buffer was first copied. So its
+        // data gets across through the dirty log or not at all.
+        let late = 32 * MIB;
+        disk.store(late, &[b'x'; 4096]);
+        disk.hold(late..late + 1);
+        source.run("dd if=/dev/vda of=/tmp/late bs=4k skip=8192 count=1 iflag=direct status=none &").await;
+        disk.until_calls(|calls| calls.contains(&Call::Read { offset: late, length: 4096 })).await;
+        let release = async {
+            while timeout(Duration::from_secs(1), more_traffic(&disk, 1)).await.is_ok() {}
+            disk.hold(0..0);
+        };
+        let migrate = format!("migrate {channel}");
+        tokio::join!(source.monitor(&migrate), release);
         let outcome = source.monitor("info migrate").await;
         assert!(outcome.contains("Migration status: completed"), "{outcome}");
-        more_traffic(&disk).await;
+        more_traffic(&disk, 100).await;
         destination.run(STOP_LOAD).await;
+        assert_eq!(destination.run("tr -cd x </tmp/late | wc -c").await, "4096");
         assert_eq!(disk.most_clients(), 1);
     });
 }
