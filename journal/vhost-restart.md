@@ -1,0 +1,42 @@
+# Restarting a node under a vhost-user guest
+
+**The problem.** When the back end dies, QEMU reconnects and says "carry on from the used index". That is
+right only if requests were answered in the order they were made. Kelpie answers out of order: a cached
+read passes a write that waits for its keepers. So carrying on from there skips some requests and repeats others.
+
+**Options.**
+
+- *Answer in order* (thought about, not built). It needs no shared state and works with the
+  `vhost-user-backend` crate. But one request that waits on a dead host would hold up every later answer on
+  its queue, and that wait is the number Kelpie most wants to keep small.
+- *Track what is in flight* (built). QEMU keeps a piece of shared memory for the back end across
+  reconnections. It costs four stores for each request, and no system call.
+
+Tracking meant using the lower-level `vhost` crate. That had a benefit: with no worker threads imposed, the
+node's own thread polls the kick descriptors, so a request crosses no thread. A thread for each QEMU only decodes
+set-up messages. It also meant our own chain walker, as `virtio-queue` can't start from a remembered head.
+
+The record isn't the specification's suggested layout: QEMU never looks inside, and a number for each head
+plus one word of intent is easier to reason about. `inflight.rs` has the table of crash points. Changing the layout
+would break upgrades under running guests, unless the old one can still be read.
+
+**Evidence.** A Linux guest runs four verifying writers while one more write is held back and overtaken by
+100 requests. The back end is then dropped and started again, three times. The held write lands and the guest logs no
+error. With recovery switched off, that test had not finished after a minute; it otherwise takes about 10 s.
+The back end dies there by having its task aborted, not by SIGKILL, so deaths between two stores are covered only
+by a unit test.
+
+A request that meets a node shutting down is left unanswered, so a planned restart takes the same path.
+
+**Attaching.** The first plan was to attach when QEMU connects. Live migration rules that out, since the
+destination connects while the source still runs. Letting go whenever the rings stop is wrong too: they stop on
+every pause, and another client could then write behind a paused guest. So a session attaches when a ring starts, and lets go
+early only when the rings stop while dirty pages are being logged, which is a migration's last step.
+
+**A wrong guess.** The first migration test, a guest under load, passed with the dirty log switched off,
+presumably because the guest's CPU dirtied the same pages itself. The test now holds one read until the source has stopped.
+Without the log, the destination sees none of its 4,096 bytes.
+
+**Which disks get sockets.** Flags would need a restart for each new VM. An API call (thought about) would need its
+own durable list, and would let a remote caller choose paths. A watched folder is its own list, survives a
+restart, and is guarded by file permissions.
