@@ -138,8 +138,7 @@ impl Scan {
     }
 }
 
-/// The exports that a folder names, sorted.
-pub fn exports_in(folder: &Path) -> io::Result<Vec<String>> {
+fn exports_in(folder: &Path) -> io::Result<Vec<String>> {
     let mut exports = Vec::new();
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
@@ -150,7 +149,5 @@ pub fn exports_in(folder: &Path) -> io::Result<Vec<String>> {
                 .map(String::from),
         );
     }
-    exports.sort();
-    exports.dedup();
     Ok(exports)
 }

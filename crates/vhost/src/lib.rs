@@ -27,7 +27,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::net::UnixListener;
 use tracing::{debug, warn};
 
-pub use folder::{Folder, FolderError, exports_in, socket_path};
+pub use folder::{Folder, FolderError, socket_path};
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
