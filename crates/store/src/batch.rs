@@ -13,13 +13,13 @@ use crate::map::{self, Entry};
 use crate::maps::BlockMap;
 use crate::pages::{Full, Run};
 use crate::record::{Record, State};
-use crate::rules::{self, Difference};
+use crate::rules::{self, Arrival, Difference, INCOMING};
 use crate::shared::{Amend, Amendment, Merge, Shared};
 use crate::space::Allocator;
 use crate::{CopyInfo, ReadError};
 
 /// How many maps are loaded side by side. It bounds the memory that they take beyond the cache.
-pub const WINDOW: usize = 32;
+pub const WINDOW: usize = 16;
 
 pub struct Batch<'a> {
     pub shared: &'a Shared,
@@ -30,6 +30,27 @@ pub struct Batch<'a> {
     pub breath: Breath,
     writes: Vec<(u64, Bytes)>,
     freed: Vec<Run>,
+}
+
+/// What is to become of one copy.
+struct Plan {
+    info: CopyInfo,
+    is_new: bool,
+    difference: Difference,
+}
+
+impl Plan {
+    /// `None` if nothing would change.
+    fn new(old: Option<CopyInfo>, mut info: CopyInfo, map: &[Entry], difference: Difference) -> Option<Self> {
+        let is_new = old.is_none();
+        let changes = !difference.edits.is_empty() || info != old.unwrap_or_else(|| nothing_of(info.object));
+        info.damaged = difference.leaves_damage(map, info.damaged);
+        changes.then_some(Self { info, is_new, difference })
+    }
+}
+
+fn nothing_of(object: ObjectId) -> CopyInfo {
+    CopyInfo { object, coverage: Coverage::default(), damaged: false, retained: Position::ZERO }
 }
 
 impl<'a> Batch<'a> {
@@ -73,12 +94,29 @@ impl<'a> Batch<'a> {
             }
         }
         let mut united: Vec<_> = united.into_iter().collect();
+        let (mut plans, mut arrivals) = (Vec::new(), Vec::new());
         for window in united.chunks_mut(WINDOW) {
             let maps = self.load(window.iter().map(|(object, _)| *object)).await;
             for ((object, (coverage, blocks)), map) in window.iter_mut().zip(maps) {
-                self.merge_one(*object, coverage, blocks, map);
-                self.breath.spend(2_000 + 200 * blocks.len()).await;
+                let blocks = std::mem::take(blocks);
+                self.breath.spend(4_000 + 300 * blocks.len()).await;
+                plans.extend(self.merge_one(*object, coverage, blocks, map, &mut arrivals));
             }
+        }
+        // Blocks that die together leave a long run for a later write, and those that last are out of its way.
+        let mut order: Vec<usize> = (0..arrivals.len()).collect();
+        order.sort_by_key(|&at| arrivals[at].lifetime);
+        let mut pages = vec![0; arrivals.len()];
+        for at in order {
+            pages[at] = self.place(std::mem::take(&mut arrivals[at].bytes));
+            self.breath.spend(100).await;
+        }
+        for mut plan in plans {
+            for edit in plan.difference.edits.iter_mut().filter(|edit| edit.page & INCOMING != 0) {
+                edit.page = pages[(edit.page & !INCOMING) as usize];
+            }
+            self.breath.spend(1_000 + 50 * plan.difference.edits.len()).await;
+            self.record(plan);
         }
     }
 
@@ -90,26 +128,23 @@ impl<'a> Batch<'a> {
     }
 
     fn merge_one(
-        &mut self,
+        &self,
         object: ObjectId,
         coverage: &Coverage,
-        blocks: &mut [Block],
+        mut blocks: Vec<Block>,
         map: Option<BlockMap>,
-    ) {
-        if self.shared.index.borrow().doomed.contains(&object) {
-            return;
+        arrivals: &mut Vec<Arrival>,
+    ) -> Option<Plan> {
+        let index = self.shared.index.borrow();
+        if index.doomed.contains(&object) {
+            return None;
         }
-        let old = self.shared.index.borrow().info(object);
-        let is_new = old.is_none();
-        let empty =
-            CopyInfo { object, coverage: Coverage::default(), damaged: false, retained: Position::ZERO };
-        let old = old.unwrap_or(empty);
+        let old = if map.is_some() { index.info(object) } else { None };
+        let mut new = old.clone().unwrap_or_else(|| nothing_of(object));
+        new.coverage.merge(coverage);
         let map = map.as_ref().map_or(&[][..], |map| map);
         blocks.sort_by_key(|block| block.index);
-        let difference = rules::merge(map, blocks, |bytes| self.place(bytes.clone()));
-        let mut new = old.clone();
-        new.coverage.merge(coverage);
-        self.change(old, new, is_new, map, difference);
+        Plan::new(old, new, map, rules::merge(map, &blocks, arrivals))
     }
 
     /// Plans amendments, each to a different copy, and returns their answers.
@@ -138,22 +173,13 @@ impl<'a> Batch<'a> {
             Amendment::Condemn(bad) => rules::condemn(&map, bad),
         };
         let freed = difference.freed.len() as u64;
-        self.change(old, new, false, &map, difference);
+        if let Some(plan) = Plan::new(Some(old), new, &map, difference) {
+            self.record(plan);
+        }
         Ok(freed)
     }
 
-    fn change(
-        &mut self,
-        old: CopyInfo,
-        mut new: CopyInfo,
-        is_new: bool,
-        map: &[Entry],
-        difference: Difference,
-    ) {
-        if difference.edits.is_empty() && old == new {
-            return;
-        }
-        new.damaged = difference.leaves_damage(map, old.damaged);
+    fn record(&mut self, Plan { info: new, is_new, difference }: Plan) {
         difference.freed.iter().for_each(|&start| self.free(Run { start, length: 1 }));
         let mut edits = Vec::with_capacity(16 * difference.edits.len());
         if !difference.edits.is_empty() {
@@ -164,7 +190,8 @@ impl<'a> Batch<'a> {
             return;
         }
         if is_new {
-            Record::State(State { info: old, base: None, edits: Bytes::new() }).append_to(&mut self.records);
+            Record::State(State { info: nothing_of(new.object), base: None, edits: Bytes::new() })
+                .append_to(&mut self.records);
         }
         Record::Delta { info: new, edits: edits.into() }.append_to(&mut self.records);
     }
@@ -228,7 +255,7 @@ async fn show(shared: &Shared, address: u64, records: &[u8]) {
         shared.index.borrow_mut().apply(record, location);
         // Nobody may see a new copy without the delta that follows it.
         if !is_half_made {
-            breath.spend(2_000 + 10 * location.length as usize).await;
+            breath.spend(4_000 + 15 * location.length as usize).await;
         }
     }
 }

@@ -87,7 +87,7 @@ impl Index {
 
     pub fn raise_retained(&mut self, object: ObjectId, as_of: Position) {
         if let Some(row) = self.table.get(object) {
-            self.put(CopyInfo { retained: as_of, ..self.describe(row) }, row.state());
+            self.update(CopyInfo { retained: as_of, ..self.describe(row) });
         }
     }
 
@@ -98,13 +98,12 @@ impl Index {
                 self.put(state.info, location);
             }
             Record::Delta { info, edits } => {
-                let Some(state) = self.table.get(info.object).map(Row::state) else { return };
-                if !edits.is_empty() {
-                    let deltas = self.deltas.entry(info.object).or_default();
+                let object = info.object;
+                if self.update(info) && !edits.is_empty() {
+                    let deltas = self.deltas.entry(object).or_default();
                     self.delta_bytes += edits.len() + if deltas.is_empty() { DELTA_OVERHEAD } else { 0 };
                     deltas.extend_from_slice(&edits);
                 }
-                self.put(info, state);
             }
             Record::Retained { object, as_of } => self.raise_retained(object, as_of),
             Record::Removed(object) => {
@@ -123,15 +122,30 @@ impl Index {
     }
 
     fn put(&mut self, mut info: CopyInfo, state: Location) {
-        let object = info.object;
-        let old = self.table.insert(Row::new(object, state, info.coverage.version(), info.retained));
-        // A retain that changed nothing else may have overtaken this record on its way to the drive.
+        let old = self.table.insert(Row::new(info.object, state, info.coverage.version(), info.retained));
         if let Some(old) = old.filter(|old| old.retained > info.retained) {
             info.retained = old.retained;
-            self.table.insert(Row::new(object, state, info.coverage.version(), info.retained));
+            self.table.insert(Row::new(info.object, state, info.coverage.version(), info.retained));
         }
         self.state_bytes += u64::from(state.length);
         self.state_bytes -= old.map_or(0, |old| old.state().length.into());
+        self.follow(old, info);
+    }
+
+    /// Says whether there is such a copy.
+    fn update(&mut self, mut info: CopyInfo) -> bool {
+        let Some(row) = self.table.get_mut(info.object) else { return false };
+        let old = *row;
+        // A retain that changed nothing else may have overtaken the record on its way to the drive.
+        info.retained = info.retained.max(old.retained);
+        (row.version, row.retained) = (info.coverage.version(), info.retained);
+        self.follow(Some(old), info);
+        true
+    }
+
+    /// Brings everything else into line with a row that has changed.
+    fn follow(&mut self, old: Option<Row>, info: CopyInfo) {
+        let object = info.object;
         if !self.replaying && !self.doomed.contains(&object) {
             let old = old.map(|old| self.describe(&old));
             self.relist(old.as_ref(), Some(&info));

@@ -43,6 +43,14 @@ impl Location {
     }
 }
 
+/// A place between two commits.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    pub page: u64,
+    /// How much of the log lies before it, without the padding.
+    pub record_bytes: u64,
+}
+
 struct Page {
     checksum: u32,
     previous: u32,
@@ -89,6 +97,8 @@ pub struct Log {
     reserved_end: Cell<u64>,
     mirrored_end: Cell<u64>,
     last_checksum: Cell<u32>,
+    /// The bytes of records from `start` to `end`.
+    record_bytes: Cell<u64>,
     /// The last page found bad in either mirror.
     flaw: Cell<Option<u64>>,
 }
@@ -117,6 +127,7 @@ impl Log {
             mirrored_end: start.clone(),
             start,
             last_checksum: Cell::new(0),
+            record_bytes: Cell::new(0),
             flaw: Cell::new(None),
         })
     }
@@ -149,6 +160,7 @@ impl Log {
                     if !more {
                         break;
                     }
+                    self.record_bytes.update(|bytes| bytes + commit.len() as u64);
                     commit.clear();
                     self.end.set(next);
                     self.last_checksum.set(page.checksum);
@@ -174,6 +186,11 @@ impl Log {
     /// The pages in use.
     pub fn extent(&self) -> Run {
         Run::between(self.start.get(), self.end.get())
+    }
+
+    /// The present end, as a place to trim to later. No other trim may come between.
+    pub fn mark(&self) -> Mark {
+        Mark { page: self.end.get(), record_bytes: self.record_bytes.get() }
     }
 
     /// Whether a page in use is known to be bad in a mirror.
@@ -265,6 +282,7 @@ impl Log {
         };
         join(write(&self.mirrors[0], sync), write(&self.mirrors[1], sync_second)).await;
         self.end.set(end);
+        self.record_bytes.update(|bytes| bytes + commit.len() as u64);
         if sync_second {
             self.mirrored_end.set(end);
         }
@@ -281,14 +299,16 @@ impl Log {
         self.mirrored_end.set(self.end.get());
     }
 
-    /// Drops the pages before `start`, where a commit begins.
-    pub async fn trim(&self, start: u64) -> Result<(), Full> {
+    /// Drops the pages before `mark`.
+    pub async fn trim(&self, mark: Mark) -> Result<(), Full> {
+        let start = mark.page;
         self.sync().await;
         match self.head.write(start).await {
             Ok(()) => self.start.set(start),
             Err(FileError::Full) => return Err(Full),
             Err(error) => self.rt.halt(&format!("a write of the store's head failed: {error}")).await,
         }
+        self.record_bytes.update(|bytes| bytes - mark.record_bytes);
         self.mirrors[0].drop_before(start).await?;
         self.mirrors[1].drop_before(start).await
     }

@@ -3,7 +3,7 @@
 //! A map is a slice of entries sorted by index and position. An edit is an entry too: it takes the place
 //! of any with the same index and position. Encoded lists of edits can be laid end to end.
 
-use kelpie_types::{Position, codec};
+use kelpie_types::Position;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -61,7 +61,7 @@ pub fn find(map: &[Entry], key: (u16, Position)) -> Option<&Entry> {
 
 /// Applies edits, which are in the order that they were made.
 pub fn apply(map: &mut Vec<Entry>, mut edits: Vec<Entry>) {
-    edits.sort_by_key(Entry::key);
+    edits.sort_by_key(|edit| edit.index);
     let mut versions = Vec::new();
     // Overwrites are done in place. From the first edit that changes the length, the map is built anew,
     // and this holds the new map so far and how much of the old one that accounts for.
@@ -114,28 +114,40 @@ pub fn encode(edits: &[Entry], out: &mut Vec<u8>) {
 }
 
 /// Decodes one list of edits onto the end of `out`, and returns what follows it.
-pub fn decode_list<'a>(bytes: &'a [u8], out: &mut Vec<Entry>) -> Option<&'a [u8]> {
-    let (count, mut bytes) = codec::decode_prefix::<usize>(bytes).ok()?;
-    out.reserve(count.min(bytes.len()));
-    let mut last = Entry::ZERO;
+pub fn decode_list<'a>(mut bytes: &'a [u8], out: &mut Vec<Entry>) -> Option<&'a [u8]> {
+    let add = |old: u64, zigzag: u64| old.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+    let count = varint(&mut bytes)?;
+    out.reserve(bytes.len().min(count as usize));
+    let (mut index, mut position, mut floor, mut last_page) = (0u16, 0, 0, 0);
     for _ in 0..count {
-        let (tag, position, floor): (u16, i64, i64);
-        ((tag, position, floor), bytes) = codec::decode_prefix(bytes).ok()?;
-        last.index = last.index.checked_add(tag >> 2)?;
-        last.position.0 = last.position.0.wrapping_add_signed(position);
-        last.floor.0 = last.floor.0.wrapping_add_signed(floor);
-        last.kind = [Kind::Damaged, Kind::Data, Kind::Discarded, Kind::Dropped][usize::from(tag & 3)];
-        if last.kind == Kind::Data {
-            let (page, rest) = codec::decode_prefix(bytes).ok()?;
-            let (checksum, rest) = rest.split_first_chunk()?;
-            last.page = last.page.wrapping_add_signed(page);
-            (last.checksum, bytes) = (u32::from_le_bytes(*checksum), rest);
-            out.push(last);
-        } else {
-            out.push(last.emptied(last.kind));
+        let tag = varint(&mut bytes)? as u16;
+        index = index.checked_add(tag >> 2)?;
+        position = add(position, varint(&mut bytes)?);
+        floor = add(floor, varint(&mut bytes)?);
+        let kind = [Kind::Damaged, Kind::Data, Kind::Discarded, Kind::Dropped][usize::from(tag & 3)];
+        let (mut page, mut checksum) = (0, 0);
+        if kind == Kind::Data {
+            last_page = add(last_page, varint(&mut bytes)?);
+            let (word, rest) = bytes.split_first_chunk()?;
+            (page, checksum, bytes) = (last_page, u32::from_le_bytes(*word), rest);
         }
+        out.push(Entry { index, position: Position(position), floor: Position(floor), kind, page, checksum });
     }
     Some(bytes)
+}
+
+/// Reads a number as postcard writes it. With postcard's own reader, this was most of a cache miss.
+#[inline(always)]
+fn varint(bytes: &mut &[u8]) -> Option<u64> {
+    let (mut number, mut shift) = (0, 0u32);
+    loop {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f).wrapping_shl(shift);
+        if byte < 0x80 {
+            return Some(number);
+        }
+        shift = shift.wrapping_add(7);
+    }
 }
 
 /// Decodes lists of edits that lie end to end.

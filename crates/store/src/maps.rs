@@ -93,13 +93,12 @@ impl Shared {
         if let Some(map) = self.maps.cached(object) {
             return Some(map);
         }
-        // The caller may be slow to poll, so the writer, which never waits here, loads for itself.
         self.maps.loaded.until(|| self.maps.loading.borrow_mut().insert(object).then_some(())).await;
         let _loading = Loading(&self.maps, object);
         self.map_unshared(object).await
     }
 
-    /// Like [`map`](Self::map), but without waiting for anybody else's load.
+    /// Like [`map`](Self::map), but for the writer, which mustn't wait on a caller that is slow to poll.
     pub async fn map_unshared(&self, object: ObjectId) -> Option<BlockMap> {
         if let Some(map) = self.maps.cached(object) {
             return Some(map);

@@ -3,28 +3,30 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kelpie_env::{Folder, Rt, yield_now};
-use kelpie_types::ObjectId;
+use kelpie_env::{Folder, Rt};
+use kelpie_types::{ObjectId, codec};
 
 use crate::breath::Breath;
 use crate::index::Index;
-use crate::log::Log;
+use crate::log::{Location, Log};
 use crate::pages::{MIB, Pages};
-use crate::record::{Record, Totals};
+use crate::record::{Record, State, Totals};
 use crate::shared::Shared;
 use crate::space::{Allocator, Gauge};
 use crate::spare::Spare;
 use crate::writer::Writer;
-use crate::{OpenError, Space};
+use crate::{CopyInfo, OpenError, Space};
 
 /// 4 TiB, well within what ext4 allows a file.
 const DATA_PAGES_PER_FILE: u64 = (4 << 20) * MIB;
+/// Sorting this much holds the event loop for tens of milliseconds, but only while a large store opens.
+const SORTED_BYTES_MAX: usize = 48 << 20;
 
 pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer), OpenError> {
     let log = Log::open(rt.clone(), folder.clone()).await?;
     let data = Pages::open(rt.clone(), folder.clone(), "store-data-", DATA_PAGES_PER_FILE).await?;
     let (mut index, mut spare, mut totals) = (Index::default(), Spare::default(), Totals::default());
-    let mut breath = Breath::default();
+    let (mut backlog, mut breath) = (Backlog::default(), Breath::default());
     index.replaying = true;
     log.replay(async |address, commit| {
         let mut records = Vec::new();
@@ -34,17 +36,28 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
             breath.spend(200).await;
         }
         for (record, location) in records {
+            let bytes = &commit[(location.address - address) as usize..][..location.length as usize];
             match record {
                 Record::Spare(runs) => runs.into_iter().for_each(|run| spare.insert(run)),
                 Record::Taken(runs) => runs.into_iter().for_each(|run| spare.remove(run)),
                 Record::Totals(newer) => totals = newer,
-                record => index.apply(record, location),
+                Record::State(State { info, .. }) | Record::Delta { info, .. } => {
+                    backlog.push(info.object, location, bytes)
+                }
+                Record::Retained { object, .. } | Record::Removed(object) => {
+                    backlog.push(object, location, bytes)
+                }
             }
-            breath.spend(500 + 10 * location.length as usize).await;
+            breath.spend(10 * bytes.len()).await;
+        }
+        if backlog.is_full() {
+            backlog.apply(&mut index).await;
         }
         true
     })
     .await?;
+    backlog.apply(&mut index).await;
+    drop(backlog);
     index.replaying = false;
     list_all(&mut index).await;
     // Whatever lies beyond belongs to a batch that was never committed.
@@ -70,13 +83,49 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
     Ok((shared.clone(), Writer::new(shared, allocator)))
 }
 
+/// Records about copies, held back to be applied in id order. In the log's order, each would miss the
+/// processor's caches several times, and that would be most of a restart.
+#[derive(Default)]
+struct Backlog {
+    /// With where each starts in `bytes`.
+    records: Vec<(ObjectId, Location, usize)>,
+    bytes: Vec<u8>,
+}
+
+impl Backlog {
+    fn push(&mut self, object: ObjectId, location: Location, bytes: &[u8]) {
+        self.records.push((object, location, self.bytes.len()));
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    fn is_full(&self) -> bool {
+        size_of_val(&self.records[..]) + self.bytes.len() >= SORTED_BYTES_MAX
+    }
+
+    async fn apply(&mut self, index: &mut Index) {
+        self.records.sort_unstable_by_key(|&(object, _, start)| (object, start));
+        let mut breath = Breath::default();
+        for (_, location, start) in self.records.drain(..) {
+            index.apply(codec::decode(&self.bytes[start..]).expect("it has been parsed before"), location);
+            breath.spend(500).await;
+        }
+        self.bytes.clear();
+    }
+}
+
+/// Tells the partitions of their copies, many at a time and in order, for the same reason.
 async fn list_all(index: &mut Index) {
-    const STEP: usize = 1024;
-    let mut next = Some(ObjectId::default());
+    let step = SORTED_BYTES_MAX / 2 / size_of::<CopyInfo>();
+    let (mut next, mut copies, mut breath) = (Some(ObjectId::default()), Vec::new(), Breath::default());
     while let Some(from) = next {
-        let copies: Vec<_> = index.scan(from).take(STEP + 1).collect();
-        next = copies.get(STEP).map(|info| info.object);
-        copies.iter().take(STEP).for_each(|info| index.relist(None, Some(info)));
-        yield_now().await;
+        let mut rest = index.scan(from);
+        copies.extend(rest.by_ref().take(step));
+        next = rest.next().map(|info| info.object);
+        drop(rest);
+        copies.sort_by_cached_key(|info| info.object.partition());
+        for info in copies.drain(..) {
+            index.relist(None, Some(&info));
+            breath.spend(300).await;
+        }
     }
 }

@@ -157,7 +157,7 @@ impl Pages {
                 Ok(file) => in_flight.push_back(file.write(self.offset(piece[0].0), parts)),
                 Err(full) => outcome = Err(full),
             }
-            breath.spend(10_000 + 500 * piece.len()).await;
+            breath.spend(15_000 + 1_000 * piece.len()).await;
         }
         // Even after a failure: a write still under way must not land on a page's next owner.
         for write in in_flight {

@@ -106,7 +106,7 @@ impl Store {
         self.info(object).zip(map).ok_or(ReadError::Unknown)
     }
 
-    /// Reads the blocks of entries that were current when this was called. Bad ones are marked.
+    /// Reads the blocks of entries that are current, or kept from reuse by the caller. Bad ones are marked.
     async fn blocks(&self, object: ObjectId, entries: &[Entry]) -> Vec<Block> {
         let reading = self.shared.gauge.reading();
         let pages: Vec<u64> = entries.iter().filter(|e| e.kind == Kind::Data).map(|e| e.page).collect();

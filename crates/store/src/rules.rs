@@ -4,13 +4,14 @@
 
 use std::cmp::Reverse;
 
+use bytes::Bytes;
 use kelpie_types::{Block, Content, Pin, Position};
 
 use crate::ReadError;
 use crate::map::{self, Entry, Kind};
 
 /// Marks the `page` of an entry whose bytes have no page yet. The other bits say which block it is.
-const INCOMING: u64 = 1 << 63;
+pub const INCOMING: u64 = 1 << 63;
 
 /// The difference between a map and what is to become of it.
 #[derive(Default)]
@@ -44,8 +45,16 @@ impl Difference {
     }
 }
 
-/// Merges `blocks`, which are sorted by index. `place` finds a page for each whose bytes are needed.
-pub fn merge(map: &[Entry], blocks: &[Block], mut place: impl FnMut(&bytes::Bytes) -> u64) -> Difference {
+/// Bytes that need a page.
+pub struct Arrival {
+    pub bytes: Bytes,
+    /// A guess at how long they will live: the logarithm of the age of what they replace.
+    pub lifetime: u32,
+}
+
+/// Merges `blocks`, which are sorted by index. Edits that bring data name their place in `arrivals`.
+pub fn merge(map: &[Entry], blocks: &[Block], arrivals: &mut Vec<Arrival>) -> Difference {
+    let mut previous = None;
     let (mut difference, mut versions) = (Difference::default(), Vec::new());
     for group in blocks.chunk_by(|a, b| a.index == b.index) {
         let before = &map[map::range_of(map, group[0].index)];
@@ -72,7 +81,16 @@ pub fn merge(map: &[Entry], blocks: &[Block], mut place: impl FnMut(&bytes::Byte
         versions.reverse();
         for entry in versions.iter_mut().filter(|entry| entry.page & INCOMING != 0) {
             if let Content::Data(data) = &group[(entry.page & !INCOMING) as usize].content {
-                entry.page = place(&data.bytes);
+                let replaced =
+                    before.iter().find(|old| entry.floor < old.position && old.position < entry.position);
+                let lifetime = match previous {
+                    // Neighbours that are written together stay together, to be read together.
+                    Some((index, lifetime)) if index + 1 == entry.index => lifetime,
+                    _ => replaced.map_or(u32::MAX, |old| (entry.position.0 - old.position.0).ilog2()),
+                };
+                previous = Some((entry.index, lifetime));
+                entry.page = INCOMING | arrivals.len() as u64;
+                arrivals.push(Arrival { bytes: data.bytes.clone(), lifetime });
             }
         }
         difference.add(before, &versions);

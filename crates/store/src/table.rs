@@ -49,7 +49,12 @@ pub struct Table(BTreeMap<ObjectId, Vec<Row>>);
 impl Table {
     pub fn get(&self, object: ObjectId) -> Option<&Row> {
         let (_, leaf) = self.0.range(..=object).next_back()?;
-        leaf.binary_search_by_key(&object, Row::object).ok().map(|at| &leaf[at])
+        search(leaf, object).ok().map(|at| &leaf[at])
+    }
+
+    pub fn get_mut(&mut self, object: ObjectId) -> Option<&mut Row> {
+        let (_, leaf) = self.0.range_mut(..=object).next_back()?;
+        search(leaf, object).ok().map(|at| &mut leaf[at])
     }
 
     /// The rows from `from` on.
@@ -65,7 +70,7 @@ impl Table {
             self.0.insert(ObjectId::default(), vec![row]);
             return None;
         };
-        let at = match leaf.binary_search_by_key(&row.object(), Row::object) {
+        let at = match search(leaf, row.object()) {
             Ok(at) => return Some(std::mem::replace(&mut leaf[at], row)),
             Err(at) => at,
         };
@@ -84,7 +89,8 @@ impl Table {
 
     pub fn remove(&mut self, object: ObjectId) -> Option<Row> {
         let (&key, leaf) = self.0.range_mut(..=object).next_back()?;
-        let row = leaf.remove(leaf.binary_search_by_key(&object, Row::object).ok()?);
+        let at = search(leaf, object).ok()?;
+        let row = leaf.remove(at);
         if leaf.is_empty() {
             self.0.remove(&key);
         } else if leaf.capacity() > leaf.len() + LEAF_STEP {
@@ -92,4 +98,15 @@ impl Table {
         }
         Some(row)
     }
+}
+
+/// Like a binary search, whose cache misses would come one after another. These can overlap.
+fn search(leaf: &[Row], object: ObjectId) -> Result<usize, usize> {
+    let key = |object: ObjectId| u128::from(object.disk.0) << 32 | u128::from(object.slot.0);
+    let is_below = |row: &&Row| key(row.object()) < key(object);
+    let start = LEAF_STEP * leaf.iter().skip(LEAF_STEP - 1).step_by(LEAF_STEP).filter(is_below).count();
+    let mut at = start + leaf[start..].iter().take(LEAF_STEP).filter(is_below).count();
+    // Earlier births in the same slot.
+    at += leaf[at..].iter().take_while(|row| row.object() < object).count();
+    if leaf.get(at).is_some_and(|row| row.object() == object) { Ok(at) } else { Err(at) }
 }

@@ -7,9 +7,9 @@ use kelpie_types::{BLOCK_SIZE, ObjectId, crc32c};
 
 use crate::Space;
 use crate::batch::{Batch, WINDOW};
-use crate::log::PAYLOAD;
+use crate::log::Mark;
 use crate::map::{self, Entry, Kind};
-use crate::pages::{MIB, Run};
+use crate::pages::{PAGE, Run};
 use crate::record::{Base, Record, State};
 use crate::shared::Shared;
 
@@ -25,7 +25,7 @@ const LIST_MAX: usize = 4096;
 /// One pass through all copies, after which the log before `cutoff` isn't needed.
 #[derive(Clone, Copy)]
 pub struct Pass {
-    pub cutoff: u64,
+    pub cutoff: Mark,
     /// The next copy to look at, until all are done.
     pub next: Option<ObjectId>,
 }
@@ -33,10 +33,13 @@ pub struct Pass {
 impl Pass {
     /// Starts one if the log is flawed, or has enough dead weight to pay for it.
     pub fn due(shared: &Shared) -> Option<Self> {
-        let (extent, live) = (shared.log.extent(), shared.index.borrow().state_bytes / PAYLOAD);
-        let slack = (shared.gauge.used.get() / 128).clamp(MIB / 2, 32 * MIB);
-        let due = extent.length > live + live / 2 + slack || shared.log.is_flawed();
-        due.then_some(Self { cutoff: extent.end(), next: Some(ObjectId::default()) })
+        let (cutoff, live) = (shared.log.mark(), shared.index.borrow().state_bytes);
+        let slack = (shared.gauge.used.get() * PAGE / 128).clamp(512 << 10, 128 << 20);
+        // Dead records slow a restart down. Padding only takes room, so more of it is put up with.
+        let due = cutoff.record_bytes > live + live / 3 + slack.min(16 << 20)
+            || shared.log.extent().length * PAGE > 4 * live + slack
+            || shared.log.is_flawed();
+        due.then_some(Self { cutoff, next: Some(ObjectId::default()) })
     }
 }
 
@@ -118,7 +121,7 @@ impl Batch<'_> {
                 let mut rows = index.table.iter_from(from);
                 let stride = rows.by_ref().take(STRIDE);
                 old.extend(
-                    stride.filter(|row| row.state().pages().start < pass.cutoff).map(|row| row.object()),
+                    stride.filter(|row| row.state().pages().start < pass.cutoff.page).map(|row| row.object()),
                 );
                 pass.next = rows.next().map(|row| row.object());
             }

@@ -13,7 +13,7 @@ use crate::shared::{Amend, Job, Merge, Shared};
 use crate::space::Allocator;
 use crate::upkeep::{self, Pass};
 use crate::watch::Watch;
-use crate::{Space, WriteError};
+use crate::{ReadError, Space, WriteError};
 
 const BATCH_BYTES_MAX: usize = 32 << 20;
 const BATCH_JOBS_MAX: usize = 512;
@@ -145,9 +145,9 @@ impl Writer {
 
     async fn commit(&mut self) {
         let shared = self.shared.clone();
-        // No commit is under way now, so these were removed before they were ever made.
         let mut doomed: Vec<_> = shared.index.borrow().doomed.iter().copied().take(32 * WINDOW).collect();
         let mut jobs = self.gather();
+        // No commit is under way now, so those without a row were removed before they were ever made.
         for &object in doomed.iter().chain(&jobs.in_the_way) {
             if shared.location(object).is_none() {
                 shared.index.borrow_mut().doomed.remove(&object);
@@ -211,7 +211,7 @@ impl Writer {
     fn answer(
         &self,
         jobs: Jobs,
-        answers: Vec<Result<u64, crate::ReadError>>,
+        answers: Vec<Result<u64, ReadError>>,
         outcome: Result<(), Full>,
         is_stuck: bool,
     ) {

@@ -61,3 +61,20 @@ fn many_deltas_leave_memory_without_loss() {
     (0..512).for_each(|slot| assert_eq!(rig.blocks(object(slot)).len(), 4096));
     rig.assert_empties();
 }
+
+#[test]
+fn the_log_moves_on_to_new_files() {
+    let (mut rig, a) = (Rig::new(0), object(0));
+    let has = |rig: &Rig, name: &str| rig.drive.files().iter().any(|file| file == name);
+    let mut position = 0;
+    while position == 0 || has(&rig, "store-log-a-0") {
+        position += 1;
+        rig.merge(write(a, [0], position, 0)).unwrap();
+        if has(&rig, "store-log-a-1") {
+            rig.power_cycle();
+            assert_eq!(rig.blocks(a), write(a, [0], position, 0).blocks);
+        }
+        assert!(position < 100_000 && rig.drive.used_space() < 80 * MIB);
+    }
+    rig.assert_empties();
+}

@@ -1,0 +1,145 @@
+//! Counting what the store costs: file operations, CPU, memory, and how long it holds the event loop.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use kelpie_env::{File, FileError, Folder, Instant, Local, Rt, Runtime};
+
+type Done<T = ()> = Local<'static, Result<T, FileError>>;
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub reads: u64,
+    pub writes: u64,
+    pub bytes_written: u64,
+    pub syncs: u64,
+    /// Reservations and punches.
+    pub others: u64,
+    pub longest_poll: Duration,
+    pub polls_over_1ms: u64,
+}
+
+/// Wraps a runtime, folder or file.
+pub struct Metered<T>(pub T, pub Rc<Cell<Counts>>);
+
+fn count(counts: &Cell<Counts>, change: impl FnOnce(&mut Counts)) {
+    let mut value = counts.get();
+    change(&mut value);
+    counts.set(value);
+}
+
+impl Runtime for Metered<Rt> {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+    fn unix_time(&self) -> u64 {
+        self.0.unix_time()
+    }
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+    fn spawn(&self, mut task: Local<'static, ()>) {
+        let counts = self.1.clone();
+        self.0.spawn(poll_fn(move |context| {
+            let start = std::time::Instant::now();
+            let poll = task.as_mut().poll(context);
+            count(&counts, |counts| {
+                counts.longest_poll = counts.longest_poll.max(start.elapsed());
+                counts.polls_over_1ms += u64::from(start.elapsed() > Duration::from_millis(1));
+            });
+            poll
+        }));
+    }
+    fn sleep_until(&self, deadline: Instant) -> Local<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+    fn halt(&self, reason: &str) {
+        self.0.0.halt(reason);
+    }
+}
+
+impl Folder for Metered<Rc<dyn Folder>> {
+    fn open(&self, name: &str) -> Done<Rc<dyn File>> {
+        let counts = self.1.clone();
+        Box::pin(self.0.open(name).map_ok(|file| Rc::new(Metered(file, counts)) as Rc<dyn File>))
+    }
+    fn list(&self) -> Done<Vec<String>> {
+        self.0.list()
+    }
+    fn remove(&self, name: &str) -> Done {
+        self.0.remove(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> Done {
+        self.0.rename(from, to)
+    }
+    fn sync(&self) -> Done {
+        self.0.sync()
+    }
+    fn free_space(&self) -> u64 {
+        self.0.free_space()
+    }
+}
+
+impl Metered<Rc<dyn File>> {
+    fn count_write(&self, parts: &[Bytes]) {
+        count(&self.1, |counts| {
+            counts.writes += 1;
+            counts.bytes_written += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        });
+    }
+}
+
+impl File for Metered<Rc<dyn File>> {
+    fn size(&self) -> u64 {
+        self.0.size()
+    }
+    fn read(&self, offset: u64, length: usize) -> Done<Bytes> {
+        count(&self.1, |counts| counts.reads += 1);
+        self.0.read(offset, length)
+    }
+    fn write(&self, offset: u64, parts: Vec<Bytes>) -> Done {
+        self.count_write(&parts);
+        self.0.write(offset, parts)
+    }
+    fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Done {
+        self.count_write(&parts);
+        count(&self.1, |counts| counts.syncs += 1);
+        self.0.write_synced(offset, parts)
+    }
+    fn sync(&self) -> Done {
+        count(&self.1, |counts| counts.syncs += 1);
+        self.0.sync()
+    }
+    fn reserve(&self, offset: u64, length: u64) -> Done {
+        count(&self.1, |counts| counts.others += 1);
+        self.0.reserve(offset, length)
+    }
+    fn punch(&self, offset: u64, length: u64) -> Done {
+        count(&self.1, |counts| counts.others += 1);
+        self.0.punch(offset, length)
+    }
+    fn truncate(&self, size: u64) -> Done {
+        self.0.truncate(size)
+    }
+    fn fingerprint(&self) -> u64 {
+        self.0.fingerprint()
+    }
+}
+
+/// This process's user and system seconds, on all threads.
+pub fn cpu_seconds() -> (f64, f64) {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap();
+    let seconds = |field| stat.split(' ').nth(field).unwrap().parse::<f64>().unwrap() / 100.0;
+    (seconds(13), seconds(14))
+}
+
+/// The most memory that this process has had, in bytes.
+pub fn peak_memory() -> f64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let rest = status.split("VmHWM:").nth(1).unwrap();
+    1024.0 * rest.split_whitespace().next().unwrap().parse::<f64>().unwrap()
+}
