@@ -307,6 +307,13 @@ const MOVE_AND_TWO_TAKEOVERS: Scenario = Scenario {
     reaches: &[JointInherited],
 };
 
+/// A stale writer commits and moves during a takeover, and a keeper rolls back.
+const TAIL_MOVE_RACE_WITH_ROLLBACK: Scenario = Scenario {
+    name: "tail_move_race_with_rollback",
+    budget: Budget { harms: 1, ..NO_FAULTS },
+    ..TAIL_MOVE_RACE
+};
+
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
     HOLES,
@@ -338,6 +345,7 @@ pub const DEEP: &[Scenario] = &[
     RETIREMENT_WITH_BACKUPS,
     TAIL_RESEAT_RACE,
     TAIL_MOVE_RACE,
+    TAIL_MOVE_RACE_WITH_ROLLBACK,
     MOVE_AND_TWO_TAKEOVERS,
 ];
 

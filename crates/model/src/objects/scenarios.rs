@@ -187,7 +187,7 @@ const SNAPSHOT_LIFE: Scenario = Scenario {
     holders: 4,
     homes: &[&[0, 1, 2]],
     budget: Budget { gateway_crashes: 1, tears: 1, fetches: 1, ..NOTHING },
-    reaches: &[Discarded, Torn],
+    reaches: &[AheadOfSuccessor, Torn],
 };
 
 /// A partition moves away and back.

@@ -1,0 +1,122 @@
+# Models of the log and the objects
+
+`docs/log.md` and `docs/objects.md` were first written by reasoning alone, and nobody had checked holes,
+takeover, moves and rolled-back keepers together. `crates/model` does, with stateright. It checks the
+documents, not the code.
+
+```
+cargo test -p kelpie-model                            # 64 s on 10 threads, 460 CPU-seconds, 160 MB
+cargo run --release -p kelpie-model --example deep    # about 8 minutes on 10 threads of a busy machine
+cargo run --release -p kelpie-model --example deep -- weak_takeover ProvisionalRoster    # a short trace
+```
+
+## What was wrong
+
+Each was suspected while reading the documents to model them, then confirmed by a counterexample. All are
+corrected in the documents. The names are the switches that bring them back.
+
+| Flaw | What happened | Switch |
+|---|---|---|
+| A weak takeover's relabelled roster was trusted at once | The writer dies before it recommits the prefix. The next one finds a "trusted" majority with the rolled-back keeper in it, waits for nobody, and loses a record. One rollback is enough. | `ProvisionalRoster` |
+| A refusal could pass for silence | A stale takeover goes on with a keeper that forgot its promise, while two others are refusing it. | `RefusalEndsTakeover` |
+| A late retirement was obeyed | It wipes a keeper that has been seated since, which uses up a fault that nobody counted. | `LateRetirementRefused` |
+| "Two of five" didn't say which five | Two keepers roll back to before a move and the leaver is off: a weak quorum of the old roster. This stays, as a stated assumption. | `BudgetCoversOldRosters` |
+| A floor lowered by Retain was lost when its block was replaced | A late read gets an older block instead of *gone*. | `ReplacerInheritsFloor` |
+| A fetch skipped a block whose floor was lower at the source | The same wrong block. | `FetchSendsLoweredFloors` |
+| Either end of a fetch could lose its copy half way | The target claims coverage without the blocks. | `FetchChecksSource`, `FetchGainsOnlyWhatItAsked` |
+| Fetches skipped damaged blocks | They are at covered positions, so they were never repaired. | `FetchRepairsDamage` |
+| A surplus copy could grow after the homes were asked | Dropping it leaves a write on two hosts. | `DropRechecksCopy` |
+
+In all, the tests turn 36 switches off, one at a time, and require a counterexample for each.
+
+## Rules that safety didn't need
+
+Each was removed alone, in the scenarios named.
+
+- Waiting for a strong takeover's roster to be stored before sending records, since it rides along with them
+  (`inherited_move`, `move_race`).
+- Needing the new set for commits before the final roster is sent, since the copying step waits for those
+  records anyway (the same two). **Removing both this and the last is unsafe**, and a test shows it.
+- Needing both sets between sending the final roster and its being stored (the same two).
+- Leaving a copy alone in Retain when it is behind a pin: it only keeps too much (`one_copy`).
+
+## Wrong guesses
+
+- I expected that Install had to leave a stamp to outrank late retirements. It does no harm to leave it out
+  (`move_back`): a keeper that has acknowledged anything also has the later roster, and refusing a lower one is
+  enough. The stamp only saves a newcomer from being wiped before the joint roster reaches it.
+- My first switch for the assumption found nothing, because it made the takeover hear the newcomer. That is
+  where the advice to ask the present placement comes from.
+- Putting faults off until the next fence hid the harm of `AppendsNameTheLife`. With that rule off, rollbacks
+  may now come at any time.
+- `snapshot_life` was required to show a discarded block and never did: its only one is folded away in the same
+  step. It now has to show a copy ahead of a successor's fold.
+
+## Bounds
+
+Five keepers, up to two newcomers, up to three writers, and then every takeover that a fourth could make.
+`crates/model/src/log/mod.rs` gives the reductions, and `scenarios.rs` in each model the exact bounds. Below, `/`
+parts writers that run one after another and `+` those that run together; *a* is an append, *m* a mark, *r* a
+re-seating, a digit a move of that many keepers, and a dash a takeover alone. A harm is a rollback or a loss.
+
+| Log scenario | Writers | Restarts, harms | States |
+|---|---|---|---|
+| holes | aa / - | 1, 1 | 870,074 |
+| three_writers | a / - / - | 0, 1 | 126,235 |
+| marks | ama / - | 1, 1 | 140,978 |
+| weak_takeover | a / - | 3, 2 | 152,882 |
+| stale_writer | a + - | 2, 1 | 234,532 |
+| rivals | - / - + - | 1, 1 | 3,184,949 |
+| move | a2a | 0, 1 | 2,978,884 |
+| trimmed_move | am2 | 0, 1 | 7,814 |
+| reseat | ar / - | 2, 1 | 2,661,295 |
+| reseat_race | r + - | 2, 1 | 1,174,364 |
+| move_race | 1 + - | 1, 1 | 8,664,610 |
+| inherited_move | 1 / a | 0, 0 | 199,186 |
+| crossed_moves | 1 / 1 | 0, 0 | 2,308,283 |
+| retirement | 1a | 0, 2 | 20,799 |
+| move_back | 11a | 0, 1 | 617,672 |
+| *Deep, run once:* holes_twice | aa / a | 1, 1 | 17,261,963 |
+| marks_with_backups | am / m | 2, 2 | 12,902,388 |
+| weak_twice | a / - / - | 2, 1 | 27,795,182 |
+| weak_rivals | - / - + - | 2, 1 | 28,520,293 |
+| tail_move | a1 / - | 1, 1 | 24,930,301 |
+| wide_tail_move | a2 / - | 0, 1 | 17,183,873 |
+| retirement_and_takeover | 1 / a | 1, 1 | 14,798,525 |
+| retirement_with_backups | a1a | 0, 2 | 9,567,162 |
+| tail_reseat_race | ar + - | 1, 1 | 91,990,454 |
+| tail_move_race | 1a + - | 0, 0 | 39,918,627 |
+| tail_move_race_with_rollback | 1a + - | 0, 1 | 50,194,306 |
+| move_and_two_takeovers | 1 / - / - | 0, 1 | 2,241,184 |
+
+One object of two blocks, on up to four holders.
+
+| Object scenario | Logs | Holders | States |
+|---|---|---|---|
+| one_copy | all, up to 8 records | 1 | 1,632,315 |
+| fetch | all, up to 4 | 2 | 451,797 |
+| fetch_after_fold | one of 6 | 2 | 49,973 |
+| write_back | all, up to 3 | 4 | 181,603 |
+| torn_write_back | one of 2 | 4 | 2,177,190 |
+| snapshot_write_back | one of 4 | 4 | 3,017,770 |
+| crossed_drops | one of 1 | 4 | 696,479 |
+| drop_during_writes | one of 2 | 4 | 940,123 |
+| *Deep, run once:* long_fetch | all, up to 5 | 2 | 8,289,721 |
+| fetch_with_faults | one of 4 | 2 | 5,463,766 |
+| long_write_back | all, up to 4 | 4 | 3,994,579 |
+| snapshot_life | one of 4 | 4 | 5,489,045 |
+| home_and_back | one of 1 | 4 | 12,512,738 |
+
+## Not covered
+
+- No one scenario has everything: concurrent writers never meet marks or retirement. These were stopped
+  unfinished after 30 s, with nothing found: `a / a` and `a + a` with three restarts and two harms, and
+  `1 / - / -` with one of each. So were five holders over three epochs (10 s), and all logs of four with a crash
+  and a fetch (15 s).
+- A rollback goes to the log's creation, except in the scenarios with backups, where one goes to any moment.
+  A life is never resumed, as it would be from a copy of a machine's memory.
+- Leases, liveness, sets of fewer than five, keepers that share a host, damaged records on a keeper, and
+  the fetching of record bodies after a fence. What the documents say of those is only reasoned.
+- Inode pages, clones and holds, several objects at once, digests, and when a node doubts a partition. Recovery
+  is shown to be possible from every state, not to happen.
+- The reductions are argued, not proved, and stateright tells states apart by 64-bit hashes.
