@@ -1,0 +1,169 @@
+//! A client of the API: one method for each call, and errors that say whether anything may have changed.
+
+mod exchange;
+mod session;
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Method;
+use kelpie_front::{
+    CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, Location, NodeMetrics, Refusal,
+    SnapshotInfo, Status, Ticket, check_name,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use session::Session;
+
+use self::exchange::{Call, Connection, Patience};
+use crate::{About, Execute, Fault, Key};
+
+/// How often [`Client::change`] starts again when other commands keep getting in first.
+const ATTEMPTS_MAX: u32 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Fault(#[from] Fault),
+    #[error("no answer from {address}: {why}; is a node running with that --api address?")]
+    Unreachable { address: String, why: String },
+    #[error("the reply from {address} is not signed with this secret, so it was ignored")]
+    Forged { address: String },
+    /// A change was sent, and no trustworthy reply came.
+    #[error("the outcome is unknown: {why}; it is safe to repeat the command, through any node")]
+    Lost { why: String },
+    #[error("the transfer failed: {why}")]
+    Transfer { why: String },
+}
+
+impl ClientError {
+    /// If not, nothing was changed.
+    pub fn may_have_happened(&self) -> bool {
+        matches!(self, Self::Lost { .. } | Self::Fault(Fault::Unknown))
+    }
+
+    pub fn refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::Fault(Fault::Refused(refusal)) => Some(refusal),
+            _ => None,
+        }
+    }
+}
+
+impl From<Refusal> for ClientError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Fault(refusal.into())
+    }
+}
+
+/// Talks to one node. Any number of calls may be under way. It needs a tokio runtime.
+pub struct Client {
+    address: String,
+    key: Key,
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl Client {
+    /// `address` is `HOST:PORT`. It connects when first used.
+    pub fn new(address: &str, key: Key) -> Self {
+        Self { address: address.to_owned(), key, idle: Mutex::default() }
+    }
+
+    pub async fn about(&self) -> Result<About, ClientError> {
+        self.get("/v1/node".into()).await
+    }
+
+    pub async fn counters(&self) -> Result<NodeMetrics, ClientError> {
+        self.get("/v1/node/counters".into()).await
+    }
+
+    pub async fn status(&self) -> Result<Status, ClientError> {
+        self.get("/v1/status".into()).await
+    }
+
+    pub async fn disks(&self) -> Result<Vec<DiskSummary>, ClientError> {
+        self.get("/v1/disks".into()).await
+    }
+
+    pub async fn disk(&self, disk: &str) -> Result<DiskDetails, ClientError> {
+        self.get(path(disk, "")?).await
+    }
+
+    pub async fn snapshots(&self, disk: &str) -> Result<Vec<SnapshotInfo>, ClientError> {
+        self.get(path(disk, "/snapshots")?).await
+    }
+
+    pub async fn locate(&self, disk: &str, offset: u64) -> Result<Location, ClientError> {
+        self.get(path(disk, &format!("/location?offset={offset}"))?).await
+    }
+
+    pub async fn check_disk(&self, disk: &str, repair: bool) -> Result<CheckReport, ClientError> {
+        let target = path(disk, &format!("/check?repair={repair}"))?;
+        self.query(Call { patience: Patience::WhileAlive, ..Call::new(Method::POST, target) }).await
+    }
+
+    pub async fn check_leaks(&self, repair: bool) -> Result<CheckReport, ClientError> {
+        let target = format!("/v1/cluster/check?repair={repair}");
+        self.query(Call { patience: Patience::WhileAlive, ..Call::new(Method::POST, target) }).await
+    }
+
+    pub async fn ticket(&self, disk: &str) -> Result<Ticket, ClientError> {
+        self.query(Call::new(Method::POST, path(disk, "/ticket")?)).await
+    }
+
+    pub async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), ClientError> {
+        self.command(path(disk, "/commands")?, &Execute { command, ticket }, Patience::Limited).await
+    }
+
+    /// Takes a ticket and executes `command`. Being superseded is a definite no, so starting again
+    /// is the same as having been a little slower.
+    pub async fn change(&self, disk: &str, command: DiskCommand) -> Result<(), ClientError> {
+        for attempt in 1..=ATTEMPTS_MAX {
+            let ticket = self.ticket(disk).await?;
+            match self.execute(disk, command.clone(), ticket).await {
+                Err(error) if error.refusal() == Some(&Refusal::Superseded) => {
+                    let jitter = Duration::from_micros(ticket.id % 5000);
+                    tokio::time::sleep(jitter * attempt).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        Err(Refusal::Superseded.into())
+    }
+
+    pub async fn administer(&self, command: ClusterCommand) -> Result<(), ClientError> {
+        // A wrong secret is found out here, while it is still certain that nothing has changed.
+        self.about().await?;
+        let slow = matches!(command, ClusterCommand::AcceptLoss { .. });
+        let patience = if slow { Patience::WhileAlive } else { Patience::Limited };
+        self.command("/v1/cluster/commands".into(), &command, patience).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T, ClientError> {
+        self.query(Call::new(Method::GET, target)).await
+    }
+
+    async fn query<T: DeserializeOwned>(&self, call: Call) -> Result<T, ClientError> {
+        let body = self.exchange(call).await?.body;
+        serde_json::from_slice(&body).map_err(|error| Fault::Malformed { why: error.to_string() }.into())
+    }
+
+    async fn command(
+        &self,
+        target: String,
+        body: &impl Serialize,
+        patience: Patience,
+    ) -> Result<(), ClientError> {
+        let body = Bytes::from(serde_json::to_vec(body).expect("commands have only string keys"));
+        self.exchange(Call { body, patience, changes: true, ..Call::new(Method::POST, target) })
+            .await
+            .map(drop)
+    }
+}
+
+/// A valid name needs no escaping.
+fn path(disk: &str, rest: &str) -> Result<String, Refusal> {
+    check_name(disk).map(|()| format!("/v1/disks/{disk}{rest}"))
+}

@@ -1,0 +1,82 @@
+//! The client's side of a transfer.
+
+use hyper::{Method, Response};
+use hyper_util::rt::TokioIo;
+use kelpie_front::check_name;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::exchange::{Call, REPLY_LIMIT};
+use super::{Client, ClientError};
+use crate::transfer::{self, Outcome, Receiver, Reply, Request, Sender, Stream};
+
+/// An open disk or snapshot. It counts as a client of the disk until it is closed or dropped.
+/// After an error it is good only for closing.
+pub struct Session {
+    sender: Sender<Stream>,
+    receiver: Receiver<Stream>,
+}
+
+impl Client {
+    /// `export` is `NAME` or `NAME@SNAP`.
+    pub async fn open(&self, export: &str) -> Result<Session, ClientError> {
+        export.splitn(2, '@').try_for_each(check_name)?;
+        let call = Call::new(Method::POST, format!("/v1/exports/{export}/transfer"));
+        let answer = self.exchange(Call { upgrade: true, ..call }).await?;
+        let stream = hyper::upgrade::on(Response::from_parts(answer.head, ())).await.map_err(failed)?;
+        let key = |sender| self.key.transfer_key(&answer.credential, sender);
+        let (sender, receiver) = transfer::split(TokioIo::new(stream), key("client"), key("server"));
+        Ok(Session { sender, receiver })
+    }
+}
+
+impl Session {
+    pub async fn call(&mut self, request: Request) -> Result<Reply, ClientError> {
+        self.sender.send(&request).await.map_err(failed)?;
+        receive(&mut self.receiver).await
+    }
+
+    /// Sends `requests` without waiting for replies, and hands those to `each` in order.
+    pub async fn pipeline<E: From<ClientError>>(
+        &mut self,
+        requests: impl Iterator<Item = Result<Request, E>>,
+        mut each: impl FnMut(Reply) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let Self { sender, receiver } = self;
+        let (sent, mut owed) = mpsc::channel(16);
+        let sending = async move {
+            for request in requests {
+                let request = request?;
+                sent.send(()).await.map_err(failed)?;
+                sender.send(&request).await.map_err(failed)?;
+            }
+            Ok::<(), E>(())
+        };
+        let receiving = async {
+            while owed.recv().await.is_some() {
+                each(receive(receiver).await?)?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(receiving, sending).map(drop)
+    }
+
+    /// Waits until the node has let go of the disk. It saves nothing: that takes a flush.
+    pub async fn close(mut self) {
+        let closing = async {
+            let _ = self.sender.close().await;
+            while self.receiver.receive::<Outcome>().await.is_ok() {}
+        };
+        let _ = timeout(REPLY_LIMIT, closing).await;
+    }
+}
+
+async fn receive(receiver: &mut Receiver<Stream>) -> Result<Reply, ClientError> {
+    let outcome = timeout(REPLY_LIMIT, receiver.receive::<Outcome>()).await;
+    let outcome = outcome.map_err(|_| failed("the node stopped answering"))?;
+    outcome.map_err(|error| failed(format!("the connection to the node broke ({error})")))?.map_err(failed)
+}
+
+fn failed(why: impl ToString) -> ClientError {
+    ClientError::Transfer { why: why.to_string() }
+}

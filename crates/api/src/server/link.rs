@@ -1,0 +1,134 @@
+//! The queue from the server's thread to the node's, whose futures can't leave it.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use crate::{About, Fault};
+
+const QUEUED_MAX: usize = 256;
+const RUNNING_MAX: usize = 256;
+/// A little longer than the node takes to give up by itself.
+const CALL_LIMIT: Duration = Duration::from_secs(28);
+
+type Job<N> = Box<dyn FnOnce(Rc<N>) -> LocalBoxFuture<'static, ()> + Send>;
+
+/// The server's end.
+pub(super) struct Link<N> {
+    name: String,
+    jobs: mpsc::Sender<Job<N>>,
+    joined: Arc<AtomicBool>,
+    /// Scrapes need no secret, so they reach the node one at a time.
+    pub scrapes: Semaphore,
+    pub sessions: Arc<Semaphore>,
+}
+
+/// The node's end: the calls that the server has accepted.
+pub struct Calls<N> {
+    jobs: mpsc::Receiver<Job<N>>,
+    joined: Arc<AtomicBool>,
+}
+
+pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
+    let (sender, receiver) = mpsc::channel(QUEUED_MAX);
+    let joined = Arc::new(AtomicBool::new(false));
+    let link = Link {
+        name: name.to_owned(),
+        jobs: sender,
+        joined: joined.clone(),
+        scrapes: Semaphore::new(1),
+        sessions: Arc::new(Semaphore::new(super::session::SESSIONS_MAX)),
+    };
+    (Arc::new(link), Calls { jobs: receiver, joined })
+}
+
+impl<N> Calls<N> {
+    /// Runs calls on `node` until the server is dropped.
+    pub async fn serve(mut self, node: Rc<N>) {
+        self.joined.store(true, Ordering::Relaxed);
+        let jobs = futures::stream::poll_fn(|context| self.jobs.poll_recv(context));
+        jobs.for_each_concurrent(RUNNING_MAX, |job| job(node.clone())).await;
+    }
+}
+
+impl<N: 'static> Link<N> {
+    pub fn about(&self) -> About {
+        About {
+            name: self.name.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            joined: self.joined.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Queues `job`, which is given the node and a place for its answer.
+    pub fn start<T, F>(
+        &self,
+        job: impl FnOnce(Rc<N>, oneshot::Sender<T>) -> F + Send + 'static,
+    ) -> Result<oneshot::Receiver<T>, Fault>
+    where
+        T: Send + 'static,
+        F: Future<Output = ()> + 'static,
+    {
+        if !self.joined.load(Ordering::Relaxed) {
+            return Err(Fault::Joining);
+        }
+        let (answer, answered) = oneshot::channel();
+        let job: Job<N> = Box::new(move |node| match answer.is_closed() {
+            true => std::future::ready(()).boxed_local(),
+            false => job(node, answer).boxed_local(),
+        });
+        self.jobs.try_send(job).map_err(|_| Fault::Busy)?;
+        Ok(answered)
+    }
+
+    /// Runs a call that changes nothing.
+    pub async fn ask<T, F>(&self, call: impl FnOnce(Rc<N>) -> F + Send + 'static) -> Result<T, Fault>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + 'static,
+    {
+        in_time(self.run(call)?).await.ok_or(Fault::Busy)
+    }
+
+    /// Runs a call that may change something. Once begun it runs to its end, heard or not.
+    pub async fn tell<T, F>(&self, call: impl FnOnce(Rc<N>) -> F + Send + 'static) -> Result<T, Fault>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + 'static,
+    {
+        self.run(call)?.await.map_err(|_| Fault::Unknown)
+    }
+
+    /// Runs a call that takes as long as it takes, and is dropped if the client leaves.
+    pub async fn await_long<T, F>(&self, call: impl FnOnce(Rc<N>) -> F + Send + 'static) -> Result<T, Fault>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + 'static,
+    {
+        let answered = self.start(|node, mut answer| async move {
+            tokio::select! {
+                value = call(node) => drop(answer.send(value)),
+                () = answer.closed() => {}
+            }
+        })?;
+        answered.await.map_err(|_| Fault::Busy)
+    }
+
+    fn run<T, F>(&self, call: impl FnOnce(Rc<N>) -> F + Send + 'static) -> Result<oneshot::Receiver<T>, Fault>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + 'static,
+    {
+        self.start(|node, answer| call(node).map(|value| drop(answer.send(value))))
+    }
+}
+
+/// The answer, unless the node has stopped or is stuck.
+pub(super) async fn in_time<T>(answered: oneshot::Receiver<T>) -> Option<T> {
+    tokio::time::timeout(CALL_LIMIT, answered).await.ok()?.ok()
+}

@@ -1,0 +1,108 @@
+//! This node's counters in Prometheus's text format. Anyone may read them, so they name no disk.
+
+use std::fmt::{self, Display};
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use kelpie_front::{Control, Histogram, NodeMetrics};
+
+use super::routes::Node;
+use crate::Fault;
+
+/// This node's counters, for Prometheus.
+#[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
+pub(super) async fn scrape<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Fault> {
+    let _turn = link.scrapes.acquire().await;
+    let metrics = match link.ask(|node| async move { node.metrics() }).await {
+        Err(Fault::Joining) => None,
+        metrics => Some(metrics?),
+    };
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], Page(metrics).to_string()))
+}
+
+/// A node that hasn't joined has no counters, and says only that.
+struct Page(Option<NodeMetrics>);
+
+impl Display for Page {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        heading(f, "build_info", "gauge", "The version of Kelpie that is running.")?;
+        writeln!(f, "kelpie_build_info{{version=\"{}\"}} 1", env!("CARGO_PKG_VERSION"))?;
+        scalar(f, "joined", self.0.is_some().into(), "Whether this node has joined its cluster.")?;
+        let Some(m) = &self.0 else { return Ok(()) };
+        #[rustfmt::skip]
+        let scalars = [
+            ("epoch", m.epoch, "The newest epoch that this node knows."),
+            ("nodes_up", m.nodes_up, "Nodes that are up in that epoch."),
+            ("nodes_down", m.nodes_down, "Nodes that are down in that epoch, but not yet out."),
+            ("guest_read_bytes_total", m.traffic.bytes_read, "Bytes read by this gateway's clients."),
+            ("guest_written_bytes_total", m.traffic.bytes_written, "Bytes written by this gateway's clients."),
+            ("guest_errors_total", m.traffic.errors, "Client requests answered with an error."),
+            ("attached_disks", m.attached_disks, "Disks attached to this gateway."),
+            ("dirty_bytes", m.dirty_bytes, "Cached data that its holders don't have yet."),
+            ("cached_bytes", m.cached_bytes, "Clean data in the gateway's cache."),
+            ("cache_hits_total", m.cache_hits, "Look-ups that the cache answered."),
+            ("cache_misses_total", m.cache_misses, "Look-ups that went to a holder."),
+            ("logs", m.logs, "Logs that this node keeps."),
+            ("logs_unsettled", m.logs_unsettled, "Logs that need replaying, moving or trusting again."),
+            ("log_bytes", m.log_bytes, "Space taken by log records."),
+            ("objects", m.objects, "Copies of objects on this node."),
+            ("used_bytes", m.used_bytes, "Space taken by objects."),
+            ("free_bytes", m.free_bytes, "Space left for objects."),
+            ("damaged_objects", m.damaged_objects, "Copies that failed a checksum and await repair."),
+            ("recovery_objects_left", m.recovery_objects_left, "Copies that this node has yet to fetch."),
+            ("recovery_copied_bytes_total", m.recovery_bytes_copied, "Bytes fetched by recovery."),
+            ("scrubbed_bytes_total", m.scrubbed_bytes, "Bytes checked by the scrubber."),
+            ("peer_sent_bytes_total", m.peer_bytes_sent, "Bytes sent to other nodes."),
+        ];
+        scalars.into_iter().try_for_each(|(name, value, help)| scalar(f, name, value, help))?;
+        heading(f, WAITS, "histogram", "How long this gateway's clients waited.")?;
+        waits(f, "read", &m.traffic.reads)?;
+        waits(f, "write", &m.traffic.writes)?;
+        waits(f, "flush", &m.traffic.flushes)
+    }
+}
+
+const WAITS: &str = "guest_wait_seconds";
+
+fn heading(f: &mut fmt::Formatter<'_>, name: &str, kind: &str, help: &str) -> fmt::Result {
+    writeln!(f, "# HELP kelpie_{name} {help}\n# TYPE kelpie_{name} {kind}")
+}
+
+fn scalar(f: &mut fmt::Formatter<'_>, name: &str, value: u64, help: &str) -> fmt::Result {
+    heading(f, name, if name.ends_with("_total") { "counter" } else { "gauge" }, help)?;
+    writeln!(f, "kelpie_{name} {value}")
+}
+
+fn waits(f: &mut fmt::Formatter<'_>, op: &str, histogram: &Histogram) -> fmt::Result {
+    let mut count = 0;
+    for (index, bucket) in histogram.buckets.iter().enumerate() {
+        count += bucket;
+        let last = index + 1 == histogram.buckets.len();
+        let bound = if last { "+Inf".into() } else { ((16u64 << index) as f64 / 1e6).to_string() };
+        writeln!(f, "kelpie_{WAITS}_bucket{{op=\"{op}\",le=\"{bound}\"}} {count}")?;
+    }
+    writeln!(f, "kelpie_{WAITS}_sum{{op=\"{op}\"}} {}", histogram.total_micros as f64 / 1e6)?;
+    writeln!(f, "kelpie_{WAITS}_count{{op=\"{op}\"}} {count}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buckets_are_cumulative_and_in_seconds() {
+        let mut metrics = NodeMetrics::default();
+        [16, 17, 100_000_000].into_iter().for_each(|micros| metrics.traffic.writes.record(micros));
+        let page = Page(Some(metrics)).to_string();
+        for line in [
+            "_bucket{op=\"write\",le=\"0.000016\"} 1\n",
+            "_bucket{op=\"write\",le=\"0.000032\"} 2\n",
+            "_bucket{op=\"write\",le=\"16.777216\"} 2\n",
+            "_bucket{op=\"write\",le=\"+Inf\"} 3\n",
+            "_sum{op=\"write\"} 100.000033\n",
+        ] {
+            assert!(page.contains(line), "{line} is missing from {page}");
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Every path that the server answers, and the OpenAPI description made from them.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, State};
+use axum::http::header::CACHE_CONTROL;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router, middleware};
+use kelpie_front::{
+    CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, Exports, Health, Location, NodeMetrics,
+    SnapshotInfo, Status, Ticket, check_name,
+};
+use serde::Deserialize;
+use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
+use utoipa::{IntoParams, OpenApi};
+
+use super::guard::{self, Guard, Nonces};
+use super::link::Link;
+use super::{dashboard, metrics, session};
+use crate::fault::Failure;
+use crate::{About, Execute, Fault, Key};
+
+pub(super) type Node<N> = State<Arc<Link<N>>>;
+type Answer<T> = Result<Json<T>, Fault>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Kelpie"),
+    security(("signature" = [])),
+    paths(
+        nonce, about, counters, status, administer, check_leaks, disks, disk, snapshots, locate, ticket,
+        execute, check_disk, session::open, metrics::scrape
+    )
+)]
+struct Description;
+
+/// The API's OpenAPI description, as JSON.
+pub fn openapi() -> String {
+    let mut description = Description::openapi();
+    let how = "`Kelpie NONCE.SALT.BODY_DIGEST.SIGNATURE`; see docs/api.md";
+    let scheme = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::with_description("Authorization", how)));
+    description.components.get_or_insert_default().add_security_scheme("signature", scheme);
+    description.to_pretty_json().expect("the description has only string keys")
+}
+
+pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Router {
+    let guard = Arc::new(Guard { key, nonces: Nonces::new() });
+    let open = Router::new()
+        .route("/v1/nonce", get(nonce))
+        .route("/metrics", get(metrics::scrape::<N>))
+        .route("/openapi.json", get(async || ([("content-type", "application/json")], openapi())))
+        .merge(dashboard::router());
+    Router::new()
+        .route("/v1/node", get(about::<N>))
+        .route("/v1/node/counters", get(counters::<N>))
+        .route("/v1/status", get(status::<N>))
+        .route("/v1/cluster/commands", post(administer::<N>))
+        .route("/v1/cluster/check", post(check_leaks::<N>))
+        .route("/v1/disks", get(disks::<N>))
+        .route("/v1/disks/{name}", get(disk::<N>))
+        .route("/v1/disks/{name}/snapshots", get(snapshots::<N>))
+        .route("/v1/disks/{name}/location", get(locate::<N>))
+        .route("/v1/disks/{name}/ticket", post(ticket::<N>))
+        .route("/v1/disks/{name}/commands", post(execute::<N>))
+        .route("/v1/disks/{name}/check", post(check_disk::<N>))
+        .route("/v1/exports/{export}/transfer", post(session::open::<N>))
+        .layer(middleware::from_fn_with_state(guard.clone(), guard::check))
+        .merge(open)
+        .layer(Extension(guard))
+        .with_state(link)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Repair {
+    /// Whether to mend what is found.
+    #[serde(default)]
+    repair: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Offset {
+    /// In bytes.
+    offset: u64,
+}
+
+/// A nonce for one signed request to this node, good for 30 seconds.
+#[utoipa::path(get, path = "/v1/nonce", security(()), responses((status = 200, body = String)))]
+async fn nonce(Extension(guard): Extension<Arc<Guard>>) -> impl IntoResponse {
+    ([(CACHE_CONTROL, "no-store")], guard.nonces.issue())
+}
+
+/// The node that is being asked.
+#[utoipa::path(get, path = "/v1/node", responses((status = 200, body = About)))]
+async fn about<N: Control>(State(link): Node<N>) -> Json<About> {
+    Json(link.about())
+}
+
+/// What `/metrics` shows, as JSON.
+#[utoipa::path(get, path = "/v1/node/counters",
+    responses((status = 200, body = NodeMetrics), (status = "default", body = Failure)))]
+async fn counters<N: Control>(State(link): Node<N>) -> Answer<NodeMetrics> {
+    Ok(Json(link.ask(|node| async move { node.metrics() }).await?))
+}
+
+/// The cluster's health, nodes, repairs and traffic.
+#[utoipa::path(get, path = "/v1/status",
+    responses((status = 200, body = Status), (status = "default", body = Failure)))]
+async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
+    match link.ask(|node| async move { node.status().await }).await {
+        Err(Fault::Joining) => Ok(Json(Status {
+            health: Health::Unavailable,
+            epoch: 0,
+            voters: Vec::new(),
+            nodes: Vec::new(),
+            recovery: Default::default(),
+            problems: vec![format!("Node {} has not joined its cluster yet.", link.about().name)],
+            stranded: Vec::new(),
+            traffic: Default::default(),
+            busiest_disks: Vec::new(),
+        })),
+        status => status.map(Json),
+    }
+}
+
+/// Changes a member's standing, or the pace of background work.
+#[utoipa::path(post, path = "/v1/cluster/commands", request_body = ClusterCommand,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+async fn administer<N: Control>(State(link): Node<N>, Json(command): Json<ClusterCommand>) -> Answer<()> {
+    tracing::info!(?command, "cluster command");
+    Ok(Json(link.tell(|node| async move { node.administer(command).await }).await??))
+}
+
+/// Looks on every node for copies that no disk or snapshot names. It has no time limit.
+#[utoipa::path(post, path = "/v1/cluster/check", params(Repair),
+    responses((status = 200, body = CheckReport), (status = "default", body = Failure)))]
+async fn check_leaks<N: Control>(State(link): Node<N>, Query(query): Query<Repair>) -> Answer<CheckReport> {
+    Ok(Json(link.await_long(move |node| async move { node.check_leaks(query.repair).await }).await??))
+}
+
+/// Every disk, by name.
+#[utoipa::path(get, path = "/v1/disks",
+    responses((status = 200, body = Vec<DiskSummary>), (status = "default", body = Failure)))]
+async fn disks<N: Control>(State(link): Node<N>) -> Answer<Vec<DiskSummary>> {
+    Ok(Json(link.ask(|node| async move { node.disks().await }).await??))
+}
+
+/// One disk.
+#[utoipa::path(get, path = "/v1/disks/{name}", params(("name" = String, Path)),
+    responses((status = 200, body = DiskDetails), (status = "default", body = Failure)))]
+async fn disk<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<DiskDetails> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.disk(&name).await }).await??))
+}
+
+/// A disk's snapshots, oldest first.
+#[utoipa::path(get, path = "/v1/disks/{name}/snapshots", params(("name" = String, Path)),
+    responses((status = 200, body = Vec<SnapshotInfo>), (status = "default", body = Failure)))]
+async fn snapshots<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<Vec<SnapshotInfo>> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.snapshots(&name).await }).await??))
+}
+
+/// The nodes that hold one byte of a disk, and those that keep its log.
+#[utoipa::path(get, path = "/v1/disks/{name}/location", params(("name" = String, Path), Offset),
+    responses((status = 200, body = Location), (status = "default", body = Failure)))]
+async fn locate<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(query): Query<Offset>,
+) -> Answer<Location> {
+    check_name(&name)?;
+    Ok(Json(link.ask(move |node| async move { node.locate(&name, query.offset).await }).await??))
+}
+
+/// The first step of any change to a disk, including its creation. It changes nothing.
+#[utoipa::path(post, path = "/v1/disks/{name}/ticket", params(("name" = String, Path)),
+    responses((status = 200, body = Ticket), (status = "default", body = Failure)))]
+async fn ticket<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<Ticket> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.ticket(&name).await }).await??))
+}
+
+/// The second step: creates, clones, resizes, limits, snapshots, rolls back, flattens or deletes.
+#[utoipa::path(post, path = "/v1/disks/{name}/commands", params(("name" = String, Path)),
+    request_body = Execute,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+async fn execute<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Json(Execute { command, ticket }): Json<Execute>,
+) -> Answer<()> {
+    check_name(&name)?;
+    tracing::info!(disk = name, ?command, "disk command");
+    Ok(Json(link.tell(move |node| async move { node.execute(&name, command, ticket).await }).await??))
+}
+
+/// Reads every copy of everything that a disk and its snapshots map. It has no time limit.
+#[utoipa::path(post, path = "/v1/disks/{name}/check", params(("name" = String, Path), Repair),
+    responses((status = 200, body = CheckReport), (status = "default", body = Failure)))]
+async fn check_disk<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(query): Query<Repair>,
+) -> Answer<CheckReport> {
+    check_name(&name)?;
+    Ok(Json(link.await_long(move |node| async move { node.check_disk(&name, query.repair).await }).await??))
+}
