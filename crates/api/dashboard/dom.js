@@ -1,0 +1,26 @@
+// Builds elements and formats figures. Text only ever goes in as text, so no name can inject markup.
+
+export const byId = (id) => document.getElementById(id);
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat());
+  return element;
+}
+export const el = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+export const figure = (label, value, kind = "") => el("div", { class: kind }, el("dt", {}, label), el("dd", {}, value));
+
+function scaled(value, step, units) {
+  let power = 0;
+  for (; value >= 999.5 && power < units.length - 1; power++) value /= step;
+  return Number(value.toPrecision(3)) + units[power];
+}
+export const bytes = (value) => scaled(Math.round(value), 1024, [" B", " KiB", " MiB", " GiB", " TiB", " PiB"]);
+export const rate = (value) => `${bytes(value)}/s`;
+export const amount = (value) => scaled(Math.round(value), 1000, ["", "k", "M", "G"]);
+export const micros = (value) => scaled(value, 1000, [" µs", " ms", " s"]);
+export const count = (value, noun) => `${value.toLocaleString("en")} ${noun}${value === 1 ? "" : "s"}`;
+export const duration = (seconds) =>
+  seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;

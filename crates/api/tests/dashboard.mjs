@@ -1,0 +1,74 @@
+// Drives the dashboard of a running node in headless Chromium, and saves a picture of it.
+//
+//   node dashboard.mjs HOST:PORT SECRET_FILE PICTURE.png [light|dark] [SECONDS]
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const [address, secretFile, picture, scheme = "dark", seconds = 5] = process.argv.slice(2);
+const secret = readFileSync(secretFile, "utf8").trim();
+// A name other than localhost makes the origin insecure, as it is on a real network.
+const origin = "http://kelpie.test";
+const profile = mkdtempSync(`${tmpdir()}/kelpie-chromium-`);
+const flags = ["--headless", "--no-sandbox", "--remote-debugging-pipe", "--no-proxy-server", `--user-data-dir=${profile}`];
+const browser = spawn("chromium", [...flags, `--host-resolver-rules=MAP kelpie.test ${address}, MAP * ~NOTFOUND`], {
+  stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"],
+});
+
+const waiting = [];
+const events = [];
+let unread = "";
+browser.stdio[4].setEncoding("utf8").on("data", (chunk) => {
+  const messages = (unread + chunk).split("\0");
+  unread = messages.pop();
+  for (const message of messages.map((text) => JSON.parse(text))) {
+    if (message.id) waiting[message.id - 1](message.result);
+    else events.push(message);
+  }
+});
+let sessionId;
+const call = (method, params) =>
+  new Promise((resolve) => browser.stdio[3].write(`${JSON.stringify({ id: waiting.push(resolve), sessionId, method, params })}\0`));
+const evaluate = async (expression) => (await call("Runtime.evaluate", { expression, returnByValue: true }))?.result.value;
+const enter = (text) => evaluate(`secret.value = ${JSON.stringify(text)}; gate.requestSubmit()`);
+
+async function until(expression) {
+  for (let tries = 0; tries < 300; tries++, await sleep(100)) if (await evaluate(expression)) return;
+  assert.fail(`never true: ${expression}\n${await evaluate("document.body.innerText")}`);
+}
+
+try {
+  const { targetId } = await call("Target.createTarget", { url: "about:blank" });
+  ({ sessionId } = await call("Target.attachToTarget", { targetId, flatten: true }));
+  await Promise.all([call("Network.enable"), call("Runtime.enable")]);
+  await call("Emulation.setDeviceMetricsOverride", { width: 1400, height: 800, deviceScaleFactor: 1, mobile: false });
+  await call("Emulation.setEmulatedMedia", { features: [{ name: "prefers-color-scheme", value: scheme }] });
+  await call("Page.navigate", { url: origin });
+  await until("Boolean(window.gate?.onsubmit) && !isSecureContext");
+
+  await enter("not the secret");
+  await until("refusal.textContent.includes('secret') && board.hidden");
+  await enter(secret);
+  await until("verdict.textContent && racks.querySelector('.node') && lineage.textContent");
+  await until("/\\d/.test(requests.querySelector('dd').textContent)");
+  await sleep(seconds * 1000);
+
+  const sent = events.filter(({ method }) => method === "Network.requestWillBeSent").map(({ params }) => params.request);
+  assert.deepEqual(sent.map(({ url }) => url).filter((url) => !url.startsWith(`${origin}/`) && url !== "data:,"), []);
+  assert.ok(!JSON.stringify(sent).includes(secret), "the secret was sent");
+  assert.deepEqual(events.filter(({ method }) => method === "Runtime.exceptionThrown"), []);
+  assert.equal(await evaluate("stale.textContent"), "");
+
+  const clip = { x: 0, y: 0, width: 1400, height: await evaluate("document.body.scrollHeight"), scale: 1 };
+  const { data } = await call("Page.captureScreenshot", { captureBeyondViewport: true, clip });
+  writeFileSync(picture, data, "base64");
+} finally {
+  sessionId = undefined;
+  call("Browser.close");
+  await once(browser, "exit");
+  rmSync(profile, { recursive: true, force: true, maxRetries: 5 });
+}
