@@ -1,0 +1,71 @@
+//! The top of the command line, and the documents generated from it.
+
+use std::path::PathBuf;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
+
+use crate::error::{Context, Result};
+use crate::output::{self, Output};
+use crate::target::Target;
+use crate::{local, manage};
+
+const EXIT_STATUS: &str = "Exit status: 0 done; 1 refused or failed, nothing changed; 2 bad usage; \
+                           3 outcome unknown, safe to repeat.";
+
+/// Replicated block storage for virtual machines, with no coordinator
+#[derive(Parser)]
+#[command(name = "kelpie", version, after_help = EXIT_STATUS, max_term_width = 110)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten, next_help_heading = "Common options")]
+    pub target: Target,
+    #[command(flatten)]
+    pub output: Output,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a cluster on this machine, or bring one back
+    Up(local::Up),
+    /// Stop the cluster that `up` started; its data stays
+    Down(local::Folder),
+    /// Print a new cluster secret
+    Secret,
+    #[command(flatten)]
+    Manage(manage::Command),
+    /// Print completions for a shell
+    Completions { shell: Shell },
+    /// Print the manual page
+    Man {
+        /// Instead, write a page for every command into this folder
+        #[arg(long)]
+        dir: Option<PathBuf>,
+    },
+    /// Print the OpenAPI description of the HTTP API
+    Openapi,
+}
+
+pub fn completions(shell: Shell) -> Result {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "kelpie", &mut script);
+    output::write(String::from_utf8_lossy(&script))
+}
+
+pub fn man(dir: Option<PathBuf>) -> Result {
+    match dir {
+        Some(dir) => clap_mangen::generate_to(Cli::command(), &dir).on("write into", &dir),
+        None => clap_mangen::Man::new(Cli::command()).render(&mut std::io::stdout()).doing("print the page"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_command_line_is_consistent() {
+        Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,205 @@
+//! Starts the nodes that aren't running, and waits until the cluster serves.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{TcpListener, UdpSocket};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use kelpie_api::{Client, Key};
+use kelpie_front::{Health, NodeState};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use tokio::time::sleep;
+
+use super::manifest::{Entry, Manifest};
+use super::process::{self, Process};
+use crate::error::{Context, Error, Result};
+use crate::output::{count_bar, note};
+use crate::target::{api_key, read_secret};
+
+const POLL: Duration = Duration::from_millis(50);
+/// How many new nodes may be joining at once.
+const JOINING_MAX: usize = 64;
+/// How long to wait without any sign of progress.
+const PATIENCE: Duration = Duration::from_secs(90);
+/// How long a cluster that serves is given to become healthy as well, if it isn't new.
+const HEALING_TIME: Duration = Duration::from_secs(20);
+
+pub struct Launch {
+    pub manifest: Manifest,
+    dir: PathBuf,
+    key: Key,
+    detach: bool,
+    /// By place in the manifest.
+    children: BTreeMap<usize, Child>,
+    /// Data folders that did not exist before.
+    created: Vec<PathBuf>,
+}
+
+impl Launch {
+    pub fn new(dir: &Path, manifest: Manifest, detach: bool) -> Result<Self> {
+        let key = api_key(&read_secret(&manifest.secret_file)?);
+        Ok(Self { manifest, dir: dir.into(), key, detach, children: BTreeMap::new(), created: Vec::new() })
+    }
+
+    pub async fn start(&mut self) -> Result {
+        for process in self.manifest.running() {
+            self.manifest.nodes[process.index].pid = Some(process.pid);
+        }
+        let nodes = &self.manifest.nodes;
+        let missing: Vec<_> = (0..nodes.len()).filter(|&index| nodes[index].pid.is_none()).collect();
+        missing.iter().try_for_each(|&index| check_ports(&nodes[index]))?;
+        // Saved first, so that `down` can find the nodes even if this process is killed.
+        self.manifest.save(&self.dir)?;
+
+        let bar = count_bar("Starting", missing.len() as u64);
+        // An old cluster may need any of its nodes before another can join, so those all start at once.
+        let ahead = if self.manifest.founding { JOINING_MAX } else { missing.len() };
+        let mut unstarted = missing.iter();
+        for &index in &missing {
+            let room = if self.manifest.founding && index == 0 { 1 } else { ahead };
+            for &next in unstarted.by_ref().take(room + bar.position() as usize - self.children.len()) {
+                self.spawn(next)?;
+            }
+            self.await_joined(index).await?;
+            bar.inc(1);
+        }
+        self.manifest.save(&self.dir)?;
+        bar.set_message("waiting until it serves");
+        let problems = self.await_serving(missing.first().copied().unwrap_or(0)).await?;
+        drop(bar);
+        problems.iter().for_each(|problem| note(format_args!("Not healthy yet: {problem}")));
+        self.manifest.founding = false;
+        self.manifest.save(&self.dir)
+    }
+
+    fn spawn(&mut self, index: usize) -> Result {
+        let node = &mut self.manifest.nodes[index];
+        self.created.extend((!node.data.exists()).then(|| node.data.clone()));
+        let log = File::options().create(true).append(true).open(&node.log).on("write", &node.log)?;
+        let mut command = Command::new(&node.argv[0]);
+        command.args(&node.argv[1..]).args((self.manifest.founding && index == 0).then_some("--bootstrap"));
+        // Its own process group keeps Ctrl-C from it, so that the nodes can be stopped in order.
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
+        if !self.detach {
+            // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+            unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::TERM))?)) };
+        }
+        let child = command.spawn().doing(format_args!("start node {}", node.name))?;
+        node.pid = Some(child.id());
+        self.children.insert(index, child);
+        Ok(())
+    }
+
+    async fn await_joined(&mut self, index: usize) -> Result {
+        let client = Client::new(&self.manifest.nodes[index].api, self.key.clone());
+        let deadline = Instant::now() + PATIENCE;
+        while !client.about().await.is_ok_and(|about| about.joined) {
+            self.check_alive()?;
+            if Instant::now() > deadline {
+                return Err(blame(&self.manifest.nodes[index], "did not join in time"));
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns what is still wrong.
+    async fn await_serving(&mut self, through: usize) -> Result<Vec<String>> {
+        let client = Client::new(&self.manifest.nodes[through].api, self.key.clone());
+        let (started, nodes) = (Instant::now(), self.manifest.nodes.len());
+        let patience = PATIENCE + Duration::from_millis(200) * nodes as u32;
+        loop {
+            let status = client.status().await;
+            self.check_alive()?;
+            let late = started.elapsed() > patience;
+            let settled = if self.manifest.founding { late } else { started.elapsed() > HEALING_TIME };
+            match status {
+                Ok(status) => {
+                    let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+                    if status.health == Health::Ok && up >= nodes {
+                        return Ok(Vec::new());
+                    } else if settled && status.health != Health::Unavailable {
+                        return Ok(status.problems);
+                    } else if late {
+                        let problems = status.problems.join(" ");
+                        return Err(Error::failed(format!("the cluster does not serve. {problems}")));
+                    }
+                }
+                Err(error) if late => return Err(error.into()),
+                Err(_) => {}
+            }
+            // Every node is asked for its status, so a large cluster is asked less often.
+            sleep(POLL * (2 + nodes as u32 / 25)).await;
+        }
+    }
+
+    fn check_alive(&mut self) -> Result {
+        for (&index, child) in &mut self.children {
+            if let Ok(Some(status)) = child.try_wait() {
+                return Err(blame(&self.manifest.nodes[index], &format!("ended ({status})")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops what was started. If that was a new cluster, it leaves only logs and the secret.
+    pub async fn abandon(mut self, previous: Option<Manifest>) {
+        self.children.retain(|_, child| matches!(child.try_wait(), Ok(None)));
+        let started = self.children.iter().filter_map(|(&index, child)| Process::new(index, child.id()));
+        let started: Vec<_> = started.collect();
+        if let Err(error) = process::stop(&self.manifest, &started).await {
+            note(error);
+        }
+        if let Some(previous) = previous {
+            // Nodes that were being added may have joined, and then they must stay on the list.
+            if self.children.keys().all(|&index| index < previous.nodes.len()) {
+                let _ = previous.save(&self.dir);
+            }
+        } else {
+            self.created.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
+            let _ = fs::remove_file(Manifest::path(&self.dir));
+        }
+    }
+
+    /// Reports nodes that die, and returns if `kelpie down` stops them all.
+    pub async fn watch(&mut self) {
+        let mut last_ended_cleanly = true;
+        while !(last_ended_cleanly && self.children.is_empty() && self.manifest.running().is_empty()) {
+            self.children.retain(|&index, child| {
+                let Ok(Some(status)) = child.try_wait() else { return true };
+                let node = &self.manifest.nodes[index];
+                last_ended_cleanly = status.success();
+                if !status.success() {
+                    note(format_args!("Node {} ended ({status}); see {}.", node.name, node.log.display()));
+                }
+                false
+            });
+            sleep(POLL * 5).await;
+        }
+    }
+}
+
+fn check_ports(node: &Entry) -> Result {
+    let tcp = [&node.peer, &node.api, &node.nbd].map(|address| (address, TcpListener::bind(address).err()));
+    match tcp
+        .into_iter()
+        .chain([(&node.peer, UdpSocket::bind(&node.peer).err())])
+        .find(|port| port.1.is_some())
+    {
+        Some((address, Some(error))) => Err(Error::failed(format!(
+            "node {} can't listen on {address}: {error}; free that port, or give a new cluster another --base-port",
+            node.name
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn blame(node: &Entry, what: &str) -> Error {
+    let log = fs::read_to_string(&node.log).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    let tail = lines[lines.len().saturating_sub(5)..].join("\n  ");
+    Error::failed(format!("node {} {what}. The end of {}:\n  {tail}", node.name, node.log.display()))
+}

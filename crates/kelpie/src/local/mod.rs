@@ -1,0 +1,148 @@
+//! `kelpie up` and `kelpie down`: a cluster on one machine, with a process for each node.
+
+mod launch;
+mod manifest;
+mod process;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use kelpie_os::Secret;
+
+pub use manifest::Manifest;
+
+use self::launch::Launch;
+use crate::error::{Context, Error, Result};
+use crate::output::{Output, note};
+use crate::signals::stop_request;
+use crate::units::{Size, count};
+
+#[derive(clap::Args)]
+pub struct Folder {
+    /// Where the cluster's data, logs and secret live [default: ~/.local/state/kelpie]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// How many nodes; a larger number than last time adds some [default: 6]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
+    nodes: Option<u16>,
+    #[command(flatten)]
+    folder: Folder,
+    /// Each node takes three ports from here on: peers, API, NBD [default: 7400]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// Return once the cluster serves, and leave it running
+    #[arg(long)]
+    detach: bool,
+    /// Passed on to each node
+    #[arg(long, value_name = "SIZE", value_parser = as_typed::<Size>)]
+    cache_size: Option<String>,
+    /// Passed on to each node
+    #[arg(long, value_name = "DURATION", value_parser = as_typed::<humantime::Duration>)]
+    repair_after: Option<String>,
+}
+
+fn as_typed<T: std::str::FromStr>(text: &str) -> std::result::Result<String, T::Err> {
+    text.parse::<T>().map(|_| text.to_owned())
+}
+
+pub fn default_dir() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kelpie"))
+}
+
+impl Folder {
+    fn path(&self) -> Result<PathBuf> {
+        self.dir
+            .clone()
+            .or_else(default_dir)
+            .ok_or(Error::Usage("there is no home folder; give --dir".into()))
+    }
+
+    /// What to add to `kelpie up` or `kelpie down` to mean this folder.
+    fn flag(&self) -> String {
+        self.dir.as_ref().map(|dir| format!(" --dir {}", dir.display())).unwrap_or_default()
+    }
+}
+
+pub async fn up(up: Up, output: Output) -> Result {
+    let mut stop = pin!(stop_request()?);
+    let dir = up.folder.path()?;
+    let dir = fs::create_dir_all(&dir).and_then(|()| dir.canonicalize()).on("make the folder", &dir)?;
+    let lock = File::create(dir.join("up.lock")).on("write into", &dir)?;
+    lock.try_lock()
+        .map_err(|_| Error::failed(format!("another `kelpie up` is starting {}", dir.display())))?;
+
+    let previous = Manifest::load(&dir)?;
+    let manifest = Manifest::plan(&dir, previous.clone(), &up)?;
+    if previous.is_none() && !manifest.secret_file.exists() {
+        write_secret(&manifest.secret_file).on("write", &manifest.secret_file)?;
+    }
+    let mut launch = Launch::new(&dir, manifest, up.detach)?;
+    let started = tokio::select! {
+        started = launch.start() => started,
+        () = &mut stop => Err(Error::failed("interrupted")),
+    };
+    if let Err(error) = started {
+        launch.abandon(previous).await;
+        return Err(error);
+    }
+    drop(lock);
+    let _ = output.show(&launch.manifest, |manifest| welcome(manifest, &dir, &up));
+    if up.detach {
+        return Ok(());
+    }
+    tokio::select! {
+        () = launch.watch() => Ok(()),
+        () = stop => {
+            note("Stopping the nodes.");
+            process::stop(&launch.manifest, &launch.manifest.running()).await
+        }
+    }
+}
+
+pub async fn down(folder: Folder, output: Output) -> Result {
+    let dir = folder.path()?;
+    let manifest = Manifest::load(&dir)?
+        .ok_or(Error::failed(format!("`kelpie up` has made no cluster in {}; check --dir", dir.display())))?;
+    let running = manifest.running();
+    process::stop(&manifest, &running).await?;
+    let stopped = count(running.len() as u64, "node");
+    output.done(format!("Stopped {stopped}. `kelpie up{}` brings the cluster back.", folder.flag()))
+}
+
+fn write_secret(path: &Path) -> std::io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    writeln!(file, "{}", Secret::generate().reveal())?;
+    file.sync_all()
+}
+
+fn welcome(manifest: &Manifest, dir: &Path, up: &Up) -> String {
+    let (first, last) = (&manifest.nodes[0], &manifest.nodes[manifest.nodes.len() - 1]);
+    let secret = manifest.secret_file.display();
+    let setup = match up.folder.dir {
+        Some(_) => format!("  export KELPIE_API={} KELPIE_SECRET_FILE={secret}\n", first.api),
+        None => String::new(),
+    };
+    let stop = if up.detach { format!("`kelpie down{}`", up.folder.flag()) } else { "Ctrl-C".into() };
+    format!(
+        "Kelpie is serving from {nodes} nodes, with data and logs in {dir}. Try:\n\n{setup}  \
+         kelpie disk create demo --size 10G\n  \
+         qemu-io -f raw nbd://{one}/demo -c 'write -P 42 0 1M'\n  \
+         qemu-io -f raw nbd://{other}/demo -c 'read -P 42 0 1M'\n  \
+         kelpie status\n\n\
+         The dashboard is at http://{api}/ and wants the secret in {secret}.\n\
+         {stop} stops the cluster and keeps its data.",
+        nodes = manifest.nodes.len(),
+        dir = dir.display(),
+        one = first.nbd,
+        other = last.nbd,
+        api = first.api,
+    )
+}

@@ -1,0 +1,41 @@
+//! The one binary: a node, a local cluster of them, and the commands that manage a cluster.
+
+mod cli;
+mod error;
+mod local;
+mod manage;
+mod output;
+mod signals;
+mod target;
+mod units;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::cli::{Cli, Command};
+use crate::error::Result;
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    kelpie_os::raise_file_limit();
+    match kelpie_os::run(|_| run(cli)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::note(format_args!("kelpie: {error}"));
+            ExitCode::from(error.exit_code())
+        }
+    }
+}
+
+async fn run(Cli { target, output, command }: Cli) -> Result {
+    match command {
+        Command::Up(up) => local::up(up, output).await,
+        Command::Down(folder) => local::down(folder, output).await,
+        Command::Secret => output::write(format_args!("{}\n", kelpie_os::Secret::generate().reveal())),
+        Command::Manage(command) => command.run(&target, output).await,
+        Command::Completions { shell } => cli::completions(shell),
+        Command::Man { dir } => cli::man(dir),
+        Command::Openapi => output::write(format_args!("{}\n", kelpie_api::openapi())),
+    }
+}

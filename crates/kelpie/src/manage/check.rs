@@ -1,0 +1,91 @@
+//! `kelpie check`: every disk in turn, and then every node for leaks.
+
+use futures::StreamExt;
+use kelpie_api::Client;
+use kelpie_front::{CheckReport, Refusal};
+use serde::Serialize;
+
+use crate::error::{Error, Result};
+use crate::output::{Output, count_bar};
+use crate::units::{Size, count};
+
+const DISKS_AT_ONCE: usize = 4;
+const FINDINGS_MAX: usize = 200;
+
+#[derive(Default, Serialize)]
+struct Summary {
+    ok: bool,
+    disks: u64,
+    /// Disks that could not be checked. Nothing is known of them, so they fail the check.
+    unchecked: u64,
+    #[serde(flatten)]
+    total: CheckReport,
+}
+
+impl Summary {
+    fn add(&mut self, report: CheckReport) {
+        self.total.objects += report.objects;
+        self.total.bytes_read += report.bytes_read;
+        self.total.degraded += report.degraded;
+        self.total.lost += report.lost;
+        self.total.leaked += report.leaked;
+        self.total.repaired += report.repaired;
+        report.findings.into_iter().for_each(|finding| self.find(finding));
+    }
+
+    fn find(&mut self, finding: String) {
+        if self.total.findings.len() < FINDINGS_MAX {
+            self.total.findings.push(finding);
+        }
+    }
+
+    fn describe(&self) -> String {
+        let CheckReport { objects, bytes_read, degraded, lost, leaked, repaired, findings } = &self.total;
+        let (disks, objects) = (count(self.disks, "disk"), count(*objects, "object"));
+        let mut lines = findings.clone();
+        lines.push(format!("Checked {objects} of {disks}, reading {}.", Size(*bytes_read)));
+        lines.push(format!("{degraded} degraded, {lost} lost, {leaked} leaked, {repaired} repaired."));
+        lines.join("\n")
+    }
+}
+
+pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
+    let disks = client.disks().await?;
+    let bar = count_bar("Checking", disks.len() as u64);
+    let mut summary = Summary::default();
+    let mut reports = futures::stream::iter(&disks)
+        .map(|disk| async { (&disk.name, client.check_disk(&disk.name, repair).await) })
+        .buffer_unordered(DISKS_AT_ONCE);
+    while let Some((name, report)) = reports.next().await {
+        match report {
+            Ok(report) => {
+                summary.disks += 1;
+                summary.add(report);
+            }
+            Err(deleted) if deleted.refusal() == Some(&Refusal::NoSuchDisk) => {}
+            Err(error) => {
+                summary.unchecked += 1;
+                summary.find(format!("Disk {name} could not be checked: {error}."));
+            }
+        }
+        bar.inc(1);
+    }
+    bar.set_message("looking for leaks");
+    // Leaks don't fail the check, so neither does being unable to look for them.
+    match client.check_leaks(repair).await {
+        Ok(report) => summary.add(CheckReport { objects: 0, ..report }),
+        Err(error) => summary.find(format!("Leaks could not be looked for: {error}.")),
+    }
+    drop(bar);
+
+    let verdict = match (summary.total.lost, summary.total.degraded, summary.unchecked) {
+        (0, 0, 0) => Ok(()),
+        (1.., ..) => Err("some data has no good copy; bring back any missing node and check again"),
+        (_, 1.., _) if !repair => Err("some data has too few good copies; `kelpie check --repair` mends it"),
+        (_, 1.., _) => Err("some data still has too few good copies; see `kelpie status`"),
+        _ => Err("some disks could not be checked; see `kelpie status`"),
+    };
+    summary.ok = verdict.is_ok();
+    output.show(&summary, Summary::describe)?;
+    verdict.map_err(Error::failed)
+}

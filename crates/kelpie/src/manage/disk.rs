@@ -1,0 +1,247 @@
+//! `kelpie disk`.
+
+use std::path::PathBuf;
+
+use kelpie_api::Client;
+use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Limits, Parent, check_size};
+
+use super::snapshot::SnapshotName;
+use super::{export, import, tree};
+use crate::error::Result;
+use crate::output::{Output, bytes_bar, headed, table};
+use crate::units::{Size, date};
+
+const BURST_SECONDS_DEFAULT: u32 = 1;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Cache {
+    /// A write is answered once it is saved
+    Writethrough,
+    /// A write is answered from memory, and saved by the next flush at the latest
+    Writeback,
+}
+
+impl From<Cache> for CacheMode {
+    fn from(cache: Cache) -> Self {
+        match cache {
+            Cache::Writethrough => Self::Writethrough,
+            Cache::Writeback => Self::Writeback,
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make an empty disk; it takes space only where it is written
+    Create {
+        name: String,
+        /// A multiple of 512 bytes, such as 10G
+        #[arg(long)]
+        size: Size,
+        #[arg(long, default_value = "writethrough")]
+        cache: Cache,
+    },
+    /// List every disk
+    #[command(visible_alias = "ls")]
+    List,
+    /// Show one disk in detail
+    Show { name: String },
+    /// Show which nodes hold a byte of a disk, and which keep its log
+    Locate {
+        name: String,
+        #[arg(long, value_name = "BYTES", default_value = "0")]
+        offset: Size,
+    },
+    /// Grow a disk, even while it is in use
+    Resize {
+        name: String,
+        #[arg(long)]
+        size: Size,
+    },
+    /// Delete a disk; clones of its snapshots are unharmed
+    #[command(visible_alias = "rm")]
+    Delete {
+        name: String,
+        /// Delete its snapshots too
+        #[arg(long)]
+        with_snapshots: bool,
+    },
+    /// Make a disk that starts as a snapshot, and shares its data
+    Clone {
+        #[arg(value_name = "NAME@SNAP")]
+        from: SnapshotName,
+        new: String,
+        /// [default: the parent's]
+        #[arg(long)]
+        cache: Option<Cache>,
+    },
+    /// Give a clone its own copy of all that it shares
+    Flatten { name: String },
+    /// Show which disks were cloned from which snapshots
+    Tree {
+        /// Only this disk and its descendants
+        name: Option<String>,
+    },
+    /// Make a disk from a raw image or block device
+    Import {
+        file: PathBuf,
+        name: String,
+        #[arg(long, default_value = "writethrough")]
+        cache: Cache,
+    },
+    /// Copy a disk or snapshot to a sparse raw image, a device, or - for stdout
+    Export {
+        #[arg(value_name = "NAME[@SNAP]")]
+        name: String,
+        file: PathBuf,
+    },
+    /// Show or change the caps on a disk's traffic, even while it is in use
+    Limit {
+        name: String,
+        #[command(flatten)]
+        change: LimitChange,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct LimitChange {
+    /// Requests a second; 0 lifts the cap
+    #[arg(long)]
+    iops: Option<u64>,
+    /// Bytes a second, such as 100M; 0 lifts the cap
+    #[arg(long, value_name = "SIZE", visible_alias = "bandwidth")]
+    bytes_per_second: Option<Size>,
+    /// How much unused allowance can be spent at once, such as 10s
+    #[arg(long, value_name = "DURATION")]
+    burst: Option<humantime::Duration>,
+    /// Lift both caps
+    #[arg(long, conflicts_with_all = ["iops", "bytes_per_second", "burst"])]
+    clear: bool,
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> Result {
+        match self {
+            Self::Create { name, size, cache } => {
+                check_size(size.0)?;
+                client.change(&name, DiskCommand::Create { size: size.0, cache: cache.into() }).await?;
+                output.done(format!("Created {name}, {size}."))
+            }
+            Self::List => output.show(&client.disks().await?, |disks| list(disks)),
+            Self::Show { name } => output.show(&client.disk(&name).await?, show),
+            Self::Locate { name, offset } => output.show(&client.locate(&name, offset.0).await?, |place| {
+                format!(
+                    "Holders      {}\nLog keepers  {}",
+                    place.holders.join(" "),
+                    place.log_keepers.join(" ")
+                )
+            }),
+            Self::Resize { name, size } => {
+                check_size(size.0)?;
+                client.change(&name, DiskCommand::Resize { size: size.0 }).await?;
+                output.done(format!("{name} is now {size}."))
+            }
+            Self::Delete { name, with_snapshots } => {
+                client.change(&name, DiskCommand::Delete { with_snapshots }).await?;
+                output.done(format!("Deleted {name}."))
+            }
+            Self::Clone { from, new, cache } => {
+                let (parent, snapshot) = from.checked()?;
+                let cache = cache.map(Into::into);
+                client.change(&new, DiskCommand::Clone { parent, snapshot, cache }).await?;
+                output.done(format!("Cloned {from} to {new}."))
+            }
+            Self::Flatten { name } => {
+                flatten(client, &name).await?;
+                output.done(format!("{name} shares nothing with a parent."))
+            }
+            Self::Tree { name } => tree::run(client, name, output).await,
+            Self::Import { file, name, cache } => {
+                import::run(client, &file, &name, cache.into(), output).await
+            }
+            Self::Export { name, file } => export::run(client, &name, &file, output).await,
+            Self::Limit { name, change } => {
+                let old = client.disk(&name).await?.limits;
+                let limits = change.apply(old);
+                if limits != old {
+                    client.change(&name, DiskCommand::SetLimits { limits }).await?;
+                }
+                output.show(&limits, |limits| format!("Limits on {name}: {}.", describe_limits(limits)))
+            }
+        }
+    }
+}
+
+impl LimitChange {
+    fn apply(&self, old: Limits) -> Limits {
+        let cap = |new: Option<u64>, old: Option<u64>| new.or(old).filter(|&cap| cap > 0 && !self.clear);
+        let burst = self.burst.map(|burst| burst.as_secs().try_into().unwrap_or(u32::MAX));
+        let was_capped = old.iops.or(old.bytes_per_second).is_some();
+        let iops = cap(self.iops, old.iops);
+        let bytes_per_second = cap(self.bytes_per_second.map(|size| size.0), old.bytes_per_second);
+        let burst_seconds = match iops.or(bytes_per_second) {
+            Some(_) if !was_capped => burst.unwrap_or(BURST_SECONDS_DEFAULT),
+            _ => burst.unwrap_or(old.burst_seconds),
+        };
+        Limits { iops, bytes_per_second, burst_seconds }
+    }
+}
+
+async fn flatten(client: &Client, name: &str) -> Result {
+    let mut disk = client.disk(name).await?;
+    let total = disk.shared;
+    let bar = bytes_bar("Flattening", total);
+    while disk.parent.is_some() {
+        client.change(name, DiskCommand::Flatten).await?;
+        disk = client.disk(name).await?;
+        bar.set_position(total.saturating_sub(disk.shared));
+    }
+    Ok(())
+}
+
+fn list(disks: &[DiskSummary]) -> String {
+    if disks.is_empty() {
+        return "No disks yet. Make one with `kelpie disk create NAME --size 10G`.".into();
+    }
+    let row = |disk: &DiskSummary| {
+        [
+            disk.name.clone(),
+            Size(disk.size).to_string(),
+            mode(disk.cache),
+            parent(&disk.parent),
+            date(disk.created),
+        ]
+    };
+    headed(["NAME", "SIZE", "CACHE", "PARENT", "CREATED"], disks.iter().map(row))
+}
+
+fn show(disk: &DiskDetails) -> String {
+    let rows = [
+        ("Name", disk.name.clone()),
+        ("Size", format!("{} ({} bytes)", Size(disk.size), disk.size)),
+        ("Allocated", format!("{}, of which {} is shared", Size(disk.allocated), Size(disk.shared))),
+        ("Cache", mode(disk.cache)),
+        ("Attached to", disk.attached_to.clone().unwrap_or("-".into())),
+        ("Parent", parent(&disk.parent)),
+        ("Snapshots", disk.snapshots.to_string()),
+        ("Limits", describe_limits(&disk.limits)),
+    ];
+    table(rows.map(|(label, value)| [label.into(), value]))
+}
+
+fn mode(cache: CacheMode) -> String {
+    format!("{cache:?}").to_lowercase()
+}
+
+fn parent(parent: &Option<Parent>) -> String {
+    parent.as_ref().map_or("-".into(), |parent| format!("{}@{}", parent.disk, parent.snapshot))
+}
+
+fn describe_limits(limits: &Limits) -> String {
+    let iops = limits.iops.map(|iops| format!("{iops} I/Os a second"));
+    let bytes = limits.bytes_per_second.map(|bytes| format!("{}/s", Size(bytes)));
+    match iops.into_iter().chain(bytes).collect::<Vec<_>>().join(" and ") {
+        caps if caps.is_empty() => "none".into(),
+        caps => format!("{caps}, with bursts of {}s", limits.burst_seconds),
+    }
+}

@@ -1,0 +1,143 @@
+//! `kelpie disk export`. Only data travels, and a regular file comes out sparse.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
+
+use kelpie_api::{CHUNK_SIZE, Client, Reply, Request, Run, Session};
+use kelpie_front::Refusal;
+use tempfile::NamedTempFile;
+
+use super::import::nonzero_ranges;
+use crate::error::{Context, Error, Result};
+use crate::output::{Output, bytes_bar, note};
+use crate::signals::stop_request;
+use crate::units::Size;
+
+enum Destination {
+    /// Takes the file's place only when it is complete.
+    Sparse(NamedTempFile),
+    /// A device, pipe or link, which gets every byte in order.
+    Stream { file: File, written: u64 },
+}
+
+pub async fn run(client: &Client, export: &str, path: &Path, output: Output) -> Result {
+    let advice = format!("take a snapshot with `kelpie snapshot create {export}@NAME`, and export that");
+    let busy = !export.contains('@') && client.disk(export).await?.attached_to.is_some();
+    let mut session = client.open(export).await.map_err(|error| match error.refusal() {
+        Some(Refusal::InUse { node }) => {
+            Error::failed(format!("{export} has a client on node {node}; {advice}"))
+        }
+        _ => error.into(),
+    })?;
+    if busy {
+        note(format_args!(
+            "{export} has a client. If it writes meanwhile the copy is of no one moment: {advice}."
+        ));
+    }
+    let stop = stop_request()?;
+    let outcome = tokio::select! {
+        outcome = copy(&mut session, path) => outcome,
+        () = stop => Err(Error::failed("interrupted")),
+    };
+    session.close().await;
+    let size = Size(outcome?);
+    if is_stdout(path) {
+        Ok(())
+    } else {
+        output.done(format!("Exported {export} to {}, {size}.", path.display()))
+    }
+}
+
+async fn copy(session: &mut Session, path: &Path) -> Result<u64> {
+    let confused = || Error::failed("the node's reply does not fit the request; are both the same version?");
+    let mut destination = Destination::open(path).on("write", path)?;
+    let Reply::Size(size) = session.call(Request::Size).await? else { return Err(confused()) };
+    let bar = bytes_bar("Exporting", size);
+    let mut offset = 0;
+    while offset < size {
+        let extents = session.call(Request::Extents { offset, length: size - offset }).await?;
+        let Reply::Extents { data, end } = extents else { return Err(confused()) };
+        let save = |reply| {
+            let Reply::Data(run) = reply else { return Err(confused()) };
+            bar.set_position(run.offset);
+            destination.write(&run).on("write", path)
+        };
+        session.pipeline(reads(data).map(Ok), save).await?;
+        offset = end;
+    }
+    destination.finish(size, path).on("write", path)?;
+    Ok(size)
+}
+
+/// Reads that cover `ranges`. A small hole is cheaper to read than to skip.
+fn reads(ranges: Vec<(u64, u64)>) -> impl Iterator<Item = Request> {
+    const HOLE_MIN: u64 = 64 << 10;
+    let mut joined: Vec<(u64, u64)> = Vec::new();
+    for (start, end) in ranges {
+        match joined.last_mut() {
+            Some(last) if start < last.1 + HOLE_MIN => last.1 = end,
+            _ => joined.push((start, end)),
+        }
+    }
+    joined.into_iter().flat_map(|(start, end)| {
+        let read =
+            move |offset| Request::Read { offset, length: (end - offset).min(CHUNK_SIZE as u64) as u32 };
+        (start..end).step_by(CHUNK_SIZE).map(read)
+    })
+}
+
+fn is_stdout(path: &Path) -> bool {
+    path == Path::new("-") || path == Path::new("/dev/stdout")
+}
+
+impl Destination {
+    fn open(path: &Path) -> io::Result<Self> {
+        if is_stdout(path) {
+            return Ok(Self::Stream { file: io::stdout().as_fd().try_clone_to_owned()?.into(), written: 0 });
+        }
+        let permissions = match fs::symlink_metadata(path) {
+            Ok(old) if old.is_file() => old.permissions(),
+            Ok(_) => return Ok(Self::Stream { file: File::create(path)?, written: 0 }),
+            Err(_) => fs::Permissions::from_mode(0o666),
+        };
+        let folder = path.parent().unwrap_or(path);
+        tempfile::Builder::new()
+            .prefix(".kelpie-")
+            .permissions(permissions)
+            .tempfile_in(folder)
+            .map(Self::Sparse)
+    }
+
+    fn write(&mut self, run: &Run) -> io::Result<()> {
+        match self {
+            Self::Sparse(file) => nonzero_ranges(&run.data).into_iter().try_for_each(|range| {
+                file.as_file().write_all_at(&run.data[range.clone()], run.offset + range.start as u64)
+            }),
+            Self::Stream { file, written } => {
+                let zeros = io::repeat(0).take(run.offset - *written);
+                io::copy(&mut io::BufReader::with_capacity(CHUNK_SIZE, zeros), file)?;
+                *written = run.offset + run.data.len() as u64;
+                file.write_all(&run.data)
+            }
+        }
+    }
+
+    fn finish(mut self, size: u64, path: &Path) -> io::Result<()> {
+        self.write(&Run { offset: size, data: Default::default() })?;
+        match self {
+            Self::Sparse(file) => {
+                file.as_file().set_len(size)?;
+                file.as_file().sync_all()?;
+                file.persist(path).map(drop).map_err(Into::into)
+            }
+            Self::Stream { file, .. } => match file.sync_all() {
+                // Pipes and terminals have nothing to sync.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+                outcome => outcome,
+            },
+        }
+    }
+}

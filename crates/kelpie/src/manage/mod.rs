@@ -1,0 +1,66 @@
+//! The commands that go through a node's API.
+
+mod background;
+mod check;
+mod disk;
+mod export;
+mod import;
+mod member;
+mod snapshot;
+mod status;
+mod tree;
+
+use std::time::Duration;
+
+use crate::error::Result;
+use crate::output::Output;
+use crate::target::Target;
+
+/// How often a command that waits asks again.
+const POLL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the cluster's health, and anything that is wrong
+    Status,
+    /// Read every copy of everything; succeed only if all have three good copies
+    Check {
+        /// Also mend bad copies and free leaked ones
+        #[arg(long)]
+        repair: bool,
+    },
+    /// Create, inspect, copy and delete disks
+    #[command(subcommand)]
+    Disk(disk::Command),
+    /// Take, list, delete and roll back to snapshots
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+    /// List nodes, and take them out of service
+    #[command(subcommand)]
+    Member(member::Command),
+    /// Watch or slow the re-copying that follows a fault
+    #[command(subcommand)]
+    Recovery(background::Command),
+    /// Watch or slow the background check of stored data
+    #[command(subcommand)]
+    Scrub(background::Command),
+    /// Last resorts
+    #[command(subcommand)]
+    Cluster(member::LastResort),
+}
+
+impl Command {
+    pub async fn run(self, target: &Target, output: Output) -> Result {
+        let client = &target.client().await?;
+        match self {
+            Self::Status => output.show(&client.status().await?, status::describe),
+            Self::Check { repair } => check::run(client, repair, output).await,
+            Self::Disk(command) => command.run(client, output).await,
+            Self::Snapshot(command) => command.run(client, output).await,
+            Self::Member(command) => command.run(client, output).await,
+            Self::Recovery(command) => command.run(background::Work::Recovery, client, output).await,
+            Self::Scrub(command) => command.run(background::Work::Scrub, client, output).await,
+            Self::Cluster(command) => command.run(client, output).await,
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The cluster's state, in words.
+
+use std::time::Duration;
+
+use kelpie_front::{Health, NodeState, NodeStatus, Recovery, Status};
+
+use crate::output::headed;
+use crate::units::{Size, count};
+
+/// In a larger cluster, `status` lists only the nodes that need attention.
+const LISTED_MAX: usize = 24;
+
+pub fn describe(status: &Status) -> String {
+    let verdict = match status.health {
+        Health::Ok => "ok. Everything has three copies.",
+        Health::Degraded => "degraded. Disks are being served, with less margin than usual.",
+        Health::Unavailable => "unavailable. Some disks or commands are waiting for nodes to come back.",
+    };
+    let mut lines = vec![format!("Health    {verdict}")];
+    lines.extend(status.problems.iter().map(|problem| format!("          - {problem}")));
+    let nodes = &status.nodes;
+    if nodes.is_empty() {
+        return lines.join("\n");
+    }
+    let [up, down, out] = [NodeState::Up, NodeState::Down, NodeState::Out]
+        .map(|state| nodes.iter().filter(|node| node.state == state).count());
+    let total = |figure: fn(&NodeStatus) -> u64| nodes.iter().map(figure).sum::<u64>();
+    lines.extend([
+        format!("Nodes     {up} up, {down} down, {out} out, in epoch {}", status.epoch),
+        format!("Voters    {}", status.voters.join(", ")),
+        format!("Space     {} used, counting every copy", Size(total(|node| node.used_bytes))),
+        format!("Recovery  {}", recovery(&status.recovery)),
+        String::new(),
+    ]);
+    let unusual = |node: &&NodeStatus| standing(node) != "up";
+    if nodes.len() <= LISTED_MAX {
+        lines.push(node_table(status, nodes.iter()));
+    } else {
+        lines.extend(nodes.iter().find(unusual).map(|_| node_table(status, nodes.iter().filter(unusual))));
+        lines.push("`kelpie member list` shows every node.".into());
+    }
+    lines.join("\n")
+}
+
+pub fn recovery(recovery: &Recovery) -> String {
+    let mut text = match recovery.objects_left {
+        0 => "nothing to copy".to_owned(),
+        left => format!("{} to copy, at {}/s", count(left, "object"), Size(recovery.bytes_per_second)),
+    };
+    if let Some(seconds @ 1..) = recovery.seconds_left {
+        let rounded = if seconds > 300 { seconds / 60 * 60 } else { seconds };
+        text += &format!(", about {} left", humantime::format_duration(Duration::from_secs(rounded)));
+    }
+    text + &pace(recovery.rate_limit)
+}
+
+pub fn pace(limit: Option<u64>) -> String {
+    match limit {
+        None => String::new(),
+        Some(0) => " (paused)".into(),
+        Some(rate) => format!(" (limited to {}/s on each node)", Size(rate)),
+    }
+}
+
+pub fn node_table<'a>(status: &Status, nodes: impl Iterator<Item = &'a NodeStatus>) -> String {
+    let header =
+        ["NODE", "STATE", "ADDRESS", "HOST", "RACK", "VOTER", "OBJECTS", "USED", "FREE", "LOGS", "DISKS"];
+    let row = |node: &NodeStatus| {
+        let reported = |figure: String| if node.reporting { figure } else { "-".into() };
+        [
+            node.name.clone(),
+            standing(node),
+            node.address.clone(),
+            node.host.clone(),
+            if node.rack.is_empty() { "-".into() } else { node.rack.clone() },
+            if status.voters.contains(&node.name) { "yes" } else { "-" }.into(),
+            reported(node.objects.to_string()),
+            reported(Size(node.used_bytes).to_string()),
+            reported(Size(node.free_bytes).to_string()),
+            reported(node.logs.to_string()),
+            reported(node.attached_disks.to_string()),
+        ]
+    };
+    let mut nodes: Vec<_> = nodes.collect();
+    // Shorter names first, so that n9 comes before n10.
+    nodes.sort_by_key(|node| (&node.rack, node.name.len(), &node.name));
+    headed(header, nodes.into_iter().map(row))
+}
+
+fn standing(node: &NodeStatus) -> String {
+    let state = match node.state {
+        NodeState::Up if !node.reporting => "up,silent",
+        NodeState::Up => "up",
+        NodeState::Down => "down",
+        NodeState::Out => "out",
+    };
+    let draining = if node.draining { ",draining" } else { "" };
+    let maintenance = if node.maintenance { ",maintenance" } else { "" };
+    format!("{state}{draining}{maintenance}")
+}

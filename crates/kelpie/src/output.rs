@@ -1,0 +1,73 @@
+//! Results go to stdout, for people or as JSON. Notes and progress go to stderr.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+use crate::error::{Context, Result};
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print JSON, for scripts
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Output {
+    pub fn show<T: Serialize>(self, value: &T, for_people: impl FnOnce(&T) -> String) -> Result {
+        let json = || serde_json::to_string_pretty(value).expect("reports have only string keys");
+        write(format_args!("{}\n", if self.json { json() } else { for_people(value) }))
+    }
+
+    /// Reports a change. Failing to print must not make it look as if nothing had changed.
+    pub fn done(self, message: impl Display) -> Result {
+        let message = message.to_string();
+        let _ = self.show(&serde_json::json!({"done": true, "message": message}), |_| message.clone());
+        Ok(())
+    }
+}
+
+/// A reader that has seen enough, such as `head`, is no error.
+pub fn write(text: impl Display) -> Result {
+    let mut stdout = io::stdout().lock();
+    match write!(stdout, "{text}").and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.doing("print the result"),
+    }
+}
+
+pub fn note(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Aligned columns with no rules between them, so that `awk` can read them too.
+pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+pub fn headed<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    table(std::iter::once(header.map(String::from)).chain(rows))
+}
+
+pub fn bytes_bar(label: &str, total: u64) -> ProgressBar {
+    bar(label, total, "{prefix} {wide_bar:.cyan/blue} {bytes}/{total_bytes}, {eta} left")
+}
+
+pub fn count_bar(label: &str, total: u64) -> ProgressBar {
+    bar(label, total, "{prefix} {wide_bar:.cyan/blue} {pos}/{len} {msg}")
+}
+
+/// Drawn only on a terminal, and wiped when dropped.
+fn bar(label: &str, total: u64, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the templates above are valid");
+    let bar = ProgressBar::new(total).with_style(style.progress_chars("━╸─")).with_prefix(label.to_owned());
+    bar.enable_steady_tick(Duration::from_millis(200));
+    bar.with_finish(ProgressFinish::AndClear)
+}

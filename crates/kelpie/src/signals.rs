@@ -1,0 +1,17 @@
+//! Requests to stop.
+
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::error::{Context, Result};
+
+/// Ends at Ctrl-C or SIGTERM. From this call on, they no longer kill the process.
+pub fn stop_request() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt()).doing("catch SIGINT")?;
+    let mut terminate = signal(SignalKind::terminate()).doing("catch SIGTERM")?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,74 @@
+//! Which node a command talks to, and with what secret.
+
+use std::path::{Path, PathBuf};
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use kelpie_api::{Client, Fault, Key};
+use kelpie_os::Secret;
+
+use crate::error::{Context, Error, Result};
+use crate::local::{self, Manifest};
+
+/// Where the Debian package's configuration puts them.
+const PACKAGED_SECRET: &str = "/etc/kelpie/secret";
+const PACKAGED_API: &str = "127.0.0.1:7401";
+/// How many of a local cluster's nodes are tried.
+const CANDIDATES_MAX: usize = 8;
+
+// The environment is read by hand: `node` shares these flags, and KELPIE_API is no address to listen on.
+#[derive(Default, clap::Args)]
+pub struct Target {
+    /// Any node's API; for `node`, the address to serve it on [env: KELPIE_API]
+    #[arg(long, global = true, value_name = "HOST:PORT")]
+    pub api: Option<String>,
+    /// The file that holds the cluster's secret [env: KELPIE_SECRET_FILE]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+}
+
+impl Target {
+    /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
+    pub async fn client(&self) -> Result<Client> {
+        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let api = self.api.clone().or_else(|| variable("KELPIE_API"));
+        let secret_file = self.secret_file.clone().or_else(|| variable("KELPIE_SECRET_FILE").map(Into::into));
+        let local = match (&api, &secret_file, local::default_dir()) {
+            (Some(_), Some(_), _) | (_, _, None) => None,
+            (_, _, Some(dir)) => Manifest::load(&dir)?,
+        };
+        let secret_file = secret_file
+            .or_else(|| local.as_ref().map(|local| local.secret_file.clone()))
+            .or_else(|| Some(PathBuf::from(PACKAGED_SECRET)).filter(|path| path.exists()))
+            .ok_or(Error::failed(match api {
+                Some(_) => "the API needs the cluster's secret: give --secret-file or set KELPIE_SECRET_FILE",
+                None => "no cluster found: start one with `kelpie up`, or give --api and --secret-file",
+            }))?;
+        let key = api_key(&read_secret(&secret_file)?);
+        match (api, local) {
+            (Some(api), _) => Ok(Client::new(api.trim_start_matches("http://").trim_end_matches('/'), key)),
+            (None, Some(local)) if !local.nodes.is_empty() => any_node(&local, &key).await,
+            (None, _) => Ok(Client::new(PACKAGED_API, key)),
+        }
+    }
+}
+
+/// The first to answer, so that a dead or paused node costs no time.
+async fn any_node(local: &Manifest, key: &Key) -> Result<Client> {
+    let attempts = local.nodes.iter().take(CANDIDATES_MAX).map(|node| {
+        let client = Client::new(&node.api, key.clone());
+        async { if client.about().await?.joined { Ok(client) } else { Err(Fault::Joining.into()) } }.boxed()
+    });
+    select_ok(attempts).await.map(|(client, _)| client).map_err(|error: kelpie_api::ClientError| {
+        Error::failed(format!("the local cluster isn't serving; `kelpie up` brings it back ({error})"))
+    })
+}
+
+pub fn read_secret(path: &Path) -> Result<Secret> {
+    let contents = std::fs::read_to_string(path).on("read the secret file", path)?;
+    Secret::parse(&contents).on("use the secret file", path)
+}
+
+pub fn api_key(secret: &Secret) -> Key {
+    Key::new(secret.reveal().as_bytes())
+}

@@ -1,0 +1,194 @@
+//! The management commands of the real binary, against a node that exists only in memory.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::process::Command;
+
+use kelpie_api::Server;
+use kelpie_api::pretend::Pretend;
+use kelpie_front::{ClusterCommand, Error, IoError, NodeState, NodeStatus};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const SECRET: &str = "0123456789abcdef0123456789abcdef";
+
+struct Rig {
+    node: Pretend,
+    _server: Server,
+    address: String,
+    dir: TempDir,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (node, _server, address) = Pretend::serve("127.0.0.1:0", SECRET.as_bytes());
+        let rig = Self { node, _server, address, dir: TempDir::new().unwrap() };
+        fs::write(rig.path("secret"), format!("{SECRET}\n")).unwrap();
+        rig
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// Checks the exit status, and returns stdout after a success and stderr after a failure.
+    #[track_caller]
+    fn run(&self, code: i32, line: &str) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kelpie"));
+        command.current_dir(&self.dir).env("KELPIE_API", &self.address).env("KELPIE_SECRET_FILE", "secret");
+        let output = command.args(line.split(' ')).output().unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|text| String::from_utf8_lossy(&text).into_owned());
+        assert_eq!(output.status.code(), Some(code), "{line}: {stdout}{stderr}");
+        if code == 0 { stdout } else { stderr }
+    }
+
+    #[track_caller]
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(0, line)).unwrap()
+    }
+}
+
+#[test]
+fn exit_statuses_tell_outcomes_apart() {
+    let rig = Rig::new();
+    rig.run(0, "disk create a --size 1G");
+    assert!(rig.run(1, "disk create a --size 1G").contains("taken"));
+    assert!(rig.run(1, "disk create b/c --size 1G").contains("not a valid name"));
+    assert!(rig.run(1, "disk create b --size 1000").contains("multiple of 512"));
+    assert!(rig.run(1, "disk delete b").contains("no such disk"));
+    assert!(rig.run(1, "disk delete a --api 127.0.0.1:1").contains("no answer"));
+    fs::write(rig.path("wrong"), "x".repeat(32)).unwrap();
+    assert!(rig.run(1, "disk delete a --secret-file wrong").contains("secret"));
+    for line in ["disk create b --size big", "disk create b", "snapshot create a", "dusk"] {
+        rig.run(2, line);
+    }
+    rig.node.state().failures = vec![Error::Unknown, Error::Unavailable];
+    rig.run(1, "disk delete a");
+    assert!(rig.run(3, "disk delete a").contains("safe to repeat"));
+}
+
+#[test]
+fn common_options_go_anywhere_on_the_line() {
+    let rig = Rig::new();
+    assert_eq!(rig.json("--json disk list"), json!([]));
+    assert_eq!(rig.json("disk --json create a --size 4K --cache writeback")["done"], true);
+    let shown = rig.json(&format!("--api {} disk show --secret-file secret a --json", rig.address));
+    assert_eq!((&shown["size"], &shown["attached_to"]), (&json!(4096), &Value::Null));
+    assert_eq!(rig.json("status --json")["health"], "ok");
+}
+
+#[test]
+fn an_image_comes_back_padded_to_a_sector_and_sparse() {
+    let rig = Rig::new();
+    let image = fs::File::create(rig.path("in")).unwrap();
+    let noise: Vec<u8> = (0..3 << 20).map(|index: u32| (index % 251 + 1) as u8).collect();
+    image.write_all_at(&noise, 8192).unwrap();
+    image.write_all_at(&vec![0; 2 << 20], 8 << 20).unwrap();
+    image.write_all_at(b"end", 20 << 20).unwrap();
+    rig.run(0, "disk import in a");
+    assert!(rig.node.state().disks["a"].flushed);
+    assert_eq!(rig.json("disk show a --json")["allocated"], (3 << 20) + 512);
+
+    let mut expected = fs::read(rig.path("in")).unwrap();
+    expected.resize((20 << 20) + 512, 0);
+    fs::write(rig.path("out"), vec![9; 30 << 20]).unwrap();
+    rig.run(0, "disk export a out");
+    assert!(fs::read(rig.path("out")).unwrap() == expected);
+    assert!(fs::metadata(rig.path("out")).unwrap().blocks() * 512 < 10 << 20);
+    assert!(rig.run(0, "disk export a -") == String::from_utf8_lossy(&expected));
+    rig.run(0, "disk delete a");
+}
+
+#[test]
+fn a_failed_import_leaves_no_disk_or_says_that_it_did() {
+    let rig = Rig::new();
+    fs::write(rig.path("in"), vec![1; 8 << 20]).unwrap();
+    rig.run(0, "disk create taken --size 1M");
+    rig.run(1, "disk import in taken");
+    rig.run(1, "disk import missing a");
+    rig.node.state().write_failure = Some(IoError::NoSpace);
+    assert!(rig.run(1, "disk import in a").contains("no space"));
+    assert!(rig.node.state().disks.keys().eq(["taken"]));
+    rig.node.state().failures = vec![Error::Unknown];
+    assert!(rig.run(3, "disk import in a").contains("kelpie disk delete a"));
+}
+
+#[test]
+fn check_fails_on_losses_but_not_on_leaks() {
+    let rig = Rig::new();
+    rig.run(0, "disk create a --size 1M");
+    rig.node.state().report.leaked = 4;
+    assert_eq!(rig.json("check --json")["leaked"], 4);
+    rig.node.state().report.degraded = 1;
+    assert!(rig.run(1, "check").contains("--repair"));
+    rig.node.state().report.lost = 1;
+    assert!(rig.run(1, "check").contains("no good copy"));
+}
+
+#[test]
+fn the_tree_keeps_clones_of_deleted_relatives() {
+    let rig = Rig::new();
+    let story = "disk create base --size 1G; snapshot create base@v1; snapshot create base@v2; \
+                 disk clone base@v1 vm; snapshot create vm@s; disk clone vm@s test; snapshot delete base@v1";
+    story.split("; ").for_each(|line| _ = rig.run(0, line));
+    let names = || {
+        let tree = rig.run(0, "disk tree");
+        tree.lines()
+            .skip(1)
+            .map(|line| line.split(" 1G").next().unwrap().trim_end().to_owned())
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(
+        names(),
+        ["base", "├─ @v2", "└─ @v1 (deleted)", "   └─ vm", "      └─ @s", "         └─ test"]
+    );
+    rig.run(0, "disk delete vm --with-snapshots");
+    assert_eq!(names(), ["base", "└─ @v2", "test (from vm@s)"]);
+}
+
+#[test]
+fn changing_one_limit_keeps_the_others() {
+    let rig = Rig::new();
+    rig.run(0, "disk create a --size 1M");
+    rig.run(0, "disk limit a --iops 500 --burst 1m");
+    rig.run(0, "disk limit a --bytes-per-second 1M");
+    let limits = json!({"iops": 500, "bytes_per_second": 1 << 20, "burst_seconds": 60});
+    assert_eq!(rig.json("disk limit a --json"), limits);
+    assert_eq!(rig.json("disk limit a --iops 0 --json")["iops"], Value::Null);
+    assert!(rig.run(0, "disk limit a --clear").contains("none"));
+}
+
+#[test]
+fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
+    let rig = Rig::new();
+    let node = |name: &str, state, reporting| NodeStatus {
+        name: name.into(),
+        state,
+        reporting,
+        address: String::new(),
+        host: String::new(),
+        rack: String::new(),
+        draining: false,
+        maintenance: false,
+        objects: 0,
+        used_bytes: 0,
+        free_bytes: 0,
+        logs: 0,
+        attached_disks: 0,
+        bytes_copied: 0,
+    };
+    rig.node.state().status.nodes = vec![
+        node("a", NodeState::Up, true),
+        node("b", NodeState::Up, false),
+        node("c", NodeState::Out, false),
+    ];
+    assert!(rig.run(1, "cluster accept-loss").contains("--yes"));
+    assert_eq!(rig.node.state().administered, []);
+    rig.run(0, "cluster accept-loss --yes");
+    assert_eq!(
+        rig.node.state().administered,
+        [ClusterCommand::AcceptLoss { lost: vec!["b".into(), "c".into()] }]
+    );
+}

@@ -1,0 +1,58 @@
+# Example Prometheus rules. They assume that every node's --api address is scraped by a job named kelpie.
+# After a change: promtool test rules alerts.test.yml
+groups:
+  - name: kelpie
+    rules:
+      - alert: KelpieNodeNotServing
+        expr: up{job="kelpie"} == 0 or kelpie_joined == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not running, or has not joined its cluster."
+      - alert: KelpieSeveralNodesDown
+        expr: max(kelpie_nodes_down) >= 2
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes are down, so some data may have one copy left. See kelpie status."
+      - alert: KelpieGuestErrors
+        expr: increase(kelpie_guest_errors_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Guests on {{ $labels.instance }} got I/O errors. Their filesystems may be read-only now."
+      - alert: KelpieSlowWrites
+        expr: histogram_quantile(0.99, rate(kelpie_guest_wait_seconds_bucket{op=~"write|flush"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One {{ $labels.op }} in a hundred on {{ $labels.instance }} waits over 100 ms."
+      - alert: KelpieRecoveryStalled
+        expr: kelpie_recovery_objects_left > 0 and rate(kelpie_recovery_copied_bytes_total[5m]) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has data to copy and is copying none. Is recovery paused?"
+      - alert: KelpieLogsUnsettled
+        expr: kelpie_logs_unsettled > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Logs on {{ $labels.instance }} still await repair. See kelpie status."
+      - alert: KelpieDamagedObjects
+        expr: kelpie_damaged_objects > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Copies on {{ $labels.instance }} fail their checksums. Check its drive."
+      - alert: KelpieNodeNearlyFull
+        expr: kelpie_free_bytes / (kelpie_free_bytes + kelpie_used_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its space left. Add nodes."
+      - alert: KelpieEpochsDiffer
+        expr: max(kelpie_epoch) != min(kelpie_epoch)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes disagree on the epoch. The network may be partitioned."
