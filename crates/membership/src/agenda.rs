@@ -189,7 +189,10 @@ impl Agenda {
     }
 
     /// The next epoch, and whether there is reason to propose it now.
-    pub fn propose(&mut self, ledger: &Ledger, now: Instant) -> (Delta, bool) {
+    ///
+    /// Nobody goes out unless a majority of the voters is `trusted`. Going out can shrink the set of
+    /// voters, and the ones that are left might be those that lost their folders.
+    pub fn propose(&mut self, ledger: &Ledger, now: Instant, trusted: bool) -> (Delta, bool) {
         self.expire(now);
         let mut draft = Draft::new(ledger);
         let (mut ordered, mut advance) = (false, false);
@@ -226,7 +229,7 @@ impl Agenda {
 
         let overdue = self.down.iter().filter(|&(_, &since)| now - since >= self.repair_after);
         for &node in overdue.map(|(node, _)| node).filter(|node| !self.in_maintenance.contains(node)) {
-            if !ledger.mass_failure && !draft.has_touched(node) && draft.can_replace(node) {
+            if trusted && !ledger.mass_failure && !draft.has_touched(node) && draft.can_replace(node) {
                 draft.set_state(node, State::Out);
                 due = true;
             }

@@ -70,7 +70,7 @@ impl Node {
             if epoch != ledger.number {
                 (epoch, patience) = (ledger.number, Patience::default());
             }
-            let proposal = || self.agenda.borrow_mut().propose(&ledger, rt.now()).0;
+            let proposal = |strong| self.agenda.borrow_mut().propose(&ledger, rt.now(), strong).0;
             match Round::new(&self).run(&mut patience, proposal).await {
                 Ok(delta) => {
                     log_decision(&ledger, &delta);
@@ -95,7 +95,7 @@ impl Node {
             self.env.rt.spawn(self.clone().call_watchers(ledger.clone(), watchers));
         }
         // A proposal that this voter accepted may have been decided, and nobody else may know of it.
-        if !agenda.propose(ledger, now).1 && self.ballot.borrow().proposal().is_none() {
+        if !agenda.propose(ledger, now, true).1 && self.ballot.borrow().proposal().is_none() {
             agenda.pending_since = None;
             return false;
         }

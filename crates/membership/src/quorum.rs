@@ -64,17 +64,20 @@ pub fn tally(votes: &[Vote]) -> Outcome {
     let count = |vote| votes.iter().filter(|&&cast| cast == vote).count();
     let trusted = count(Vote::Granted(Standing::Trusted));
     let credible = trusted + count(Vote::Granted(Standing::Restarted));
+    let unanimous = credible + count(Vote::Granted(Standing::Suspect)) == votes.len();
+    // Two of four are no majority, but every majority included one of them.
+    let meets_every_majority = credible + majority(votes.len()) > votes.len();
     if trusted >= majority(votes.len()) {
         Outcome::Strong
-    } else if credible + count(Vote::Granted(Standing::Suspect)) == votes.len() {
-        Outcome::Weak
-    } else if count(Vote::Refused) > 0 || credible < majority(votes.len()) {
+    } else if count(Vote::Refused) > 0 {
         // The one who refuses may be the only one who remembers the last decision.
         Outcome::Lost
-    } else if count(Vote::Silent) == 0 {
+    } else if unanimous || (meets_every_majority && count(Vote::Silent) == 0) {
         Outcome::Weak
-    } else {
+    } else if credible >= majority(votes.len()) {
         Outcome::WeakAfterWaiting
+    } else {
+        Outcome::Lost
     }
 }
 
@@ -115,5 +118,8 @@ mod tests {
         ] {
             assert_eq!(tally(&votes), outcome, "{votes:?}");
         }
+        assert_eq!(tally(&[t, r, gone, gone]), Outcome::Weak);
+        assert_eq!(tally(&[t, t, gone, s]), Outcome::Weak);
+        assert_eq!(tally(&[t, t, gone, silent]), Outcome::Lost);
     }
 }

@@ -72,25 +72,38 @@ impl Round {
     }
 
     /// Gives the decision, which is an earlier round's proposal if there may have been one.
+    /// `proposal` is told whether the election was strong.
     pub async fn run(
         mut self,
         patience: &mut Patience,
-        proposal: impl FnOnce() -> Delta,
+        proposal: impl FnOnce(bool) -> Delta,
     ) -> Result<Delta, Setback> {
         self.group.campaign();
         if !self.group.is_leader() {
             self.canvass(CALL_LIMIT, patience).await?;
+            if self.electors.as_ref().is_some_and(|lives| lives.len() < majority(self.seats.len())) {
+                self.regroup();
+                self.canvass(CALL_LIMIT, patience).await?;
+            }
             self.canvass(SYNC_LIMIT, patience).await?;
         }
         if !self.group.is_leader() || !self.is_current() {
             return Err(Setback::Beaten);
         }
         if self.ballot.proposal().is_none() {
-            self.group.propose(&codec::encode(&proposal()));
+            self.group.propose(&codec::encode(&proposal(self.electors.is_none())));
         }
         self.replicate().await?;
         let decided = self.ballot.proposal().expect("the log holds a proposal");
         Ok(codec::decode(decided).expect("a voter encoded it"))
+    }
+
+    /// Starts again without the seats that are forgotten, when Raft would find no majority with them.
+    fn regroup(&mut self) {
+        let left = self.seats.iter().filter(|seat| seat.vote != Vote::Forgotten);
+        let ids: Vec<_> = left.map(|seat| seat.id).collect();
+        self.group = Group::new(self.node.identity.life, &ids, &self.ballot);
+        self.group.campaign();
     }
 
     fn is_current(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Random faults. `KELPIE_SEEDS` sets how many seeds each test runs.
+//! Random faults. `MEMBERSHIP_SEEDS=0..1000` sets the seeds that each test runs.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,7 +9,9 @@ use kelpie_membership::Request;
 use crate::cluster::{Cluster, secs};
 
 fn seeds() -> Range<u64> {
-    0..std::env::var("KELPIE_SEEDS").map_or(100, |count| count.parse().expect("KELPIE_SEEDS is a number"))
+    let Ok(range) = std::env::var("MEMBERSHIP_SEEDS") else { return 0..100 };
+    let parsed = range.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    parsed.expect("MEMBERSHIP_SEEDS reads like 0..1000")
 }
 
 #[derive(Clone, Copy, PartialEq)]
