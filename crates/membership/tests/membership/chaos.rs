@@ -161,6 +161,13 @@ fn the_cluster_converges_even_if_everybody_forgets() {
     seeds().for_each(|seed| weather_out(seed, Weather::BeyondBudget));
 }
 
+/// Each of these ended with half of the voters, or more, having lost or rolled back their folders.
+#[test]
+fn seeds_that_once_halted_agreement() {
+    [359, 409, 555, 1837].into_iter().for_each(|seed| weather_out(seed, Weather::Silence));
+    weather_out(674, Weather::Forgetting);
+}
+
 /// Three voters decide an epoch, two of them forget it, and the third is slow to be heard.
 #[test]
 fn rolled_back_voters_wait_for_the_one_that_remembers() {

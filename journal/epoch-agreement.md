@@ -1,0 +1,48 @@
+# Epoch agreement
+
+**The problem.** Five voters agree on each epoch through an existing Raft library. They replace themselves, they may come back
+rolled back without knowing it, and a power cut must end without an operator. Raft assumes that nobody ever forgets.
+
+**The library** is raft-rs, because it does no I/O and so runs in the seeded simulator. openraft runs its own tasks, and wasn't
+tried. raft-rs builds without protoc on Linux (x86-64 was tried; its build script also bundles one for aarch64). It brings in
+protobuf 2, which has a known stack overflow on hostile input; only peers that know the secret reach that decoder.
+
+**Chosen: one Raft group for each epoch, to decide the next.** The usual shape, one long log with configuration changes, was only
+thought about. There every restart of a voter would be a configuration change, a power cut would leave no trusted majority to
+make one, and a rolled-back follower makes raft-rs panic on a commit index past its log. With a group per epoch:
+
+- changing voters is just a field of the decision, and there are no snapshots or compaction;
+- a seat is one life of one process, which really can't forget, so the everyday case is plain Raft;
+- nothing ticks. An idle cluster makes no calls, a dead leader delays nothing, and the library's unseeded timeouts are never used;
+- the rule for restarted voters is a filter on which answers Raft is shown (`quorum.rs`, `round.rs`).
+
+The price is an election for each epoch, three round trips instead of one, and an unusual use of the library.
+
+| Measured | Fake world, 2 ms round trip | Real processes on one machine, membership only (one run) |
+|---|---|---|
+| Forming a cluster of 600 | 10.8 s and 30 epochs, started over 10 s | 2.4 s and 7 epochs |
+| Forming a cluster of 1,000 | 10.9 s and 22 epochs, started over 10 s | not run |
+| An epoch, from the first node to the last | 12 ms to 1,000 | 50 and 141 ms to about 600 |
+| A power cut of 600 | 2.5 s and 2 epochs | not run |
+
+Wishes go to one voter so that they share an epoch. After 600 real nodes had joined, that voter had 621 files open.
+
+**What the random fault test found** (`tests/membership/chaos.rs`: kills, pauses, power cuts, wipes, rollbacks, one-way and bridged
+partitions, drift, slow drives). Within the fault budget no seed ever gave two epochs one number. But of 2,000 seeds in each of
+three kinds of weather, 12 halted agreement for good:
+
+1. I had assumed that five nodes means five voters. With one node out there are four, and two wiped folders then left no majority.
+   Now two of four go on if the rest answer too, since every majority included one of the two.
+2. That left two seeds, which ended with three voters, two of them wiped. Going out shrinks the voters, so now a weak
+   election marks nobody out.
+3. A longer run found one more, with one of four wiped and one rolled back. The first rule had been too narrow.
+
+After that, 5,000 seeds of each kind passed. One case is still open by design: a cluster that has shrunk to three voters and then
+loses two folders needs the operator's command.
+
+**Do the tests notice?** Trusting restarted voters, or not waiting 8 s for silent ones, each makes the scripted test
+`rolled_back_voters_wait_for_the_one_that_remembers` fail with two epochs numbered 6. The random test alone missed the second in
+100 seeds, so it is weak evidence for safety in rare interleavings. There is no exhaustive model of this protocol.
+
+**A trap in replay.** With tokio's `rt` feature on, as it is in any build of the whole workspace, `watch` wakes its receivers in
+an order drawn from an unseeded generator. Two runs of one seed differed. The fake executor now sorts the tasks that one poll wakes.
