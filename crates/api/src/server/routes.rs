@@ -116,7 +116,7 @@ async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
             voters: Vec::new(),
             nodes: Vec::new(),
             recovery: Default::default(),
-            problems: vec![format!("Node {} has not joined its cluster yet.", link.about().name)],
+            problems: vec![format!("node {} has not joined its cluster yet", link.about().name)],
             stranded: Vec::new(),
             traffic: Default::default(),
             busiest_disks: Vec::new(),

@@ -124,8 +124,8 @@ impl Launch {
                     } else if settled && status.health != Health::Unavailable {
                         return Ok(status.problems);
                     } else if late {
-                        let problems = status.problems.join(" ");
-                        return Err(Error::failed(format!("the cluster does not serve. {problems}")));
+                        let problems = status.problems.join("; ");
+                        return Err(Error::failed(format!("the cluster does not serve: {problems}")));
                     }
                 }
                 Err(error) if late => return Err(error.into()),
