@@ -20,6 +20,8 @@ use crate::{CopyInfo, ReadError};
 
 /// How many maps are loaded side by side. It bounds the memory that they take beyond the cache.
 pub const WINDOW: usize = 16;
+/// Without this, a drive that something else has filled could never be emptied.
+const LOG_BYTES_FOR_REMOVALS: usize = 128 << 10;
 
 pub struct Batch<'a> {
     pub shared: &'a Shared,
@@ -28,6 +30,8 @@ pub struct Batch<'a> {
     /// The copies that this batch has restated or removed.
     pub handled: Set<ObjectId>,
     pub breath: Breath,
+    /// Whether it removes a copy, and so may use the last of the log's room.
+    pub buries: bool,
     writes: Vec<(u64, Bytes)>,
     freed: Vec<Run>,
 }
@@ -56,7 +60,16 @@ fn nothing_of(object: ObjectId) -> CopyInfo {
 impl<'a> Batch<'a> {
     pub fn new(shared: &'a Shared, allocator: &'a mut Allocator) -> Self {
         let (records, writes, freed) = (Vec::new(), Vec::new(), Vec::new());
-        Self { shared, allocator, records, handled: Set::default(), breath: Breath::default(), writes, freed }
+        Self {
+            shared,
+            allocator,
+            records,
+            handled: Set::default(),
+            breath: Breath::default(),
+            buries: false,
+            writes,
+            freed,
+        }
     }
 
     /// Finds one of the promised pages for `bytes`.
@@ -221,10 +234,10 @@ impl<'a> Batch<'a> {
     }
 
     async fn seal(&mut self, taken: &[Run]) -> Result<(), Full> {
-        let length = self.records.len();
+        let (length, kept_back) = (self.records.len(), if self.buries { 0 } else { LOG_BYTES_FOR_REMOVALS });
         loop {
             self.allocator.seal(&mut self.records, taken, &self.freed).await;
-            if self.shared.log.make_room(self.records.len()).await.is_ok() {
+            if self.shared.log.make_room(self.records.len() + kept_back).await.is_ok() {
                 return Ok(());
             }
             // Without the log nothing can be freed, so it comes before the pages that are kept back.

@@ -179,7 +179,11 @@ impl Log {
         }
         self.reserved_end.set(self.end.get());
         self.sync().await;
-        self.top_up().await;
+        // Cutting off the end gave back the headroom. On a full drive, take as much of it as is left.
+        let mut pages = HEADROOM;
+        while pages > 0 && self.make_room((pages * PAYLOAD) as usize).await.is_err() {
+            pages /= 2;
+        }
         Ok(())
     }
 

@@ -62,6 +62,7 @@ impl Batch<'_> {
                 }
                 self.free_base(state.and_then(|state| state.base));
                 Record::Removed(object).append_to(&mut self.records);
+                self.buries = true;
                 self.breath.spend(2_000 + 10 * map.len()).await;
             }
             if self.weight() >= limit {

@@ -115,6 +115,7 @@ impl Worker {
         self.known.borrow_mut()[slot as usize].maybe.push(Some(copy.clone()));
         self.known.borrow_mut()[slot as usize].history.push(copy.clone());
         let freed = self.store.retain(object(slot), as_of, &pins).await;
+        let free_bytes = self.store.usage().free_bytes;
         let found = observe(&self.store, object(slot)).await;
         let known = &mut self.known.borrow_mut()[slot as usize];
         known.maybe.pop();
@@ -123,7 +124,7 @@ impl Worker {
             known.now = found;
         } else {
             assert_eq!((freed, &found), (Ok(0), &known.now), "only a full drive may refuse a retain");
-            assert_eq!(self.store.usage().free_bytes, 0);
+            assert_eq!(free_bytes, 0);
         }
     }
 
@@ -267,10 +268,11 @@ fn wreck(rig: &Rig, random: &Random) {
     rig.drive.write_file(name, bytes);
 }
 
-/// `KELPIE_SEEDS` asks for more.
+/// `KELPIE_SEEDS=FROM..TO` asks for others.
 fn survives(trouble: Trouble) {
-    let seeds = std::env::var("KELPIE_SEEDS").map_or(24, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    let seeds = std::env::var("KELPIE_SEEDS").unwrap_or("0..24".into());
+    let (from, to) = seeds.split_once("..").unwrap_or(("0", &seeds));
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
         println!("seed {seed}");
         run(seed, trouble).unwrap();
     }

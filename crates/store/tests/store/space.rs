@@ -78,3 +78,22 @@ fn the_log_moves_on_to_new_files() {
     }
     rig.assert_empties();
 }
+
+#[test]
+fn removals_work_after_even_the_reserve_has_run_out() {
+    let mut rig = Rig::new(0);
+    rig.merge(write(object(0), 0..1024, 1, 0)).unwrap();
+    rig.rest();
+    rig.drive.set_capacity(rig.drive.used_space());
+    // New copies without blocks take nothing but the log, and leave nothing for a pass to drop.
+    let fits = |first: u32| {
+        let changes = (first..first + 100).map(|slot| write(object(slot), [], 1, 0)).collect();
+        rig.run(rig.store.merge(changes, Space::Reserve)).is_ok()
+    };
+    assert!((1..1_000_000).step_by(100).any(|first| !fits(first)));
+    rig.store.remove(object(0));
+    rig.rest();
+    rig.power_cycle();
+    assert_eq!(rig.store.info(object(0)), None);
+    assert!(rig.store.usage().used_bytes < 2 * MIB);
+}
