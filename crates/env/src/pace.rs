@@ -21,7 +21,12 @@ impl Pacer {
 
     /// Charges for `amount` at `per_second`, and says when the next work may start.
     pub fn charge(&self, amount: u64, per_second: u64) -> Instant {
-        let earliest = Instant(self.rt.now().0.saturating_sub(self.burst.as_nanos() as u64));
+        self.charge_with_burst(amount, per_second, self.burst)
+    }
+
+    /// The same, for a burst that can change.
+    pub fn charge_with_burst(&self, amount: u64, per_second: u64, burst: Duration) -> Instant {
+        let earliest = Instant(self.rt.now().0.saturating_sub(burst.as_nanos() as u64));
         let cost = Duration::from_secs_f64(amount as f64 / per_second.max(1) as f64);
         self.paid_until.set(self.paid_until.get().max(earliest) + cost);
         self.paid_until.get()

@@ -47,6 +47,7 @@ pub(crate) struct Table {
     tickets: Vec<Ticket>,
     racks: usize,
     equal_weights: bool,
+    all_up: bool,
 }
 
 type Picked<'a> = SmallVec<[&'a Candidate; 8]>;
@@ -81,7 +82,8 @@ impl Table {
             })
             .collect();
         let equal_weights = candidates.windows(2).all(|pair| pair[0].weight == pair[1].weight);
-        Self { candidates, tickets, racks: racks.len(), equal_weights }
+        let all_up = candidates.iter().all(|candidate| candidate.up);
+        Self { candidates, tickets, racks: racks.len(), equal_weights, all_up }
     }
 
     /// Higher is better.
@@ -165,6 +167,11 @@ impl View {
             }
         }
         keepers
+    }
+
+    /// Whether no node is down, so that homes and holders are the same.
+    pub fn all_up(&self) -> bool {
+        self.table.all_up
     }
 
     pub fn same_host(&self, a: NodeId, b: NodeId) -> bool {

@@ -131,8 +131,6 @@ pub enum Refusal {
     WouldShrink { size: u64 },
     #[error("the offset is past the end of the disk, which is {size} bytes")]
     PastTheEnd { size: u64 },
-    #[error("clones can be {limit} deep at most; flatten the parent and take a new snapshot")]
-    TooDeep { limit: u32 },
     #[error(
         "another command changed the same thing meanwhile; look again, and repeat this one if still wanted"
     )]

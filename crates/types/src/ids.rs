@@ -67,6 +67,17 @@ impl Position {
     }
 }
 
+impl Slot {
+    /// Where the numbers of inode pages begin.
+    pub const FIRST_PAGE: Self = Self(1 << 31);
+    /// The list of an inode's pages.
+    pub const ROOT: Self = Self(u32::MAX);
+
+    pub fn is_inode(self) -> bool {
+        self >= Self::FIRST_PAGE
+    }
+}
+
 impl From<DiskId> for LogId {
     fn from(disk: DiskId) -> Self {
         Self(disk.0)

@@ -5,11 +5,13 @@ pub mod codec;
 mod coverage;
 mod ids;
 mod mask;
+mod recent;
 
 pub use block::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, OBJECT_SIZE, Pin, crc32c};
 pub use coverage::Coverage;
 pub use ids::{ClusterId, DiskId, Life, LogId, NodeId, ObjectId, Partition, Position, Slot};
 pub use mask::BlockMask;
+pub use recent::{Novelty, Recent};
 
 /// A hash map with a fixed hasher, so that iteration order repeats when a simulation is replayed.
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;

@@ -1,0 +1,89 @@
+//! The beginning and the end of a log.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_types::{COPIES, LogId};
+
+use crate::messages::{Authority, Brief, Dismiss, Install};
+use crate::record::{Mark, MarkHead};
+use crate::roster::{Roster, Stamp};
+use crate::{Logs, PATIENCE, Unavailable};
+
+/// Once three keepers have answered, how much longer the other two are waited for.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
+
+impl Logs {
+    /// Creates a log with no records and the given state.
+    ///
+    /// This must be called at most once for an id, even after a failure: two tries could seat two
+    /// sets of keepers that know nothing of each other.
+    pub async fn create(&self, log: LogId, state: Bytes) -> Result<(), Unavailable> {
+        let (peers, generation) = (self.peers(), self.next_generation());
+        let nodes = peers.view().keepers(log.partition());
+        let installs = nodes.iter().map(|&node| {
+            peers.call(node, Install { log, stamp: Stamp { generation, serial: 0 } }, 3 * PATIENCE)
+        });
+        let mut seats = self.gather(installs).await?;
+        seats.sort();
+        let roster = Roster { stamp: Stamp { generation, serial: 1 }, seats, next: None, provisional: false };
+        let mark = Mark { head: MarkHead::default(), state };
+        let briefs = roster.seats.iter().map(|&seat| {
+            let authority = Authority { log, generation, seat };
+            peers.call(
+                seat.node,
+                Brief { authority, roster: roster.clone(), mark: Some(mark.clone()) },
+                3 * PATIENCE,
+            )
+        });
+        self.gather(briefs).await.map(drop)
+    }
+
+    /// At least three successes, and those that come soon after.
+    async fn gather<T, A, B>(
+        &self,
+        calls: impl Iterator<Item = impl Future<Output = Result<Result<T, A>, B>>>,
+    ) -> Result<Vec<T>, Unavailable> {
+        let mut calls: FuturesUnordered<_> = calls.collect();
+        let mut successes = Vec::new();
+        while successes.len() < COPIES {
+            successes.extend(calls.next().await.ok_or(Unavailable)?.ok().and_then(Result::ok));
+        }
+        let deadline = self.rt().now() + STRAGGLER_WAIT;
+        while let Ok(Some(reply)) = self.rt().deadline(deadline, calls.next()).await {
+            successes.extend(reply.ok().and_then(Result::ok));
+        }
+        Ok(successes)
+    }
+
+    /// Tells the likely keepers that the catalog has a tombstone for the log. Any that miss this
+    /// find it out for themselves.
+    pub async fn destroy(&self, log: LogId) {
+        let mut nodes = self.0.keeper_hints.borrow_mut().remove(&log).unwrap_or_default();
+        nodes.extend(self.peers().view().keepers(log.partition()));
+        nodes.sort();
+        nodes.dedup();
+        self.dismiss(&nodes, Dismiss::Destroy(log)).await;
+    }
+
+    /// Sends now; the future waits a short while for the answers.
+    pub(crate) fn dismiss(
+        &self,
+        nodes: &[kelpie_types::NodeId],
+        dismiss: Dismiss,
+    ) -> impl Future<Output = ()> + use<> {
+        let calls: Vec<_> =
+            nodes.iter().map(|&node| self.peers().call(node, dismiss.clone(), PATIENCE)).collect();
+        let (all, rt) = (futures::future::join_all(calls), self.rt().clone());
+        let (finished, done) = futures::channel::oneshot::channel();
+        rt.spawn(async move {
+            all.await;
+            let _ = finished.send(());
+        });
+        async move {
+            let _ = rt.timeout(STRAGGLER_WAIT, done).await;
+        }
+    }
+}

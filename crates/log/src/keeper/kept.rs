@@ -1,0 +1,178 @@
+//! One log on one keeper, and its layout in the shared file.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kelpie_env::Instant;
+use kelpie_types::{LogId, NodeId, Position, codec};
+use kelpie_wal::{Key, Wal};
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
+use crate::roster::{Roster, Stamp};
+
+/// Where the duty and the mark are filed: no record can have these positions.
+const DUTY: Position = Position::ZERO;
+pub(super) const MARK: Position = Position(u64::MAX);
+const LAST_RECORD: Position = Position(u64::MAX - 1);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Duty {
+    /// Absent once retired.
+    pub tenure: Option<u64>,
+    pub promised: Generation,
+    pub roster: Option<Roster>,
+    /// It was invited under this roster, so only a later one can send it away.
+    pub invited: Option<Stamp>,
+}
+
+/// A record less its body, which stays in the file.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Stub {
+    pub author: Generation,
+    pub accepted: Generation,
+    pub kind: RecordKind,
+    pub head: Bytes,
+    pub weight: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Grant {
+    pub generation: Generation,
+    pub holder: NodeId,
+    pub until: Instant,
+}
+
+pub(super) struct Kept {
+    pub log: LogId,
+    pub duty: Duty,
+    pub mark: Option<MarkHead>,
+    pub records: BTreeMap<Position, Stub>,
+    /// The latest lease given in this life.
+    pub grant: Option<Grant>,
+    /// A generation that has given its lease up. Its renewals may still be on their way.
+    pub released: Generation,
+    /// It was loaded from the file, so an earlier life may have given a lease.
+    pub inherited: bool,
+    /// Since when it has needed a writer and had none.
+    pub orphaned_since: Option<Instant>,
+}
+
+impl Kept {
+    pub fn new(log: LogId) -> Self {
+        Self {
+            log,
+            duty: Duty::default(),
+            mark: None,
+            records: BTreeMap::new(),
+            grant: None,
+            released: Generation::default(),
+            inherited: false,
+            orphaned_since: None,
+        }
+    }
+
+    pub fn key(&self, position: Position) -> Key {
+        Key { log: self.log, position }
+    }
+
+    pub fn begin_tenure(&mut self, tenure: u64) -> u64 {
+        *self.duty.tenure.insert(tenure)
+    }
+
+    pub fn save_duty(&self, wal: &Wal) {
+        wal.put(self.key(DUTY), codec::encode(&self.duty), Bytes::new());
+    }
+
+    pub fn promise(&mut self, wal: &Wal, generation: Generation) {
+        if generation > self.duty.promised {
+            self.duty.promised = generation;
+            self.save_duty(wal);
+        }
+    }
+
+    pub fn accept(&mut self, wal: &Wal, record: Record, accepted: Generation) {
+        let floor = self.mark.map_or(Position::ZERO, |mark| mark.through);
+        if record.position <= floor || record.position > LAST_RECORD {
+            return;
+        }
+        let weight = record.weight() as u32;
+        let stub =
+            Stub { author: record.author, accepted, kind: record.kind, head: record.payload.head, weight };
+        wal.put(self.key(record.position), codec::encode(&stub), record.payload.body);
+        self.records.insert(record.position, stub);
+    }
+
+    pub fn set_mark(&mut self, wal: &Wal, mark: Mark) {
+        let head = mark.head;
+        if head.through > LAST_RECORD || self.mark.is_some_and(|mine| mine.through >= head.through) {
+            return;
+        }
+        wal.put(self.key(MARK), codec::encode(&head), mark.state);
+        self.mark = Some(head);
+        let rest = self.records.split_off(&head.through.next());
+        if !std::mem::replace(&mut self.records, rest).is_empty() {
+            wal.remove(self.log, DUTY.next()..=head.through);
+        }
+        // What an older author left beyond the mark can never join the log.
+        self.records.retain(|&position, stub| {
+            let dead = stub.author < head.author;
+            if dead {
+                wal.remove(self.log, position..=position);
+            }
+            !dead
+        });
+    }
+
+    pub fn retire(&mut self, wal: &Wal, roster: Roster) {
+        self.duty.tenure = None;
+        self.duty.roster = Some(roster);
+        self.save_duty(wal);
+        self.mark = None;
+        self.records.clear();
+        wal.remove(self.log, DUTY.next()..=MARK);
+    }
+
+    /// Drops something that turned out unreadable. A keeper that has lost part of a log is a new seat.
+    pub fn lose(&mut self, wal: &Wal, position: Position, new_tenure: u64) {
+        if self.duty.tenure.is_some() {
+            self.begin_tenure(new_tenure);
+            self.save_duty(wal);
+        }
+        if position == MARK {
+            self.mark = None;
+        }
+        self.records.remove(&position);
+        wal.remove(self.log, position..=position);
+    }
+}
+
+/// Rebuilds the logs from the file's entries. Also says whether they all made sense.
+pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Kept>, bool) {
+    let mut logs = BTreeMap::new();
+    let mut intact = true;
+    for (key, head) in entries {
+        let kept = logs.entry(key.log).or_insert_with(|| Kept { inherited: true, ..Kept::new(key.log) });
+        let loaded = match key.position {
+            DUTY => codec::decode(&head).map(|duty| kept.duty = duty),
+            MARK => codec::decode(&head).map(|mark| kept.mark = Some(mark)),
+            position => codec::decode(&head).map(|stub| drop(kept.records.insert(position, stub))),
+        };
+        intact &= loaded.is_ok();
+    }
+    // A crash can come between storing a mark or a retirement and dropping what it makes needless.
+    for kept in logs.values_mut() {
+        if let (None, Some(roster)) = (kept.duty.tenure, kept.duty.roster.clone()) {
+            if kept.mark.is_some() || !kept.records.is_empty() {
+                kept.retire(wal, roster);
+            }
+        } else if let Some(mark) = kept.mark {
+            let needless =
+                |position: &Position, stub: &mut Stub| *position <= mark.through || stub.author < mark.author;
+            for (position, _) in kept.records.extract_if(.., needless) {
+                wal.remove(kept.log, position..=position);
+            }
+        }
+    }
+    (logs, intact)
+}

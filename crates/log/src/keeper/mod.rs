@@ -1,0 +1,92 @@
+//! The acceptor: one node's share of all the logs that it keeps.
+
+mod acceptor;
+mod kept;
+mod orphans;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::Instant;
+use kelpie_epoch::Identity;
+use kelpie_peers::Peers;
+use kelpie_types::{LogId, Position};
+use kelpie_wal::{Recovered, Wal};
+use kept::Kept;
+pub use orphans::KeeperReport;
+
+use crate::record::{Mark, MarkHead};
+use crate::roster::{Roster, Seat, Stamp};
+
+pub struct Keeper {
+    peers: Peers,
+    identity: Identity,
+    wal: Wal,
+    started: Instant,
+    logs: RefCell<BTreeMap<LogId, Kept>>,
+    /// Logs that may need a writer's attention. All others were in order under `examined_epoch`.
+    to_examine: RefCell<BTreeSet<LogId>>,
+    examined_epoch: Cell<u64>,
+}
+
+impl Keeper {
+    /// Loads what the file held, and starts answering.
+    pub fn start(peers: Peers, mut identity: Identity, wal: Wal, recovered: Recovered) -> Rc<Self> {
+        let (logs, intact) = kept::load(&wal, recovered.entries);
+        if recovered.damaged || !intact {
+            tracing::warn!("the keeper's file is damaged; its logs will be restored from other keepers");
+            identity.lineage.clear();
+        }
+        let keeper = Rc::new(Self {
+            started: peers.rt().now(),
+            peers: peers.clone(),
+            identity,
+            wal,
+            to_examine: RefCell::new(logs.keys().copied().collect()),
+            logs: RefCell::new(logs),
+            examined_epoch: Cell::new(0),
+        });
+        peers.serve(&keeper, Self::ask);
+        peers.serve(&keeper, Self::install);
+        peers.serve(&keeper, Self::brief);
+        peers.serve(&keeper, Self::append);
+        peers.serve(&keeper, Self::renew);
+        peers.serve(&keeper, Self::recall);
+        peers.serve(&keeper, Self::read_mark);
+        peers.serve(&keeper, Self::dismiss);
+        keeper
+    }
+
+    /// Creates logs with this node as their only keeper, for a cluster that has no other node yet.
+    /// They can commit nothing until a writer has moved them onto three hosts.
+    pub async fn found(&self, logs: impl IntoIterator<Item = (LogId, Bytes)>) {
+        for (log, state) in logs {
+            let mut kept = Kept::new(log);
+            let seat = self.seat(kept.begin_tenure(self.peers.rt().random()));
+            kept.duty.roster =
+                Some(Roster { stamp: Stamp::default(), seats: vec![seat], next: None, provisional: false });
+            kept.save_duty(&self.wal);
+            kept.set_mark(&self.wal, Mark { head: MarkHead { chores: true, ..MarkHead::default() }, state });
+            self.logs.borrow_mut().insert(log, kept);
+            self.touch(log);
+        }
+        self.wal.sync().await;
+    }
+
+    /// Drops every trace of a log. The caller has seen the catalog's tombstone for it.
+    pub fn destroy(&self, log: LogId) {
+        if self.logs.borrow_mut().remove(&log).is_some() {
+            self.wal.remove(log, Position::ZERO..=Position(u64::MAX));
+        }
+    }
+
+    fn seat(&self, tenure: u64) -> Seat {
+        Seat { node: self.identity.node, life: self.identity.life, tenure }
+    }
+
+    fn touch(&self, log: LogId) {
+        self.to_examine.borrow_mut().insert(log);
+    }
+}

@@ -1,0 +1,152 @@
+//! Noticing logs that need a writer and have none.
+
+use std::time::Duration;
+
+use kelpie_epoch::View;
+use kelpie_types::{COPIES, LogId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::Keeper;
+use super::kept::Kept;
+use crate::Logs;
+use crate::messages::Lease;
+
+/// After a writer vanishes, its client gets this long to reconnect before a keeper steps in.
+const GRACE: Duration = Duration::from_secs(3);
+/// Each keeper waits this much longer than the one before it, so that they don't all step in.
+const STAGGER: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KeeperReport {
+    pub logs: u64,
+    pub bytes: u64,
+    /// Logs whose keepers aren't the right ones or aren't all trusted, or whose tail has no writer.
+    pub unsettled: u64,
+    /// Some of the logs that lack a majority of their keepers.
+    pub stranded: Vec<LogId>,
+}
+
+#[derive(PartialEq)]
+enum Need {
+    None,
+    /// In order, as long as it has a writer.
+    Writer,
+    /// Safe, but its state calls for work.
+    Chores,
+    Move,
+}
+
+impl Keeper {
+    fn need(&self, kept: &Kept, view: &View) -> Need {
+        let Some(tenure) = kept.duty.tenure else {
+            // Without its duty, what is left of a log can only be dropped or installed anew.
+            return if kept.duty.roster.is_some() { Need::None } else { Need::Move };
+        };
+        match (&kept.duty.roster, kept.mark) {
+            (Some(roster), Some(mark))
+                if roster.seats.contains(&self.seat(tenure)) && roster.fits(kept.log, view) =>
+            {
+                match (kept.records.is_empty(), mark.chores) {
+                    (false, _) => Need::Writer,
+                    (true, true) => Need::Chores,
+                    (true, false) => Need::None,
+                }
+            }
+            _ => Need::Move,
+        }
+    }
+
+    /// Calls `visit` for each log that has a need, and forgets about the others until they change.
+    fn examine(&self, view: &View, mut visit: impl FnMut(&mut Kept, Need)) {
+        let (mut logs, mut to_examine) = (self.logs.borrow_mut(), self.to_examine.borrow_mut());
+        if self.examined_epoch.replace(view.number) != view.number {
+            to_examine.extend(logs.keys());
+        }
+        to_examine.retain(|log| {
+            let Some(kept) = logs.get_mut(log) else { return false };
+            let need = self.need(kept, view);
+            let needy = need != Need::None;
+            if needy {
+                visit(kept, need);
+            } else {
+                kept.orphaned_since = None;
+            }
+            needy
+        });
+    }
+
+    /// The logs whose turn it is for this node to adopt.
+    pub fn orphans(&self) -> Vec<LogId> {
+        let (view, now) = (self.peers.view(), self.peers.rt().now());
+        let mut orphans = Vec::new();
+        self.examine(&view, |kept, _| {
+            if matches!(self.lease(kept, None), Lease::HeldBy(_)) {
+                kept.orphaned_since = None;
+                return;
+            }
+            let since = *kept.orphaned_since.get_or_insert(now);
+            let up = view.first_up(kept.log.partition(), COPIES);
+            let rank = up.iter().position(|&node| node == self.identity.node).unwrap_or(COPIES);
+            let grace_over = kept.grant.is_none_or(|grant| now > grant.until + GRACE);
+            if up.len() == COPIES && grace_over && now - since >= STAGGER * rank as u32 {
+                orphans.push(kept.log);
+            }
+        });
+        orphans
+    }
+
+    /// Whether a log that [`orphans`](Self::orphans) gave still is one.
+    pub fn is_orphan(&self, log: LogId) -> bool {
+        self.logs.borrow().get(&log).is_some_and(|kept| {
+            self.need(kept, &self.peers.view()) != Need::None
+                && !matches!(self.lease(kept, None), Lease::HeldBy(_))
+        })
+    }
+
+    /// The first disk's log after `previous`, in a circle.
+    pub fn disk_log_after(&self, previous: LogId) -> Option<LogId> {
+        let logs = self.logs.borrow();
+        let later = logs.range(LogId(previous.0.saturating_add(1))..).map(|(log, _)| log);
+        later.chain(logs.keys()).copied().find(|log| log.disk().is_some())
+    }
+
+    /// Retires from a log that has moved on without this node, and says whether it now has no part in it.
+    pub async fn retire_if_left_out(&self, logs: &Logs, log: LogId) -> bool {
+        let is_retired = || {
+            let kept = self.logs.borrow();
+            kept.get(&log).is_none_or(|kept| kept.duty.tenure.is_none() && kept.duty.roster.is_some())
+        };
+        if !is_retired()
+            && let Some(roster) = logs.standing_roster(log).await
+        {
+            self.retire(log, roster);
+        }
+        is_retired()
+    }
+
+    /// Nodes in `absent` are taken to be down.
+    pub fn report(&self, absent: &[NodeId]) -> KeeperReport {
+        let view = self.peers.view();
+        let mut report = KeeperReport { bytes: self.wal.live_bytes(), ..KeeperReport::default() };
+        self.examine(&view, |kept, need| {
+            let has_writer = matches!(self.lease(kept, None), Lease::HeldBy(_));
+            report.unsettled += u64::from(need == Need::Move || (need == Need::Writer && !has_writer));
+        });
+        report.logs = self.logs.borrow().values().filter(|kept| kept.duty.tenure.is_some()).count() as u64;
+        report.stranded = self.stranded(absent);
+        report.stranded.truncate(1000);
+        report
+    }
+
+    /// The logs kept here that no takeover can reach a majority of.
+    pub fn stranded(&self, absent: &[NodeId]) -> Vec<LogId> {
+        let view = self.peers.view();
+        let is_stranded = |kept: &&Kept| {
+            let roster = kept.duty.roster.as_ref().filter(|_| kept.duty.tenure.is_some());
+            roster.is_some_and(|roster| {
+                !roster.has_majority(|seat| view.is_up(seat.node) && !absent.contains(&seat.node))
+            })
+        };
+        self.logs.borrow().values().filter(is_stranded).map(|kept| kept.log).collect()
+    }
+}

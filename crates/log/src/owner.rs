@@ -1,0 +1,123 @@
+//! Reaching whoever writes a log, without disturbing it.
+
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_epoch::Nodes;
+use kelpie_peers::{Call, CallError};
+use kelpie_types::{LogId, NodeId};
+
+use crate::messages::ReadMark;
+use crate::poll::{Trust, Verdict};
+use crate::record::Mark;
+use crate::{Logs, PATIENCE, Unavailable, remember};
+
+/// An owner that answers nothing for this long may be dead, and the keepers are asked again.
+const OWNER_SILENCE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ownership {
+    Leased(NodeId),
+    /// Nobody has it. This keeper answered, and would be a good choice.
+    Free(NodeId),
+    /// No node that answered knows of the log.
+    Unknown,
+}
+
+/// No owner gave an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unanswered {
+    /// One may have acted on the request all the same.
+    pub maybe_done: bool,
+}
+
+impl Logs {
+    pub async fn ownership(&self, log: LogId) -> Ownership {
+        let answers = self.poll(log, None).await;
+        let Some(roster) = &answers.roster else { return Ownership::Unknown };
+        if let Some((holder, _)) =
+            answers.lease_holder().filter(|_| self.verdict(&answers) == Verdict::TooFew)
+        {
+            return Ownership::Leased(holder);
+        }
+        let willing = roster.all_seats().find(|&seat| answers.trust(seat) != Trust::Silent);
+        Ownership::Free(willing.map_or(self.peers().me(), |seat| seat.node))
+    }
+
+    /// Calls the log's writer, or a keeper that can become it. A reply of `None` means "not me".
+    ///
+    /// Gives up at `deadline`, or at once if the log can't be found.
+    pub async fn call_owner<T, C: Call<Reply = Option<T>> + Clone>(
+        &self,
+        log: LogId,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<T, Unanswered> {
+        let mut unanswered = Unanswered { maybe_done: false };
+        let mut unreachable = None;
+        let mut pause = Duration::from_millis(4);
+        while self.rt().now() < deadline {
+            let hint = self.0.owner_hints.borrow().get(&log).copied();
+            let owner = match hint {
+                Some(node) => node,
+                None => match self.ownership(log).await {
+                    Ownership::Leased(node) | Ownership::Free(node) => node,
+                    Ownership::Unknown => break,
+                },
+            };
+            let around = unreachable.take() == Some(owner);
+            match self.call_one(owner, request.clone(), deadline, around).await {
+                Ok(Some(reply)) => {
+                    remember(&self.0.owner_hints, log, owner);
+                    return Ok(reply);
+                }
+                // An owner that is deposed halfway says "not me" too.
+                Ok(None) => {}
+                Err(_) if around => {}
+                Err(_) => unreachable = Some(owner),
+            }
+            unanswered.maybe_done = true;
+            self.0.owner_hints.borrow_mut().remove(&log);
+            if hint.is_none() {
+                self.rt().sleep(self.rt().jitter(pause)).await;
+                pause = (pause * 2).min(Duration::from_millis(100));
+            }
+        }
+        Err(unanswered)
+    }
+
+    async fn call_one<C: Call>(
+        &self,
+        node: NodeId,
+        request: C,
+        deadline: Instant,
+        around: bool,
+    ) -> Result<C::Reply, CallError> {
+        let patience = deadline - self.rt().now();
+        if around {
+            self.peers().call_around(node, request, patience.min(OWNER_SILENCE)).await
+        } else {
+            self.peers().call_while_alive(node, request, patience, OWNER_SILENCE).await
+        }
+    }
+
+    /// The nodes that keep the log at present.
+    pub async fn keepers(&self, log: LogId) -> Result<Nodes, Unavailable> {
+        self.poll(log, None).await.roster.map(|roster| roster.nodes()).ok_or(Unavailable)
+    }
+
+    /// Some committed checkpoint of the log, most likely the newest.
+    pub async fn read_mark(&self, log: LogId) -> Result<Mark, Unavailable> {
+        let mut nodes = self.peers().view().keepers(log.partition());
+        nodes.retain(|node| self.peers().silence(*node) < PATIENCE);
+        // From a random one, so that a keeper with an old mark can't hold things up for ever.
+        let start = self.rt().random() as usize % nodes.len().max(1);
+        nodes.rotate_left(start);
+        for node in nodes {
+            if let Ok(Some(mark)) = self.peers().call(node, ReadMark(log), PATIENCE).await {
+                return Ok(mark);
+            }
+        }
+        Err(Unavailable)
+    }
+}

@@ -1,0 +1,152 @@
+//! The writer's view of its keepers, and what counts as enough of them.
+
+use kelpie_env::Instant;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_epoch::View;
+use kelpie_types::{COPIES, NodeId, Position};
+use smallvec::SmallVec;
+
+use crate::roster::{Roster, Seat, Stamp, is_majority};
+
+/// A set of members, one bit each.
+pub(super) type Bits = u32;
+
+pub(super) struct Member {
+    pub seat: Seat,
+    /// Members on one host share this.
+    host: NodeId,
+    /// It has restarted or lost the log, and will never answer as this seat again.
+    pub gone: bool,
+    /// The epoch says that it isn't up. It is asked only when the others won't do.
+    pub down: bool,
+    /// The newest roster and mark that it has stored for this generation.
+    pub stamp: Option<Stamp>,
+    pub mark: Option<Position>,
+    pub being_briefed: bool,
+    pub being_renewed: bool,
+    /// It has just failed, and is left alone until then.
+    pub resting_until: Instant,
+    /// When the newest renewal that it answered was sent, and the newest that extended the lease.
+    pub heard_at: Option<Instant>,
+    pub leased_at: Option<Instant>,
+}
+
+impl Member {
+    pub fn is_usable(&self) -> bool {
+        !self.gone && !self.down
+    }
+}
+
+/// A member keeps its bit for as long as it is in the roster.
+#[derive(Default)]
+pub(super) struct Members(Vec<Option<Member>>);
+
+impl Members {
+    pub fn iter(&self) -> impl Iterator<Item = (Bits, &Member)> {
+        self.0.iter().enumerate().filter_map(|(index, member)| Some((1 << index, member.as_ref()?)))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Bits, &mut Member)> {
+        self.0.iter_mut().enumerate().filter_map(|(index, member)| Some((1 << index, member.as_mut()?)))
+    }
+
+    pub fn find(&mut self, seat: Seat) -> Option<(Bits, &mut Member)> {
+        self.iter_mut().find(|(_, member)| member.seat == seat)
+    }
+
+    pub fn those(&self, test: impl Fn(&Member) -> bool) -> Bits {
+        self.iter().filter(|(_, member)| test(member)).map(|(bit, _)| bit).sum()
+    }
+
+    pub fn bit(&self, seat: Seat) -> Bits {
+        self.those(|member| member.seat == seat)
+    }
+
+    pub fn bits(&self, seats: &[Seat]) -> Bits {
+        self.those(|member| seats.contains(&member.seat))
+    }
+
+    pub fn briefed_on(&self, stamp: Stamp) -> Bits {
+        self.those(|member| !member.gone && member.stamp >= Some(stamp))
+    }
+
+    pub fn with_mark(&self, through: Position) -> Bits {
+        self.those(|member| !member.gone && member.mark >= Some(through))
+    }
+
+    /// Adds the roster's seats that aren't members yet.
+    pub fn seat_all(&mut self, roster: &Roster, view: &View) {
+        for seat in roster.all_seats() {
+            if self.bit(seat) != 0 {
+                continue;
+            }
+            let neighbour = self.iter().find(|(_, other)| view.same_host(other.seat.node, seat.node));
+            let member = Member {
+                seat,
+                host: neighbour.map_or(seat.node, |(_, other)| other.host),
+                gone: false,
+                down: !view.is_up(seat.node),
+                stamp: None,
+                mark: None,
+                being_briefed: false,
+                being_renewed: false,
+                resting_until: Instant::default(),
+                heard_at: None,
+                leased_at: None,
+            };
+            match self.0.iter_mut().find(|slot| slot.is_none()) {
+                Some(free) => *free = Some(member),
+                None => self.0.push(Some(member)),
+            }
+        }
+    }
+
+    pub fn unseat(&mut self, leavers: Bits) {
+        for (index, slot) in self.0.iter_mut().enumerate() {
+            slot.take_if(|_| leavers >> index & 1 == 1);
+        }
+    }
+
+    pub fn quorum_of(&self, roster: &Roster) -> Quorum {
+        Quorum { sets: roster.sets().map(|set| self.bits(set)).collect(), alone: None }
+    }
+
+    pub fn hosts(&self, among: Bits) -> usize {
+        let mut hosts: SmallVec<[NodeId; 16]> = SmallVec::new();
+        for (bit, member) in self.iter() {
+            if bit & among != 0 && !hosts.contains(&member.host) {
+                hosts.push(member.host);
+            }
+        }
+        hosts.len()
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Quorum {
+    sets: SmallVec<[Bits; 2]>,
+    /// Near the end of a move: the set that will be left, which must be enough by itself.
+    pub alone: Option<Bits>,
+}
+
+impl Quorum {
+    pub fn has_majority(&self, have: Bits) -> bool {
+        self.sets
+            .iter()
+            .all(|&set| is_majority((set & have).count_ones() as usize, set.count_ones() as usize))
+    }
+
+    /// How many more members it would take, at least.
+    pub fn shortfall(&self, have: Bits, members: &Members) -> usize {
+        let slack = usize::from(broken(Rule::CommitOnTwo));
+        let votes = self.sets.iter().map(|&set| {
+            (set.count_ones() as usize / 2 + 1).saturating_sub((set & have).count_ones() as usize + slack)
+        });
+        let hosts = members.hosts(have & self.alone.unwrap_or(Bits::MAX));
+        votes.sum::<usize>() + COPIES.saturating_sub(hosts + slack)
+    }
+
+    pub fn is_met(&self, have: Bits, members: &Members) -> bool {
+        self.shortfall(have, members) == 0
+    }
+}

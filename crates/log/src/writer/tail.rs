@@ -1,0 +1,115 @@
+//! The records after the mark, and which keepers have each.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use kelpie_env::Instant;
+use kelpie_types::Position;
+
+use super::members::Bits;
+use crate::record::Record;
+
+pub(super) struct Entry {
+    pub record: Record,
+    /// Members that have it durably.
+    pub held: Bits,
+    /// Members that it is on its way to.
+    pub sent: Bits,
+    pub sent_at: Instant,
+}
+
+/// Positions run: `base` (trimmed) ≤ `committed` ≤ `dispatched` ≤ `last`.
+#[derive(Default)]
+pub(super) struct Tail {
+    base: Position,
+    committed: Position,
+    dispatched: Position,
+    /// The weight of the records that are dispatched and not committed.
+    in_flight: usize,
+    entries: VecDeque<Entry>,
+}
+
+impl Tail {
+    pub fn after(base: Position) -> Self {
+        Self { base, committed: base, dispatched: base, ..Self::default() }
+    }
+
+    pub fn last(&self) -> Position {
+        Position(self.base.0 + self.entries.len() as u64)
+    }
+
+    pub fn committed(&self) -> Position {
+        self.committed
+    }
+
+    pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.entries.iter().map(|entry| &entry.record)
+    }
+
+    pub fn get(&self, position: Position) -> Option<&Entry> {
+        self.entries.get(position.0.checked_sub(self.base.0 + 1)? as usize)
+    }
+
+    pub fn get_mut(&mut self, position: Position) -> Option<&mut Entry> {
+        self.entries.get_mut(position.0.checked_sub(self.base.0 + 1)? as usize)
+    }
+
+    pub fn push(&mut self, record: Record) {
+        assert_eq!(record.position, self.last().next(), "a log has no gaps");
+        self.entries.push_back(Entry { record, held: 0, sent: 0, sent_at: Instant::default() });
+    }
+
+    pub fn trim(&mut self, through: Position) {
+        assert!(through <= self.committed, "only committed records are trimmed");
+        self.entries.drain(..(through.0 - self.base.0) as usize);
+        self.base = through;
+        if self.entries.is_empty() {
+            self.entries.shrink_to(16);
+        }
+    }
+
+    /// Stops counting on these members for anything.
+    pub fn forget(&mut self, members: Bits) {
+        for entry in &mut self.entries {
+            entry.held &= !members;
+            entry.sent &= !members;
+        }
+    }
+
+    /// Takes the records that haven't been sent yet, as far as `window` allows.
+    pub fn dispatch(&mut self, window: usize) -> RangeInclusive<u64> {
+        let first = self.dispatched.next();
+        while self.in_flight < window
+            && let Some(entry) = self.get(self.dispatched.next())
+        {
+            self.in_flight += entry.record.weight();
+            self.dispatched = self.dispatched.next();
+        }
+        first.0..=self.dispatched.0
+    }
+
+    pub fn has_undispatched(&self) -> bool {
+        self.dispatched < self.last()
+    }
+
+    pub fn uncommitted(&self) -> RangeInclusive<u64> {
+        self.committed.0 + 1..=self.dispatched.0
+    }
+
+    pub fn untrimmed_committed(&self) -> RangeInclusive<u64> {
+        self.base.0 + 1..=self.committed.0
+    }
+
+    /// Commits as far as `is_enough` allows, and says whether that was any distance.
+    pub fn advance(&mut self, is_enough: impl Fn(Bits) -> bool) -> bool {
+        let (before, mut last_enough) = (self.committed, None);
+        while let Some(entry) = self.get(self.committed.next())
+            && (last_enough == Some(entry.held) || is_enough(entry.held))
+        {
+            last_enough = Some(entry.held);
+            self.in_flight -= entry.record.weight();
+            self.committed = self.committed.next();
+        }
+        self.committed > before
+    }
+}

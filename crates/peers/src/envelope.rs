@@ -1,0 +1,95 @@
+//! What surrounds every request and reply.
+
+use bytes::Bytes;
+use kelpie_env::{Lane, Local};
+use kelpie_types::{ClusterId, NodeId, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of every request. Zero belongs to the membership protocol, which has its own envelope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum Kind {
+    Relay = 1,
+    Ping = 2,
+
+    Ask = 10,
+    Install = 11,
+    Brief = 12,
+    Append = 13,
+    Renew = 14,
+    Recall = 15,
+    Dismiss = 16,
+    ReadMark = 17,
+
+    Read = 30,
+    Merge = 31,
+    Free = 32,
+    Doubt = 33,
+    Compare = 34,
+    Offer = 35,
+    Fetch = 36,
+    Export = 37,
+    Resend = 38,
+    Inspect = 39,
+
+    Catalog = 50,
+    Disk = 51,
+    Yield = 52,
+
+    Report = 60,
+    FindLeaks = 61,
+    Salvage = 62,
+}
+
+/// A request, and the type of its reply.
+pub trait Call: Serialize + DeserializeOwned + 'static {
+    const KIND: Kind;
+    type Reply: Serialize + DeserializeOwned + 'static;
+
+    fn lane(&self) -> Lane {
+        Lane::Control
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+impl Call for Ping {
+    const KIND: Kind = Kind::Ping;
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub kind: u8,
+    pub cluster: ClusterId,
+    pub epoch: u64,
+    pub from: NodeId,
+    /// An address can pass to a new identity, which must not answer for the old one.
+    pub to: NodeId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Rejection {
+    WrongNode,
+    Unreadable,
+}
+
+pub(crate) trait Encode {
+    fn encode(&self) -> Bytes;
+}
+
+impl<T: Serialize> Encode for T {
+    fn encode(&self) -> Bytes {
+        codec::encode(self)
+    }
+}
+
+pub(crate) fn reply(epoch: u64, reply: &impl Serialize) -> Bytes {
+    codec::encode(&Ok::<_, Rejection>((epoch, reply)))
+}
+
+pub(crate) fn reject(why: Rejection) -> Local<'static, Bytes> {
+    Box::pin(std::future::ready(codec::encode(&Err::<(), _>(why))))
+}

@@ -1,0 +1,141 @@
+//! The fastest of the three clocks: this node's private opinion of who is late.
+//!
+//! It is shared by all disks on the node, so only the first requests to meet a dead host wait for it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{Instant, Rt};
+use kelpie_types::{Map, NodeId};
+
+use crate::Kind;
+
+/// A node that isn't being called gets another chance: its estimate halves this often.
+const HALF_LIFE: Duration = Duration::from_secs(2);
+/// What a failed call counts as.
+const FAILURE_COST: Duration = Duration::from_millis(200);
+/// Silence is forgotten when nobody has been waiting for this long.
+const SILENCE_MEMORY: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub(crate) struct Promptness(Rc<Inner>);
+
+struct Inner {
+    rt: Rt,
+    nodes: RefCell<Map<NodeId, Node>>,
+    estimates: RefCell<Map<(NodeId, Kind), Estimate>>,
+}
+
+#[derive(Default)]
+struct Node {
+    waiting: u32,
+    /// Since when calls have been waiting or failing, with no answer to any.
+    silent_since: Option<Instant>,
+    last_given_up: Instant,
+}
+
+#[derive(Default)]
+struct Estimate {
+    average: Duration,
+    as_of: Instant,
+    waiting: u32,
+    /// When the calls that are waiting last made progress.
+    stalled_since: Instant,
+}
+
+impl Estimate {
+    fn decayed(&self, now: Instant) -> Duration {
+        let halvings = (now - self.as_of).as_secs() / HALF_LIFE.as_secs();
+        self.average / (1 << halvings.min(16))
+    }
+}
+
+impl Node {
+    fn silence(&self, now: Instant) -> Option<Duration> {
+        let current = self.waiting > 0 || now - self.last_given_up < SILENCE_MEMORY;
+        self.silent_since.filter(|_| current).map(|since| now - since)
+    }
+}
+
+/// One call under way. Dropping it unfinished counts the wait so far against the node.
+pub(crate) struct Timing {
+    promptness: Promptness,
+    key: (NodeId, Kind),
+    began: Instant,
+    answered: Option<bool>,
+}
+
+impl Promptness {
+    pub fn new(rt: Rt) -> Self {
+        Self(Rc::new(Inner { rt, nodes: RefCell::default(), estimates: RefCell::default() }))
+    }
+
+    pub fn begin(&self, node: NodeId, kind: Kind) -> Timing {
+        let now = self.0.rt.now();
+        let mut nodes = self.0.nodes.borrow_mut();
+        let state = nodes.entry(node).or_default();
+        if state.silence(now).is_none() {
+            state.silent_since = Some(now);
+        }
+        state.waiting += 1;
+        let mut estimates = self.0.estimates.borrow_mut();
+        let estimate = estimates.entry((node, kind)).or_default();
+        if estimate.waiting == 0 {
+            estimate.stalled_since = now;
+        }
+        estimate.waiting += 1;
+        Timing { promptness: self.clone(), key: (node, kind), began: now, answered: None }
+    }
+
+    pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
+        let now = self.0.rt.now();
+        let own = self.0.estimates.borrow().get(&(node, kind)).map_or(Duration::ZERO, |estimate| {
+            let stall = if estimate.waiting > 0 { now - estimate.stalled_since } else { Duration::ZERO };
+            estimate.decayed(now).max(stall)
+        });
+        // Some calls take long by nature, so a short silence says nothing about other kinds.
+        let silence = self.silence(node);
+        if silence > FAILURE_COST { own.max(silence) } else { own }
+    }
+
+    pub fn silence(&self, node: NodeId) -> Duration {
+        let now = self.0.rt.now();
+        self.0.nodes.borrow().get(&node).and_then(|node| node.silence(now)).unwrap_or_default()
+    }
+}
+
+impl Timing {
+    pub fn end(mut self, answered: bool) {
+        self.answered = Some(answered);
+    }
+}
+
+impl Drop for Timing {
+    fn drop(&mut self) {
+        let inner = &self.promptness.0;
+        let now = inner.rt.now();
+        let waited = now - self.began;
+        if let Some(node) = inner.nodes.borrow_mut().get_mut(&self.key.0) {
+            node.waiting -= 1;
+            match self.answered {
+                Some(true) => node.silent_since = (node.waiting > 0).then_some(now),
+                Some(false) => node.last_given_up = now,
+                None => {}
+            }
+        }
+        if let Some(estimate) = inner.estimates.borrow_mut().get_mut(&self.key) {
+            estimate.waiting -= 1;
+            let old = estimate.decayed(now);
+            estimate.as_of = now;
+            estimate.average = match self.answered {
+                Some(true) => {
+                    estimate.stalled_since = now;
+                    if old.is_zero() { waited } else { (old * 7 + waited) / 8 }
+                }
+                Some(false) => old.max(waited).max(FAILURE_COST),
+                None => old.max(waited),
+            };
+        }
+    }
+}
