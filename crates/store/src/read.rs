@@ -36,7 +36,7 @@ impl Store {
         self.blocks(object, &entries).await.into_iter().map(data).collect()
     }
 
-    /// The blocks from `from` on, in order of index and position, but for those at positions in `except`.
+    /// The blocks from `from` on, in order of index and position, but for those that `except` accounts for.
     /// It gives at least one, and otherwise stays within `bytes_max`.
     pub async fn export(
         &self,
@@ -48,7 +48,12 @@ impl Store {
         let (info, map) = self.copy(object).await?;
         let (mut entries, mut bytes, mut next) = (Vec::new(), 0, None);
         let rest = &map[map.partition_point(|entry| entry.key() < from)..];
-        for entry in rest.iter().filter(|entry| !except.contains(entry.position)) {
+        for entry in
+            rest.iter().filter(|entry| !except.includes(&Coverage::span(entry.floor, entry.position)))
+        {
+            // The asker has this write, but perhaps not with so low a floor. Damaged loses to what it has.
+            let known = except.contains(entry.position);
+            let entry = &if known { entry.emptied(Kind::Damaged) } else { *entry };
             bytes += BLOCK_OVERHEAD + if entry.kind == Kind::Data { BLOCK_SIZE } else { 0 };
             if bytes > bytes_max && !entries.is_empty() {
                 next = Some(entry.key());

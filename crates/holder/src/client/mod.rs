@@ -1,0 +1,106 @@
+//! Using the cluster's objects from any node.
+
+mod read;
+mod write_back;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use kelpie_epoch::State;
+use kelpie_peers::Peers;
+use kelpie_types::{NodeId, ObjectId, Position};
+pub use read::ReadError;
+use tokio::sync::Semaphore;
+pub use write_back::StoreError;
+
+use crate::messages::{Doubt, Free, Garbage, Inspect};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const SILENCE: Duration = Duration::from_secs(1);
+const FREES_PER_MESSAGE: usize = 128;
+
+#[derive(Clone)]
+pub struct Objects {
+    peers: Peers,
+    /// Bounds, in KiB, the write-back that this node has on the network.
+    outflow: Rc<Semaphore>,
+}
+
+/// What the homes of one object have.
+#[derive(Clone, Debug, Default)]
+pub struct Inspection {
+    /// Homes with an undamaged copy of the version asked for.
+    pub good: usize,
+    /// The others, and what is wrong with each.
+    pub faults: Vec<(NodeId, &'static str)>,
+    pub bytes_read: u64,
+}
+
+impl Objects {
+    pub fn new(peers: Peers) -> Self {
+        Self { peers, outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)) }
+    }
+
+    /// Tells the holders what they can free. Any that miss it find out by their own audits.
+    pub async fn free(&self, garbage: Vec<Garbage>) {
+        let view = self.peers.view();
+        let mut by_node: BTreeMap<NodeId, Vec<Garbage>> = BTreeMap::new();
+        for garbage in garbage {
+            let nodes = match &garbage {
+                Garbage::Blocks { object, .. } => view.holders(object.partition()).into_vec(),
+                Garbage::Disk(_) => {
+                    view.members.iter().filter(|m| m.state == State::Up).map(|m| m.id).collect()
+                }
+            };
+            nodes.into_iter().for_each(|node| by_node.entry(node).or_default().push(garbage.clone()));
+        }
+        let sends = stream::iter(by_node).map(async |(node, garbage)| {
+            for garbage in garbage.chunks(FREES_PER_MESSAGE) {
+                if self.peers.call_while_alive(node, Free(garbage.to_vec()), PATIENCE, SILENCE).await.is_err()
+                {
+                    break;
+                }
+            }
+        });
+        sends.buffer_unordered(32).count().await;
+    }
+
+    /// Has each home read its copy from its drive.
+    pub async fn inspect(&self, object: ObjectId, version: Position) -> Inspection {
+        let homes = self.peers.view().homes(object.partition());
+        let calls = homes.iter().map(|&home| {
+            self.peers.call_while_alive(
+                home,
+                Inspect { objects: vec![object], verify: true },
+                6 * PATIENCE,
+                2 * SILENCE,
+            )
+        });
+        let mut inspection = Inspection::default();
+        for (&home, reply) in homes.iter().zip(join_all(calls).await) {
+            inspection.bytes_read += reply.as_ref().map_or(0, |(_, bytes)| *bytes);
+            match reply.map(|(mut copies, _)| copies.pop().flatten()) {
+                Err(_) => inspection.faults.push((home, "doesn't answer")),
+                Ok(None) => inspection.faults.push((home, "has no copy")),
+                Ok(Some(copy)) if copy.coverage.version() < version => {
+                    inspection.faults.push((home, "is behind"))
+                }
+                Ok(Some(copy)) if copy.damaged => inspection.faults.push((home, "has damaged blocks")),
+                Ok(Some(_)) => inspection.good += 1,
+            }
+        }
+        inspection
+    }
+
+    /// Has the object's holders, and the nodes next in line, make sure that its homes have all they have.
+    pub async fn prompt_recovery(&self, object: ObjectId) {
+        let nodes = self.peers.view().first_up(object.partition(), read::NEAR_NODES);
+        join_all(
+            nodes.into_iter().map(|node| self.peers.call(node, Doubt(vec![object.partition()]), SILENCE)),
+        )
+        .await;
+    }
+}

@@ -1,0 +1,173 @@
+//! Reading by version: one holder, a second as soon as the first is late, and at worst a search.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_epoch::{Nodes, State};
+use kelpie_peers::Kind;
+use kelpie_types::{BlockData, BlockMask, Coverage, NodeId, ObjectId, Position};
+
+use super::{Objects, PATIENCE, SILENCE};
+use crate::messages::{Fetch, Inspect, Read};
+
+/// How far down the placement order a copy is looked for before everybody is asked.
+pub(super) const NEAR_NODES: usize = 8;
+const HEDGE_MIN: Duration = Duration::from_millis(2);
+const HEDGE_MAX: Duration = Duration::from_millis(250);
+/// How long the last holder to be asked is waited for before looking elsewhere.
+const READ_PATIENCE: Duration = Duration::from_secs(3);
+const SEARCH_PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The version has been replaced or freed: the reader's inode is out of date.
+    #[error("that version of the object is gone")]
+    Gone,
+    #[error("no node that answers has that version of the object")]
+    Unavailable,
+}
+
+/// What one read is after.
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    object: ObjectId,
+    version: Position,
+    blocks: &'a BlockMask,
+}
+
+impl Objects {
+    /// The blocks in index order, their checksums verified. One failed call is no proof of anything.
+    pub async fn read(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<Vec<BlockData>, ReadError> {
+        let wanted = Wanted { object, version, blocks };
+        match self.read_hedged(wanted, self.by_promise(object)).await {
+            // Boxed, or every read would carry the search's state around.
+            Err(ReadError::Unavailable) => Box::pin(self.search(wanted)).await,
+            result => result,
+        }
+    }
+
+    /// The holders, the most promising first.
+    fn by_promise(&self, object: ObjectId) -> Nodes {
+        let (view, partition) = (self.peers.view(), object.partition());
+        let mut holders = view.holders(partition);
+        let homes = if view.all_up() { holders.clone() } else { view.homes(partition) };
+        holders.sort_by_cached_key(|&node| {
+            let expected = self.peers.expected(node, Kind::Read);
+            // This node's own copy costs no network, so it has to be clearly slower to be passed over.
+            let cost = if node == self.peers.me() { expected / 4 } else { expected };
+            (!homes.contains(&node), cost)
+        });
+        holders
+    }
+
+    async fn read_hedged(&self, wanted: Wanted<'_>, nodes: Nodes) -> Result<Vec<BlockData>, ReadError> {
+        let rt = self.peers.rt();
+        let mut calls = FuturesUnordered::new();
+        let mut untried = nodes.into_iter();
+        let mut failure = ReadError::Unavailable;
+        loop {
+            let next = untried.next();
+            let mut delay = READ_PATIENCE;
+            if let Some(node) = next {
+                delay = (self.peers.expected(node, Kind::Read) * 4).clamp(HEDGE_MIN, HEDGE_MAX);
+                delay *= 1 + wanted.blocks.len() as u32 / 64;
+                calls.push(self.read_from(node, wanted, false));
+            }
+            match rt.timeout(delay, calls.next()).await {
+                Ok(Some(Ok(blocks))) => return Ok(blocks),
+                Ok(Some(Err(ReadError::Gone))) => failure = ReadError::Gone,
+                Ok(None) => return Err(failure),
+                Err(_) if next.is_none() => return Err(failure),
+                Ok(Some(Err(ReadError::Unavailable))) | Err(_) => {}
+            }
+            if failure == ReadError::Gone {
+                return Err(failure);
+            }
+        }
+    }
+
+    async fn read_from(
+        &self,
+        node: NodeId,
+        wanted: Wanted<'_>,
+        around: bool,
+    ) -> Result<Vec<BlockData>, ReadError> {
+        let Wanted { object, version, blocks } = wanted;
+        let read = Read { object, version, blocks: blocks.clone() };
+        let reply = match around {
+            true => Box::pin(self.peers.call_around(node, read, SILENCE)).await,
+            false => self.peers.call(node, read, READ_PATIENCE).await,
+        };
+        match reply {
+            Ok(Ok(data))
+                if data.len() == blocks.len()
+                    && blocks.iter().zip(&data).all(|(index, block)| block.is_intact(object, index)) =>
+            {
+                Ok(data)
+            }
+            Ok(Err(kelpie_store::ReadError::Gone)) => Err(ReadError::Gone),
+            _ => Err(ReadError::Unavailable),
+        }
+    }
+
+    /// No holder served the read. The copy may be on a former holder, in pieces on several nodes,
+    /// or on a node that only this one can't reach.
+    async fn search(&self, wanted: Wanted<'_>) -> Result<Vec<BlockData>, ReadError> {
+        let (view, object) = (self.peers.view(), wanted.object);
+        let mut near = view.first_up(object.partition(), NEAR_NODES).into_vec();
+        near.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
+        let mut copies = self.copies(object, &near).await;
+        let is_enough = |copies: &[(NodeId, Coverage)]| {
+            let mut all = Coverage::default();
+            copies.iter().for_each(|(_, coverage)| all.merge(coverage));
+            all.version() >= wanted.version
+        };
+        if !is_enough(&copies) {
+            for home in view
+                .homes(object.partition())
+                .into_iter()
+                .filter(|&n| self.peers.silence(n) > SEARCH_PATIENCE / 2)
+            {
+                if let Ok(blocks) = self.read_from(home, wanted, true).await {
+                    return Ok(blocks);
+                }
+            }
+            let far =
+                view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
+            copies.extend(self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await);
+        }
+
+        copies.sort_by_key(|(_, coverage)| std::cmp::Reverse(coverage.version()));
+        let whole = copies.iter().filter(|(_, coverage)| coverage.version() >= wanted.version);
+        let whole: Nodes = whole.map(|&(node, _)| node).collect();
+        if !whole.is_empty() || !is_enough(&copies) {
+            return self.read_hedged(wanted, whole).await;
+        }
+        let best = copies[0].0;
+        for (source, coverage) in copies.drain(1..) {
+            let _ = self
+                .peers
+                .call_while_alive(best, Fetch { object, coverage, source, urgent: true }, PATIENCE, SILENCE)
+                .await;
+        }
+        self.read_from(best, wanted, false).await
+    }
+
+    /// The coverage of each of these nodes that has a copy.
+    async fn copies(&self, object: ObjectId, nodes: &[NodeId]) -> Vec<(NodeId, Coverage)> {
+        let calls = nodes.iter().map(async |&node| {
+            let reply = self
+                .peers
+                .call(node, Inspect { objects: vec![object], verify: false }, SEARCH_PATIENCE)
+                .await;
+            Some((node, reply.ok()?.0.pop()??.coverage))
+        });
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+}

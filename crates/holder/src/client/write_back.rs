@@ -1,0 +1,150 @@
+//! Getting changes onto three hosts, without waiting for one that is dead, full or out of reach.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_epoch::{Nodes, View};
+use kelpie_store::Space;
+use kelpie_types::{COPIES, Change, NodeId, Partition};
+
+use super::Objects;
+use crate::messages::{Doubt, Merge, NotStored};
+
+pub(super) const OUTFLOW_KIB: usize = 24 << 10;
+const MESSAGE_BYTES: usize = 512 << 10;
+const MESSAGES_PER_NODE: usize = 4;
+/// A holder that answers nothing at all for this long is passed over.
+const SILENCE: Duration = Duration::from_millis(250);
+/// So is one whose drive takes this long, at first. Each round that falls short doubles it.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_MAX: Duration = Duration::from_secs(16);
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("too few hosts have room")]
+    Full,
+}
+
+/// One change, and the nodes that have it durably.
+struct Progress {
+    change: Rc<Change>,
+    stored: RefCell<Nodes>,
+}
+
+impl Objects {
+    /// Returns when every change is durable on three hosts, however long that takes.
+    pub async fn store(&self, changes: &[Rc<Change>], space: Space) -> Result<(), StoreError> {
+        let all: Vec<_> = changes
+            .iter()
+            .map(|change| Progress { change: change.clone(), stored: RefCell::default() })
+            .collect();
+        let needed = if broken(Rule::CheckpointOnOneCopy) { 1 } else { COPIES };
+        let is_silent = |&node: &NodeId| self.peers.silence(node) >= SILENCE;
+        let view = self.peers.view();
+        let mut avoided: Vec<_> = view.members.iter().map(|member| member.id).filter(is_silent).collect();
+        let (mut full, mut patience, mut irregular) = (false, PATIENCE, false);
+        loop {
+            let view = self.peers.view();
+            irregular |= avoided.iter().any(|&node| view.is_up(node));
+            let mut by_node: BTreeMap<NodeId, Vec<&Progress>> = BTreeMap::new();
+            let mut short = false;
+            for progress in &all {
+                let stored = progress.stored.borrow();
+                let missing = needed.saturating_sub(stored.len());
+                if missing > 0 {
+                    let targets =
+                        targets(&view, progress.change.object.partition(), &stored, &avoided, missing);
+                    short |= targets.len() < missing;
+                    targets.into_iter().for_each(|node| by_node.entry(node).or_default().push(progress));
+                }
+            }
+            if by_node.is_empty() && !short {
+                break;
+            }
+            if by_node.is_empty() {
+                if full {
+                    return Err(StoreError::Full);
+                }
+                self.peers.rt().sleep(PAUSE).await;
+                avoided.clear();
+                patience = (patience * 2).min(PATIENCE_MAX);
+                continue;
+            }
+            let sends =
+                by_node.iter().map(|(&node, batch)| self.send(node, batch, view.number, space, patience));
+            for (&node, outcome) in by_node.keys().zip(join_all(sends).await) {
+                full |= outcome == Err(NotStored::Full);
+                avoided.extend(outcome.is_err().then_some(node));
+            }
+        }
+        if irregular {
+            self.warn_of_gaps(&all);
+        }
+        Ok(())
+    }
+
+    async fn send(
+        &self,
+        node: NodeId,
+        batch: &[&Progress],
+        epoch: u64,
+        space: Space,
+        patience: Duration,
+    ) -> Result<(), NotStored> {
+        let mut weight = 0;
+        let messages = batch.chunk_by(|previous, _| {
+            weight += previous.change.weight();
+            weight < MESSAGE_BYTES || std::mem::take(&mut weight) == 0
+        });
+        let use_reserve = matches!(space, Space::Reserve);
+        let sends = stream::iter(messages.collect::<Vec<_>>()).map(async |message| {
+            let weight: usize = message.iter().map(|progress| progress.change.weight()).sum();
+            let _room = self.outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
+            let changes = message.iter().map(|progress| progress.change.clone()).collect();
+            let call =
+                self.peers.call_while_alive(node, Merge { epoch, changes, use_reserve }, patience, SILENCE);
+            call.await.unwrap_or(Err(NotStored::TryAgain))?;
+            message.iter().for_each(|progress| progress.stored.borrow_mut().push(node));
+            Ok(())
+        });
+        sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await
+    }
+
+    /// A node that stood in for a holder will pass its patch on. In case it dies first, the others
+    /// are told as well that the holder is behind.
+    fn warn_of_gaps(&self, all: &[Progress]) {
+        let view = self.peers.view();
+        let mut by_node: BTreeMap<NodeId, Vec<Partition>> = BTreeMap::new();
+        for progress in all {
+            let (partition, stored) = (progress.change.object.partition(), progress.stored.borrow());
+            if !view.holders(partition).iter().all(|holder| stored.contains(holder)) {
+                stored.iter().for_each(|&node| by_node.entry(node).or_default().push(partition));
+            }
+        }
+        for (node, partitions) in by_node {
+            let call = self.peers.call(node, Doubt(partitions), PATIENCE);
+            self.peers.rt().spawn(call.map(drop));
+        }
+    }
+}
+
+/// The next `missing` nodes in placement order that are worth trying, on hosts that lack the change.
+fn targets(
+    view: &View,
+    partition: Partition,
+    stored: &[NodeId],
+    avoided: &[NodeId],
+    missing: usize,
+) -> Nodes {
+    let mut candidates = view.first_up(partition, COPIES + avoided.len());
+    candidates
+        .retain(|&mut node| !avoided.contains(&node) && !stored.iter().any(|&has| view.same_host(has, node)));
+    candidates.truncate(missing);
+    candidates
+}

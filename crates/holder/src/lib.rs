@@ -1,0 +1,130 @@
+//! Objects across the cluster, as `docs/objects.md` describes them.
+//!
+//! [`Holder`] serves this node's copies and sees that they reach their homes. [`Objects`] is the
+//! client that gateways read and write back through. Neither knows what an inode is.
+
+mod client;
+mod messages;
+mod recovery;
+mod scrub;
+mod serve;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+pub use client::{Inspection, Objects, ReadError, StoreError};
+use kelpie_env::{Instant, Pacer, Signal};
+use kelpie_peers::Peers;
+pub use kelpie_store::Space;
+use kelpie_store::Store;
+use kelpie_types::{ObjectId, Partition};
+pub use messages::Garbage;
+use serde::{Deserialize, Serialize};
+
+/// Tells which of this node's copies are garbage. Inodes live a layer up, so it is handed in.
+pub trait Auditor {
+    /// Frees whatever of these copies can be proved dead. It may do nothing if proof can't be had.
+    fn audit(&self, objects: Vec<ObjectId>) -> kelpie_env::Local<'_, ()>;
+}
+
+pub struct Holder {
+    peers: Peers,
+    store: Store,
+    doubts: recovery::Doubts,
+    intake: recovery::Intake,
+    /// Paces what recovery reads from this node.
+    outflow: Pacer,
+    /// When a guest last needed this node.
+    last_guest: Cell<Instant>,
+    /// This node has been away, and hasn't since been through its copies for ones that died meanwhile.
+    may_hold_garbage: Cell<bool>,
+    returned: Signal,
+    scrubbed_bytes: Cell<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HolderReport {
+    pub objects: u64,
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    /// Partitions that are still to be compared with their homes.
+    pub doubted_partitions: u64,
+    /// Copies in those, less the ones already seen to.
+    pub objects_left: u64,
+    /// Copies that are only patches.
+    pub patches: u64,
+    pub damaged: u64,
+    pub bytes_copied: u64,
+    pub scrubbed_bytes: u64,
+}
+
+impl Holder {
+    /// Starts answering. Background work waits for [`run`](Self::run).
+    pub fn start(peers: Peers, store: Store) -> Rc<Self> {
+        let holder = Rc::new(Self {
+            doubts: recovery::Doubts::default(),
+            intake: recovery::Intake::new(peers.rt()),
+            outflow: Pacer::new(peers.rt().clone(), recovery::BURST),
+            last_guest: Cell::default(),
+            may_hold_garbage: Cell::new(true),
+            returned: Signal::default(),
+            scrubbed_bytes: Cell::new(0),
+            peers: peers.clone(),
+            store,
+        });
+        holder.store.partitions().into_iter().for_each(|partition| holder.doubt(partition));
+        peers.serve(&holder, Self::read);
+        peers.serve(&holder, Self::merge);
+        peers.serve(&holder, Self::free);
+        peers.serve(&holder, Self::take_doubts);
+        peers.serve(&holder, Self::inspect);
+        peers.serve(&holder, Self::compare);
+        peers.serve(&holder, Self::consider_offer);
+        peers.serve(&holder, Self::fetch);
+        peers.serve(&holder, Self::export);
+        peers.serve(&holder, Self::resend);
+        holder
+    }
+
+    /// Recovers, mends and scrubs for as long as the node lives. Call it once the node has an epoch.
+    pub fn run(self: &Rc<Self>, auditor: Rc<dyn Auditor>) {
+        let rt = self.peers.rt();
+        rt.spawn(self.clone().follow_epochs());
+        rt.spawn(self.clone().settle_doubts(auditor.clone()));
+        rt.spawn(self.clone().mend(auditor.clone()));
+        rt.spawn(self.clone().collect_garbage(auditor));
+        rt.spawn(self.clone().scrub());
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Has this node make sure that the partition's homes have all that it has.
+    pub fn doubt(&self, partition: Partition) {
+        if self.store.count(partition) > 0 {
+            self.doubts.raise(partition);
+        }
+    }
+
+    /// What recovery has brought to this node since it started.
+    pub fn bytes_copied(&self) -> u64 {
+        self.intake.bytes_copied()
+    }
+
+    pub fn report(&self) -> HolderReport {
+        let usage = self.store.usage();
+        let (doubted_partitions, objects_left) = self.doubts.left(|partition| self.store.count(partition));
+        HolderReport {
+            objects: usage.objects,
+            used_bytes: usage.used_bytes,
+            free_bytes: usage.free_bytes,
+            doubted_partitions,
+            objects_left,
+            patches: self.store.incomplete().len() as u64,
+            damaged: self.store.damaged().len() as u64,
+            bytes_copied: self.intake.bytes_copied(),
+            scrubbed_bytes: self.scrubbed_bytes.get(),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What gateways say to holders, and holders to each other.
+
+use std::rc::Rc;
+
+use kelpie_env::Lane;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_peers::{Call, Kind};
+use kelpie_store::{CopyInfo, ReadError};
+use kelpie_types::{
+    Block, BlockData, BlockMask, Change, Coverage, DiskId, NodeId, ObjectId, Partition, Pin, Position,
+};
+use serde::{Deserialize, Serialize};
+
+macro_rules! call {
+    ($request:ident -> $reply:ty, $lane:expr) => {
+        impl Call for $request {
+            const KIND: Kind = Kind::$request;
+            type Reply = $reply;
+
+            fn lane(&self) -> Lane {
+                $lane
+            }
+        }
+    };
+}
+
+fn repair_lane() -> Lane {
+    if broken(Rule::UnpacedRecovery) { Lane::Guest } else { Lane::Repair }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub object: ObjectId,
+    pub version: Position,
+    pub blocks: BlockMask,
+}
+call!(Read -> Result<Vec<BlockData>, ReadError>, Lane::Guest);
+
+/// Write-back.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Merge {
+    /// The epoch by which the sender chose this node.
+    pub epoch: u64,
+    pub changes: Vec<Rc<Change>>,
+    pub use_reserve: bool,
+}
+call!(Merge -> Result<(), NotStored>, Lane::Bulk);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum NotStored {
+    Full,
+    TryAgain,
+}
+
+/// Something proved dead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Garbage {
+    /// The committed checkpoint at `as_of`, which is no older than the object, has only these pins on it.
+    Blocks { object: ObjectId, as_of: Position, pins: Vec<Pin> },
+    /// The catalog has a tombstone for the disk.
+    Disk(DiskId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Free(pub Vec<Garbage>);
+call!(Free -> (), Lane::Repair);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Doubt(pub Vec<Partition>);
+call!(Doubt -> (), Lane::Control);
+
+/// Asks about copies. With `verify`, they are read from the drive first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inspect {
+    pub objects: Vec<ObjectId>,
+    pub verify: bool,
+}
+call!(Inspect -> (Vec<Option<CopyInfo>>, u64), Lane::Repair);
+
+/// Digests of partitions. The reply says which are the same.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Compare(pub Vec<(Partition, u64)>);
+call!(Compare -> Vec<bool>, Lane::Repair);
+
+/// The sender's copies.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer(pub Vec<(ObjectId, Coverage)>);
+call!(Offer -> Comparison, Lane::Repair);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Comparison {
+    pub epoch: u64,
+    pub matches: Vec<Match>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Match {
+    /// Its copy is undamaged and covers at least as much.
+    Covered,
+    Damaged,
+    Behind,
+    Absent,
+}
+
+/// Has a node fetch from `source` what it lacks of `coverage`. The reply is its epoch, if it then has all that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub object: ObjectId,
+    pub coverage: Coverage,
+    pub source: NodeId,
+    /// A guest is waiting, so it isn't paced.
+    pub urgent: bool,
+}
+call!(Fetch -> Option<u64>, Lane::Control);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Export {
+    pub object: ObjectId,
+    pub except: Coverage,
+    pub from: (u16, Position),
+    pub bytes_max: u32,
+    pub urgent: bool,
+}
+call!(Export -> Result<kelpie_store::Export, ReadError>, repair_lane());
+
+/// Asks for good copies of particular blocks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Resend {
+    pub object: ObjectId,
+    pub blocks: Vec<(u16, Position)>,
+}
+call!(Resend -> Vec<Block>, Lane::Repair);

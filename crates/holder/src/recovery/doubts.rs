@@ -1,0 +1,82 @@
+//! The partitions that are waiting to be compared with their homes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use kelpie_env::{Instant, Signal};
+use kelpie_types::Partition;
+
+#[derive(Default)]
+pub(crate) struct Doubts {
+    open: RefCell<BTreeMap<Partition, Doubt>>,
+    serial: Cell<u64>,
+    epoch: Cell<u64>,
+    pub(super) raised: Signal,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Doubt {
+    /// Changes each time it is raised, so that a comparison begun earlier can't settle it.
+    serial: u64,
+    not_before: Instant,
+    /// How many copies some home was last seen to lack. Unknown until compared.
+    lacking: Option<u64>,
+}
+
+/// One doubt as it stood when work on it began.
+#[derive(Clone, Copy)]
+pub(super) struct Claim {
+    pub partition: Partition,
+    serial: u64,
+}
+
+impl Doubts {
+    pub fn raise(&self, partition: Partition) {
+        self.serial.update(|serial| serial + 1);
+        self.open.borrow_mut().entry(partition).or_default().serial = self.serial.get();
+        self.raised.notify();
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.open.borrow().is_empty()
+    }
+
+    pub(super) fn due(&self, now: Instant) -> Vec<Claim> {
+        let open = self.open.borrow();
+        let due = open.iter().filter(|(_, doubt)| doubt.not_before <= now);
+        due.map(|(&partition, doubt)| Claim { partition, serial: doubt.serial }).collect()
+    }
+
+    pub(super) fn settle(&self, claim: Claim) {
+        let mut open = self.open.borrow_mut();
+        if open.get(&claim.partition).is_some_and(|doubt| doubt.serial == claim.serial) {
+            open.remove(&claim.partition);
+        }
+    }
+
+    pub(super) fn postpone(&self, partition: Partition, until: Instant) {
+        self.open.borrow_mut().entry(partition).and_modify(|doubt| doubt.not_before = until);
+    }
+
+    pub(super) fn set_lacking(&self, partition: Partition, change: impl FnOnce(u64) -> u64) {
+        if let Some(doubt) = self.open.borrow_mut().get_mut(&partition) {
+            doubt.lacking = Some(change(doubt.lacking.unwrap_or(0)));
+        }
+    }
+
+    /// How many partitions are in doubt, and how many copies may have to be sent for them.
+    pub fn left(&self, copies_in: impl Fn(Partition) -> usize) -> (u64, u64) {
+        let open = self.open.borrow();
+        let copies =
+            open.iter().map(|(&partition, doubt)| doubt.lacking.unwrap_or(copies_in(partition) as u64));
+        (open.len() as u64, copies.sum())
+    }
+
+    pub(super) fn examined(&self, epoch: u64) {
+        self.epoch.set(epoch);
+    }
+
+    pub(super) fn epoch(&self) -> u64 {
+        self.epoch.get()
+    }
+}

@@ -1,0 +1,132 @@
+//! The receiving side of recovery.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{Pacer, Rt, Signal};
+use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, NodeId, ObjectId, Position, Set};
+use tokio::sync::Semaphore;
+
+use crate::Holder;
+use crate::messages::{Compare, Comparison, Export, Fetch, Match, Offer};
+
+const FETCHES_AT_ONCE: usize = 8;
+/// Small enough that a guest's message never waits long behind one.
+const CHUNK_BYTES: u32 = 128 << 10;
+/// How much is gathered before it is stored.
+const STORE_BYTES: u64 = 1 << 20;
+const PATIENCE: Duration = Duration::from_secs(30);
+const SILENCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Intake {
+    /// Objects being fetched. A second source waits, and then usually finds nothing left to send.
+    busy: RefCell<Set<ObjectId>>,
+    freed: Signal,
+    turns: Semaphore,
+    inflow: Pacer,
+    bytes_copied: Cell<u64>,
+}
+
+struct Claim<'a>(&'a Intake, ObjectId);
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.0.busy.borrow_mut().remove(&self.1);
+        self.0.freed.notify();
+    }
+}
+
+impl Intake {
+    pub fn new(rt: &Rt) -> Self {
+        Self {
+            busy: RefCell::default(),
+            freed: Signal::default(),
+            turns: Semaphore::new(FETCHES_AT_ONCE),
+            inflow: Pacer::new(rt.clone(), super::BURST),
+            bytes_copied: Cell::new(0),
+        }
+    }
+
+    pub fn bytes_copied(&self) -> u64 {
+        self.bytes_copied.get()
+    }
+
+    pub(super) fn count(&self, bytes: u64) {
+        self.bytes_copied.update(|total| total + bytes);
+    }
+
+    async fn claim(&self, object: ObjectId) -> Claim<'_> {
+        self.freed.until(|| self.busy.borrow_mut().insert(object).then(|| Claim(self, object))).await
+    }
+}
+
+pub(super) fn data_bytes(blocks: &[Block]) -> u64 {
+    (blocks.iter().filter(|block| matches!(block.content, Content::Data(_))).count() * BLOCK_SIZE) as u64
+}
+
+impl Holder {
+    pub(crate) async fn compare(self: Rc<Self>, _: NodeId, Compare(digests): Compare) -> Vec<bool> {
+        digests.into_iter().map(|(partition, digest)| self.store.digest(partition) == digest).collect()
+    }
+
+    pub(crate) async fn consider_offer(self: Rc<Self>, _: NodeId, Offer(copies): Offer) -> Comparison {
+        let matches = copies.iter().map(|(object, coverage)| self.matches(*object, coverage)).collect();
+        Comparison { epoch: self.peers.view().number, matches }
+    }
+
+    fn matches(&self, object: ObjectId, coverage: &Coverage) -> Match {
+        match self.store.info(object) {
+            None => Match::Absent,
+            Some(mine) if !mine.coverage.includes(coverage) => Match::Behind,
+            Some(mine) if mine.damaged => Match::Damaged,
+            Some(_) => Match::Covered,
+        }
+    }
+
+    pub(crate) async fn fetch(self: Rc<Self>, _: NodeId, fetch: Fetch) -> Option<u64> {
+        let lacks = || matches!(self.matches(fetch.object, &fetch.coverage), Match::Absent | Match::Behind);
+        // A guest that is waiting doesn't queue behind a paced fetch. Fetching twice does no harm.
+        let _claim = if fetch.urgent { None } else { Some(self.intake.claim(fetch.object).await) };
+        if lacks() {
+            let _turn = if fetch.urgent { None } else { Some(self.intake.turns.acquire().await) };
+            self.pull(&fetch).await;
+            let (view, partition) = (self.peers.view(), fetch.object.partition());
+            if !view.holders(partition).contains(&self.peers.me()) {
+                self.doubt(partition);
+            }
+        }
+        (self.matches(fetch.object, &fetch.coverage) == Match::Covered).then(|| self.peers.view().number)
+    }
+
+    async fn pull(&self, fetch: &Fetch) -> Option<()> {
+        let Fetch { object, source, urgent, .. } = *fetch;
+        let transfer = self.store.transfer(object);
+        let except = self.store.info(object).map(|copy| copy.coverage).unwrap_or_default();
+        let (mut from, mut promised, mut blocks) = ((0, Position::ZERO), None::<Coverage>, Vec::new());
+        loop {
+            let rate = if urgent { u64::MAX } else { Some(self.recovery_rate()).filter(|&rate| rate > 0)? };
+            let export = Export { object, except: except.clone(), from, bytes_max: CHUNK_BYTES, urgent };
+            let chunk = self.peers.call_while_alive(source, export, PATIENCE, SILENCE).await.ok()?.ok()?;
+            // The copy gains what the source had when reading began, if the source hasn't lost it since.
+            let promised = promised.get_or_insert_with(|| chunk.coverage.clone());
+            chunk.coverage.includes(promised).then_some(())?;
+            let bytes = data_bytes(&chunk.blocks);
+            self.intake.count(bytes);
+            blocks.extend(chunk.blocks);
+            match chunk.next {
+                Some(next) => from = next,
+                None => transfer.merge(promised.clone(), std::mem::take(&mut blocks)).await.ok()?,
+            }
+            if data_bytes(&blocks) >= STORE_BYTES || blocks.len() > 8192 {
+                transfer.merge(Coverage::default(), std::mem::take(&mut blocks)).await.ok()?;
+            }
+            if !urgent {
+                self.intake.inflow.pay(bytes, rate).await;
+            }
+            if chunk.next.is_none() {
+                return Some(());
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Seeing to this node's own shortcomings: damaged blocks, lost copies, and patches that stay patches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_types::{Coverage, KEEPERS, NodeId, ObjectId, Partition};
+
+use super::intake::data_bytes;
+use crate::messages::{Doubt, Resend};
+use crate::{Auditor, Holder};
+
+pub(super) const RESEND_BLOCKS: usize = 256;
+const INTERVAL: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Patches are normal while recovery is at work, so they are looked into only this many intervals apart.
+const PATCH_INTERVALS: u32 = 5;
+const PATCHES_AT_ONCE: usize = 256;
+
+impl Holder {
+    pub(crate) async fn mend(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
+        let rt = self.peers.rt();
+        let mut wanted: BTreeSet<Partition> = BTreeSet::new();
+        let mut old_patches: BTreeSet<ObjectId> = BTreeSet::new();
+        for round in 0u32.. {
+            rt.sleep(INTERVAL).await;
+            wanted.extend(self.store.take_forgotten().iter().map(ObjectId::partition));
+
+            let mut stubborn = Vec::new();
+            for object in self.store.damaged() {
+                if !self.mend_blocks(object).await {
+                    stubborn.push(object);
+                }
+            }
+            if round % PATCH_INTERVALS == 0 {
+                let view = self.peers.view();
+                let mut patches = self.store.incomplete();
+                let start = rt.random() as usize % patches.len().max(1);
+                patches.rotate_left(start);
+                let lasting =
+                    patches.iter().filter(|&object| old_patches.contains(object)).take(PATCHES_AT_ONCE);
+                let at_home =
+                    lasting.filter(|object| view.homes(object.partition()).contains(&self.peers.me()));
+                stubborn.extend(at_home);
+                wanted.extend(stubborn.iter().map(ObjectId::partition));
+                old_patches = patches.into_iter().collect();
+                // Nobody can complete a copy of something that has been freed.
+                stubborn.sort();
+                auditor.audit(stubborn).await;
+            }
+            if !wanted.is_empty() && self.ask_for(&wanted).await {
+                wanted.clear();
+            }
+        }
+    }
+
+    /// Replaces the copy's damaged blocks from other nodes, and says whether none is left.
+    async fn mend_blocks(&self, object: ObjectId) -> bool {
+        let transfer = self.store.transfer(object);
+        let sources = self.peers.view().first_up(object.partition(), KEEPERS + 3);
+        for source in sources.into_iter().filter(|&node| node != self.peers.me()) {
+            for blocks in self.store.damaged_blocks(object).await.chunks(RESEND_BLOCKS) {
+                let resend = Resend { object, blocks: blocks.to_vec() };
+                let blocks = self.peers.call(source, resend, PATIENCE).await.unwrap_or_default();
+                if blocks.is_empty() {
+                    break;
+                }
+                self.intake.count(data_bytes(&blocks));
+                if transfer.merge(Coverage::default(), blocks).await.is_ok() {
+                    tracing::info!(%object, "replaced damaged blocks from another copy");
+                }
+            }
+        }
+        self.store.info(object).is_none_or(|copy| !copy.damaged)
+    }
+
+    /// Has the partitions' other holders compare them with this node. Says whether they all heard.
+    async fn ask_for(&self, partitions: &BTreeSet<Partition>) -> bool {
+        let view = self.peers.view();
+        let mut by_node: BTreeMap<NodeId, Vec<Partition>> = BTreeMap::new();
+        for &partition in partitions {
+            let others = view.holders(partition).into_iter().filter(|&node| node != self.peers.me());
+            others.for_each(|node| by_node.entry(node).or_default().push(partition));
+        }
+        let calls =
+            by_node.into_iter().map(|(node, partitions)| self.peers.call(node, Doubt(partitions), PATIENCE));
+        join_all(calls).await.iter().all(Result::is_ok)
+    }
+}

@@ -1,0 +1,99 @@
+//! Recovery: whoever has a copy sees to it that the copy's homes have it too.
+//!
+//! Progress lives in the stores, not in a plan, so a new epoch changes only the destinations.
+
+mod doubts;
+mod intake;
+mod mend;
+mod offer;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+pub(crate) use doubts::Doubts;
+pub(crate) use intake::Intake;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::yield_now;
+use kelpie_epoch::{Nodes, View};
+use kelpie_types::{COPIES, Life, NodeId, Partition};
+
+use crate::Holder;
+
+/// Bytes a second into, and out of, each node. 20 TB spread over 600 hosts takes 9 minutes at the lower.
+const RATE_WITH_GUESTS: u64 = 60 << 20;
+const RATE_IDLE: u64 = 400 << 20;
+pub(crate) const BURST: Duration = Duration::from_millis(10);
+
+/// Where this node's copies of one partition should go, under one epoch.
+pub(crate) struct Duty {
+    /// The other nodes that are to have them.
+    pub targets: Nodes,
+    /// They are to be dropped once the targets have them.
+    pub surplus: bool,
+    /// How many of the homes are up. The fewer, the sooner it is seen to.
+    pub homes_up: usize,
+}
+
+impl Duty {
+    pub fn of(view: &View, me: NodeId, partition: Partition) -> Self {
+        let homes = view.homes(partition);
+        let mut targets: Nodes = homes.iter().copied().filter(|&home| view.is_up(home)).collect();
+        let homes_up = targets.len();
+        if homes_up <= 1 && !view.mass_failure {
+            targets = view.holders(partition);
+        }
+        targets.retain(|&mut node| node != me);
+        Self { targets, surplus: homes_up == COPIES && !homes.contains(&me), homes_up }
+    }
+}
+
+/// Everything about an epoch that matters to one partition.
+fn circumstances(view: &View, partition: Partition) -> impl PartialEq + use<> {
+    let (homes, holders) = (view.homes(partition), view.holders(partition));
+    let lives: Vec<Option<Life>> =
+        holders.iter().map(|&node| view.member(node).map(|member| member.life)).collect();
+    let suspended = view.mass_failure && homes != holders;
+    (homes, holders, lives, suspended)
+}
+
+impl Holder {
+    /// Bytes a second; zero while the operator has paused recovery.
+    fn recovery_rate(&self) -> u64 {
+        let chosen = self.peers.view().settings.recovery_rate;
+        match chosen {
+            _ if broken(Rule::UnpacedRecovery) => u64::MAX,
+            Some(rate) => rate,
+            None if self.has_guests() => RATE_WITH_GUESTS,
+            None => RATE_IDLE,
+        }
+    }
+
+    pub(crate) async fn follow_epochs(self: Rc<Self>) {
+        let mut views = self.peers.views();
+        let mut old = views.borrow_and_update().clone();
+        self.doubts.examined(old.number);
+        while views.changed().await.is_ok() {
+            let new = views.borrow_and_update().clone();
+            let me = self.peers.me();
+            if !old.is_up(me) && new.is_up(me) {
+                self.may_hold_garbage.set(true);
+                self.returned.notify();
+            }
+            for partitions in self.store.partitions().chunks(256) {
+                for &partition in partitions {
+                    if circumstances(&old, partition) != circumstances(&new, partition) {
+                        self.doubt(partition);
+                    }
+                }
+                yield_now().await;
+            }
+            self.doubts.examined(new.number);
+            old = new;
+        }
+    }
+
+    /// The newest epoch whose consequences show in [`report`](Self::report).
+    pub fn epoch(&self) -> u64 {
+        self.doubts.epoch()
+    }
+}

@@ -1,0 +1,206 @@
+//! The giving side of recovery: compare digests, then lists, and have the homes fetch what they lack.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{race, yield_now};
+use kelpie_epoch::View;
+use kelpie_peers::Call;
+use kelpie_store::{CopyInfo, ReadError};
+use kelpie_types::{Block, Content, NodeId, Partition, Set};
+use tokio::sync::Semaphore;
+
+use super::Duty;
+use super::doubts::Claim;
+use crate::messages::{Compare, Export, Fetch, Match, Offer, Resend};
+use crate::{Auditor, Holder};
+
+/// How many copies are listed in memory at a time, unless one partition has more.
+const BATCH_COPIES: usize = 4096;
+const OFFER_COPIES: usize = 1024;
+/// Fetches that this node has asked for and that haven't ended, in all and of any one node.
+const FETCHES_AT_ONCE: usize = 24;
+const FETCHES_PER_NODE: usize = 8;
+const PATIENCE: Duration = Duration::from_secs(60);
+const SILENCE: Duration = Duration::from_secs(2);
+/// Lets doubts that are raised together be seen to together, and write-back under way finish.
+const GATHER: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_secs(1);
+
+/// One partition being seen to.
+struct Job {
+    claim: Claim,
+    duty: Duty,
+    digest: u64,
+    copies: Vec<CopyInfo>,
+}
+
+/// What the targets of one batch share.
+struct Batch<'a> {
+    view: &'a View,
+    auditor: &'a dyn Auditor,
+    fetches: Semaphore,
+    unconfirmed: RefCell<Set<Partition>>,
+}
+
+impl Holder {
+    pub(crate) async fn settle_doubts(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
+        let (rt, mut views) = (self.peers.rt(), self.peers.views());
+        loop {
+            self.doubts.raised.until(|| (!self.doubts.is_empty()).then_some(())).await;
+            rt.sleep(GATHER).await;
+            let view = views.borrow_and_update().clone();
+            // Fetches that are under way when the epoch changes run to their end on their own nodes.
+            race(async { drop(views.changed().await) }, self.settle_all_due(&view, &*auditor)).await;
+        }
+    }
+
+    async fn settle_all_due(&self, view: &View, auditor: &dyn Auditor) {
+        let mut due = Vec::new();
+        for claims in self.doubts.due(self.peers.rt().now()).chunks(512) {
+            due.extend(claims.iter().map(|&claim| (Duty::of(view, self.peers.me(), claim.partition), claim)));
+            yield_now().await;
+        }
+        // Last copies first. Otherwise in an order of this node's own, so that sources share the work.
+        let salt = self.peers.me().0 | 1;
+        due.sort_by_key(|(duty, claim)| {
+            (duty.homes_up.min(2), u64::from(claim.partition.0).wrapping_mul(salt))
+        });
+        let mut due = due.into_iter().peekable();
+        while let Some(urgency) = due.peek().map(|(duty, _)| duty.homes_up.min(2)) {
+            let (mut jobs, mut copies) = (Vec::new(), 0);
+            while let Some((duty, claim)) =
+                due.next_if(|(d, _)| copies < BATCH_COPIES && d.homes_up.min(2) == urgency)
+            {
+                let (digest, list) = (self.store.digest(claim.partition), self.store.list(claim.partition));
+                copies += list.len() + 1;
+                jobs.push(Job { claim, duty, digest, copies: list });
+            }
+            self.settle_batch(view, auditor, &jobs).await;
+        }
+    }
+
+    async fn settle_batch(&self, view: &View, auditor: &dyn Auditor, jobs: &[Job]) {
+        let mut by_target: BTreeMap<NodeId, Vec<&Job>> = BTreeMap::new();
+        for job in jobs.iter().filter(|job| !job.copies.is_empty()) {
+            self.doubts.set_lacking(job.claim.partition, |_| 0);
+            job.duty.targets.iter().for_each(|&target| by_target.entry(target).or_default().push(job));
+        }
+        let batch = Batch {
+            view,
+            auditor,
+            fetches: Semaphore::new(FETCHES_AT_ONCE),
+            unconfirmed: RefCell::default(),
+        };
+        if !(broken(Rule::DropSurplusUnconfirmed) && jobs.iter().any(|job| job.duty.surplus)) {
+            join_all(by_target.iter().map(|(&target, jobs)| self.supply(&batch, target, jobs))).await;
+        }
+
+        // Nothing waits between this look at the epoch and the dropping.
+        if self.peers.view().number != view.number {
+            return;
+        }
+        for job in jobs {
+            if batch.unconfirmed.borrow().contains(&job.claim.partition) {
+                self.doubts.postpone(job.claim.partition, self.peers.rt().now() + RETRY);
+                continue;
+            }
+            for copy in job.copies.iter().filter(|_| job.duty.surplus) {
+                if self.store.info(copy.object).is_some_and(|now| copy.coverage.includes(&now.coverage)) {
+                    self.store.remove(copy.object);
+                }
+            }
+            if !job.duty.surplus || self.store.count(job.claim.partition) == 0 {
+                self.doubts.settle(job.claim);
+            }
+        }
+    }
+
+    /// Brings one node up to this one in all the jobs' partitions, and notes those where that failed.
+    async fn supply(&self, batch: &Batch<'_>, target: NodeId, jobs: &[&Job]) {
+        let fail = |partition| batch.unconfirmed.borrow_mut().extend([partition]);
+        let digests = jobs.iter().map(|job| (job.claim.partition, job.digest)).collect();
+        let Some(same) = self.ask(target, Compare(digests)).await.filter(|same| same.len() == jobs.len())
+        else {
+            return jobs.iter().for_each(|job| fail(job.claim.partition));
+        };
+        // A digest says nothing of damage or of the epoch, so it is not enough to drop a copy on.
+        let differing = jobs.iter().zip(same).filter(|(job, same)| !same || job.duty.surplus);
+        let copies: Vec<_> =
+            differing.flat_map(|(&job, _)| job.copies.iter().map(move |copy| (job, copy))).collect();
+
+        for copies in copies.chunks(OFFER_COPIES) {
+            let offer = Offer(copies.iter().map(|(_, copy)| (copy.object, copy.coverage.clone())).collect());
+            let Some(reply) =
+                self.ask(target, offer).await.filter(|reply| reply.matches.len() == copies.len())
+            else {
+                copies.iter().for_each(|(job, _)| fail(job.claim.partition));
+                continue;
+            };
+            let (mut lacking, mut absent) = (Vec::new(), Vec::new());
+            for (&(job, copy), found) in copies.iter().zip(reply.matches) {
+                match found {
+                    Match::Behind | Match::Absent => {
+                        self.doubts.set_lacking(job.claim.partition, |count| count + 1);
+                        lacking.push((job, copy));
+                        absent.extend((found == Match::Absent).then_some(copy.object));
+                    }
+                    Match::Damaged if job.duty.surplus => fail(job.claim.partition),
+                    Match::Covered if job.duty.surplus && reply.epoch != batch.view.number => {
+                        fail(job.claim.partition)
+                    }
+                    Match::Covered | Match::Damaged => {}
+                }
+            }
+            if self.may_hold_garbage.get() {
+                absent.sort();
+                batch.auditor.audit(absent).await;
+            }
+            let fetches = stream::iter(lacking).map(async |(job, copy)| {
+                let _turn = batch.fetches.acquire().await;
+                let gone = self.store.info(copy.object).is_none();
+                let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());
+                let fetch = Fetch { object, coverage, source, urgent: false };
+                let given_up = self.peers.silence(target) > SILENCE || self.recovery_rate() == 0;
+                match if gone || given_up { None } else { self.ask(target, fetch).await.flatten() } {
+                    Some(epoch) if !job.duty.surplus || epoch == batch.view.number => {}
+                    None if gone => {}
+                    _ => return fail(job.claim.partition),
+                }
+                self.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
+            });
+            fetches.buffer_unordered(FETCHES_PER_NODE).count().await;
+        }
+    }
+
+    async fn ask<C: Call>(&self, node: NodeId, request: C) -> Option<C::Reply> {
+        self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await.ok()
+    }
+
+    pub(crate) async fn export(
+        self: Rc<Self>,
+        _: NodeId,
+        export: Export,
+    ) -> Result<kelpie_store::Export, ReadError> {
+        let bytes_max = (export.bytes_max as usize).min(4 << 20);
+        let reply = self.store.export(export.object, &export.except, export.from, bytes_max).await?;
+        if !export.urgent {
+            self.outflow
+                .pay(super::intake::data_bytes(&reply.blocks), self.recovery_rate().max(1 << 20))
+                .await;
+        }
+        Ok(reply)
+    }
+
+    pub(crate) async fn resend(self: Rc<Self>, _: NodeId, resend: Resend) -> Vec<Block> {
+        let wanted = &resend.blocks[..resend.blocks.len().min(super::mend::RESEND_BLOCKS)];
+        let mut blocks = self.store.export_blocks(resend.object, wanted).await.unwrap_or_default();
+        blocks.retain(|block| block.content != Content::Damaged);
+        blocks
+    }
+}

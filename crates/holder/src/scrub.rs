@@ -1,0 +1,104 @@
+//! The slow rounds that find what no event announced: rotten blocks, missing copies and garbage.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Pacer;
+use kelpie_types::{BLOCK_SIZE, ObjectId};
+
+use crate::messages::{Match, Offer};
+use crate::{Auditor, Holder};
+
+const SCRUB_RATE_IDLE: u64 = 16 << 20;
+const SCRUB_RATE_BUSY: u64 = 4 << 20;
+/// Visiting an object costs about as much as reading this much, however small it is.
+const VISIT_COST: u64 = 64 * BLOCK_SIZE as u64;
+/// One object in this many has its homes asked whether they have it too.
+const SPOT_CHECK_EVERY: u64 = 16;
+const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
+
+const AUDIT_RATE: u64 = 100;
+const AUDIT_RATE_AFTER_ABSENCE: u64 = 2000;
+/// Fetching a disk's checkpoint costs about as much as auditing this many objects.
+const DISK_COST: u64 = 20;
+const AUDIT_BATCH: usize = 128;
+
+impl Holder {
+    /// The next copies after `previous` in id order, which keeps each disk's together.
+    pub fn copies_after(&self, previous: Option<ObjectId>, limit: usize) -> Vec<ObjectId> {
+        let copies = self.store.scan(previous.unwrap_or_default(), limit + 1).into_iter();
+        copies.map(|copy| copy.object).filter(|&object| Some(object) > previous).take(limit).collect()
+    }
+
+    pub(crate) async fn scrub(self: Rc<Self>) {
+        let rt = self.peers.rt();
+        let pacer = Pacer::new(rt.clone(), Duration::ZERO);
+        let mut previous = None;
+        loop {
+            let rate = self.peers.view().settings.scrub_rate;
+            let rate = rate.unwrap_or(if self.has_guests() { SCRUB_RATE_BUSY } else { SCRUB_RATE_IDLE });
+            if rate == 0 {
+                rt.sleep(Duration::from_secs(1)).await;
+                continue;
+            }
+            if previous.is_none() {
+                rt.sleep(rt.jitter(BETWEEN_ROUNDS)).await;
+            }
+            previous = self.copies_after(previous, 1).pop();
+            let Some(object) = previous else { continue };
+            // Damage is marked in the store, and mended from there.
+            let bytes = self.store.verify(object).await.unwrap_or(0);
+            self.scrubbed_bytes.update(|total| total + bytes);
+            if rt.random().is_multiple_of(SPOT_CHECK_EVERY) {
+                self.spot_check(object).await;
+            }
+            pacer.pay(bytes.max(VISIT_COST), rate).await;
+        }
+    }
+
+    async fn spot_check(&self, object: ObjectId) {
+        let view = self.peers.view();
+        let Some(copy) = self.store.info(object) else { return };
+        for home in
+            view.homes(object.partition()).into_iter().filter(|&n| n != self.peers.me() && view.is_up(n))
+        {
+            let reply =
+                self.peers.call(home, Offer(vec![(object, copy.coverage.clone())]), Duration::from_secs(5));
+            let lacks =
+                reply.await.is_ok_and(|reply| matches!(reply.matches[..], [Match::Behind | Match::Absent]));
+            // Write-back that was under way explains a difference; one that lasts has no excuse.
+            if lacks {
+                self.peers.rt().sleep(Duration::from_secs(2)).await;
+                if self.store.info(object).as_ref() == Some(&copy) {
+                    self.doubt(object.partition());
+                }
+            }
+        }
+    }
+
+    /// Writers free what dies, but only as far as they live to and can reach. This finds the rest.
+    pub(crate) async fn collect_garbage(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
+        let rt = self.peers.rt();
+        let pacer = Pacer::new(rt.clone(), Duration::ZERO);
+        loop {
+            let returned = self.returned.notified();
+            let after_absence = self.may_hold_garbage.get();
+            let round = async {
+                let mut previous = None;
+                loop {
+                    let objects = self.copies_after(previous, AUDIT_BATCH);
+                    let Some(&last) = objects.last() else { break };
+                    previous = Some(last);
+                    for of_one_disk in objects.chunk_by(|a, b| a.disk == b.disk) {
+                        auditor.audit(of_one_disk.to_vec()).await;
+                        let rate = if after_absence { AUDIT_RATE_AFTER_ABSENCE } else { AUDIT_RATE };
+                        pacer.pay(of_one_disk.len() as u64 + DISK_COST, rate).await;
+                    }
+                }
+                self.may_hold_garbage.set(false);
+                rt.sleep(rt.jitter(BETWEEN_ROUNDS)).await;
+            };
+            kelpie_env::race(returned, round).await;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! How a holder answers gateways.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::yield_now;
+use kelpie_store::{CopyInfo, ReadError, Space, WriteError};
+use kelpie_types::{BlockData, NodeId, ObjectId, Position, Slot};
+
+use crate::Holder;
+use crate::messages::{Doubt, Free, Garbage, Inspect, Merge, NotStored, Read};
+
+/// For this long after a guest's request, background work holds back.
+const GUEST_MEMORY: Duration = Duration::from_secs(20);
+
+impl Holder {
+    pub(crate) fn has_guests(&self) -> bool {
+        let last = self.last_guest.get();
+        last.0 != 0 && self.peers.rt().now() - last < GUEST_MEMORY
+    }
+
+    pub(crate) async fn read(self: Rc<Self>, _: NodeId, read: Read) -> Result<Vec<BlockData>, ReadError> {
+        if !read.object.slot.is_inode() {
+            self.last_guest.set(self.peers.rt().now());
+        }
+        self.store.read(read.object, read.version, &read.blocks).await
+    }
+
+    pub(crate) async fn merge(self: Rc<Self>, _: NodeId, merge: Merge) -> Result<(), NotStored> {
+        self.last_guest.set(self.peers.rt().now());
+        let partitions: Vec<_> = merge.changes.iter().map(|change| change.object.partition()).collect();
+        let changes = merge.changes.into_iter().map(Rc::unwrap_or_clone).collect();
+        let stored =
+            self.store.merge(changes, if merge.use_reserve { Space::Reserve } else { Space::Normal }).await;
+        // If the sender went by another epoch, some holder may have been left out, or this node be none.
+        let view = self.peers.view();
+        for partition in partitions {
+            if merge.epoch != view.number || !view.holders(partition).contains(&self.peers.me()) {
+                self.doubt(partition);
+            }
+        }
+        stored.map_err(
+            |error| if matches!(error, WriteError::Full) { NotStored::Full } else { NotStored::TryAgain },
+        )
+    }
+
+    pub(crate) async fn free(self: Rc<Self>, _: NodeId, Free(garbage): Free) {
+        futures::future::join_all(garbage.into_iter().map(|garbage| self.discard(garbage))).await;
+    }
+
+    /// Frees what has been proved dead.
+    pub async fn discard(&self, garbage: Garbage) {
+        match garbage {
+            Garbage::Blocks { object, pins, .. } if pins.is_empty() => self.store.remove(object),
+            Garbage::Blocks { object, as_of, pins } => {
+                // A copy that is behind is left for a later audit.
+                let _ = self.store.retain(object, as_of, &pins).await;
+            }
+            Garbage::Disk(disk) => loop {
+                let mut copies =
+                    self.store.scan(ObjectId { disk, slot: Slot(0), birth: Position::ZERO }, 256);
+                copies.retain(|copy| copy.object.disk == disk);
+                if copies.is_empty() {
+                    break;
+                }
+                copies.into_iter().for_each(|copy| self.store.remove(copy.object));
+                yield_now().await;
+            },
+        }
+    }
+
+    pub(crate) async fn take_doubts(self: Rc<Self>, _: NodeId, Doubt(partitions): Doubt) {
+        partitions.into_iter().for_each(|partition| self.doubt(partition));
+    }
+
+    pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> (Vec<Option<CopyInfo>>, u64) {
+        let mut bytes = 0;
+        for &object in inspect.objects.iter().filter(|_| inspect.verify) {
+            // What it finds shows in the copy's description.
+            bytes += self.store.verify(object).await.unwrap_or(0);
+        }
+        (inspect.objects.into_iter().map(|object| self.store.info(object)).collect(), bytes)
+    }
+}
