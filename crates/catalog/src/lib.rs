@@ -1,0 +1,173 @@
+//! Disk names, in a fixed number of shards. Each shard is a small state machine on a log of its own,
+//! run by whichever node holds that log's lease.
+//!
+//! The catalog says which id a name stands for, and which ids are dead. Everything else about a disk
+//! is in the disk's own log; what the catalog shows of it is a copy, for listing.
+
+mod owner;
+mod shard;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::Instant;
+use kelpie_front::{DiskSummary, Refusal, Ticket};
+use kelpie_log::{Logs, Unanswered};
+use kelpie_peers::{Call, Kind, Peers};
+use kelpie_types::{DiskId, LogId, Map, codec};
+use serde::{Deserialize, Serialize};
+use shard::{Answer, Change, Query, Shard};
+pub use shard::{Chore, Fate, Listing};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const SHARDS: u64 = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Request {
+    shard: LogId,
+    query: Query,
+}
+
+impl Call for Request {
+    const KIND: Kind = Kind::Catalog;
+    type Reply = Option<Answer>;
+}
+
+/// Both the client of all shards and the owner of some.
+pub struct Catalog {
+    peers: Peers,
+    logs: Logs,
+    owned: RefCell<BTreeMap<LogId, Rc<owner::Owned>>>,
+    /// One takeover of a shard at a time.
+    turns: RefCell<Map<LogId, Rc<tokio::sync::Mutex<()>>>>,
+}
+
+/// A shard's owner answered with something that doesn't go with the question.
+const MISMATCH: Unanswered = Unanswered { maybe_done: true };
+
+fn shard_of_name(name: &str) -> LogId {
+    LogId(xxh3_64(name.as_bytes()) % SHARDS)
+}
+
+fn shard_of_disk(disk: DiskId) -> LogId {
+    LogId(disk.0 & 0xff)
+}
+
+impl Catalog {
+    pub fn start(peers: Peers, logs: Logs) -> Rc<Self> {
+        let catalog = Rc::new(Self {
+            peers: peers.clone(),
+            logs,
+            owned: RefCell::default(),
+            turns: RefCell::default(),
+        });
+        peers.serve(&catalog, Self::answer);
+        catalog
+    }
+
+    /// The logs that a new cluster starts with, and their first states.
+    pub fn founding_logs() -> impl Iterator<Item = (LogId, Bytes)> {
+        (0..SHARDS).map(|shard| (LogId(shard), codec::encode(&Shard::new(LogId(shard)))))
+    }
+
+    async fn ask(&self, shard: LogId, query: Query, deadline: Instant) -> Result<Answer, Unanswered> {
+        let (request, rt) = (Request { shard, query }, self.peers.rt());
+        let mut maybe_done = false;
+        loop {
+            // A shard always exists, so not finding it is only a reason to look again.
+            match self.logs.call_owner(shard, &request, deadline).await {
+                Ok(answer) => return Ok(answer),
+                Err(unanswered) => maybe_done |= unanswered.maybe_done,
+            }
+            if rt.now() >= deadline {
+                return Err(Unanswered { maybe_done });
+            }
+            rt.sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    async fn change(
+        &self,
+        disk: DiskId,
+        change: Change,
+        deadline: Instant,
+    ) -> Result<Result<(), Refusal>, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+            Answer::Changed(outcome) => Ok(outcome),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// What the name stands for, and the count to put in a ticket.
+    pub async fn look_up(
+        &self,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<(Option<DiskSummary>, u64), Unanswered> {
+        match self.ask(shard_of_name(name), Query::LookUp(name.into()), deadline).await? {
+            Answer::Found(disk, seen) => Ok((disk, seen)),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    pub async fn list(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        let shards =
+            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), Query::List, deadline).await? {
+                Answer::List(disks) => Ok(disks),
+                _ => Err(MISMATCH),
+            });
+        let mut disks: Vec<_> = futures::future::try_join_all(shards).await?.into_iter().flatten().collect();
+        disks.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(disks)
+    }
+
+    pub async fn fate(&self, disk: DiskId, deadline: Instant) -> Result<Fate, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Fate(disk), deadline).await? {
+            Answer::Fate(fate) => Ok(fate),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// Draws a new id for a disk that is being made. It has no claim on the name until it is published.
+    pub async fn reserve(&self, draft: DiskSummary, deadline: Instant) -> Result<DiskId, Unanswered> {
+        let shard = shard_of_name(&draft.name);
+        match self.ask(shard, Query::Change(Change::Reserve(draft)), deadline).await? {
+            Answer::Reserved(disk) => Ok(disk),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// Gives a reserved disk its name, if that is free and the reservation hasn't been given up.
+    pub async fn publish(
+        &self,
+        disk: DiskId,
+        ticket: Ticket,
+        deadline: Instant,
+    ) -> Result<Result<(), Refusal>, Unanswered> {
+        self.change(disk, Change::Publish { disk, ticket: ticket.id, seen: ticket.catalog_seen }, deadline)
+            .await
+    }
+
+    /// Gives up a reservation, unless it has been published.
+    pub async fn abandon(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Abandon(disk), deadline).await.map(drop)
+    }
+
+    /// Passes on a change that the disk's log has committed.
+    pub async fn update(&self, disk: DiskId, listing: Listing, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Update(disk, listing), deadline).await.map(drop)
+    }
+
+    /// Sets the tombstone of a disk whose log says that nothing of it is needed.
+    pub async fn bury(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Bury(disk), deadline).await.map(drop)
+    }
+
+    /// Forgets a dead clone, whose parent has lifted its hold.
+    pub async fn forget(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Forget(disk), deadline).await.map(drop)
+    }
+}

@@ -1,0 +1,129 @@
+//! Running a shard on this node.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{Signal, race};
+use kelpie_log::{Payload, Writer};
+use kelpie_types::{LogId, NodeId, Position, codec};
+
+use crate::shard::{Answer, Chore, Query, Shard};
+use crate::{Catalog, Request, SHARDS};
+
+/// A shard's whole state is in each checkpoint, so they are spaced out.
+const CHECKPOINT_AFTER: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Owned {
+    writer: Writer,
+    /// As of the newest change, committed or not. Nothing is answered from it until that commits.
+    shard: RefCell<Shard>,
+    newest: Cell<Position>,
+    changed: Signal,
+}
+
+impl Catalog {
+    pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Answer> {
+        let owned = self.own(request.shard).await?;
+        let work = async {
+            owned.writer.lease().await.ok()?;
+            let answer = owned.shard.borrow_mut().answer(&request.query);
+            if let Query::Change(change) = &request.query {
+                owned
+                    .newest
+                    .set(owned.writer.append(Payload { head: codec::encode(change), body: Bytes::new() }));
+                owned.changed.notify();
+            }
+            owned.writer.commit(owned.newest.get()).await.ok()?;
+            Some(answer)
+        };
+        self.peers.rt().timeout(PATIENCE, work).await.ok()?
+    }
+
+    /// Becomes the shard's owner if it has none.
+    pub async fn adopt(self: &Rc<Self>, shard: LogId) {
+        self.own(shard).await;
+    }
+
+    /// Takes over a shard that has lost most of its keepers for good.
+    pub async fn salvage(self: &Rc<Self>, shard: LogId) -> bool {
+        self.take(shard, true).await.is_some()
+    }
+
+    async fn own(self: &Rc<Self>, log: LogId) -> Option<Rc<Owned>> {
+        self.take(log, false).await
+    }
+
+    async fn take(self: &Rc<Self>, log: LogId, salvage: bool) -> Option<Rc<Owned>> {
+        let current = || self.owned.borrow().get(&log).filter(|owned| !owned.writer.is_deposed()).cloned();
+        if log.0 >= SHARDS || current().is_some() {
+            return current();
+        }
+        let turn = self.turns.borrow_mut().entry(log).or_default().clone();
+        // Those who arrive during a takeover share its outcome instead of queueing up for their own.
+        let Ok(_turn) = turn.try_lock() else {
+            drop(turn.lock().await);
+            return current();
+        };
+        let taken = if salvage { self.logs.salvage(log).await } else { self.logs.take_over(log).await };
+        let (writer, replay) = taken.ok()?;
+        let mut shard: Shard = codec::decode(&replay.state).expect("a committed checkpoint decodes");
+        for (_, payload) in replay.records {
+            shard.apply(&codec::decode(&payload.head).expect("a committed record decodes"));
+        }
+        if salvage {
+            shard.skip_ids();
+            writer.checkpoint(writer.last(), codec::encode(&shard), true).await.ok()?;
+        }
+        let owned = Rc::new(Owned {
+            newest: Cell::new(writer.last()),
+            writer,
+            shard: RefCell::new(shard),
+            changed: Signal::default(),
+        });
+        self.owned.borrow_mut().insert(log, owned.clone());
+        let (this, kept) = (self.clone(), owned.clone());
+        self.peers.rt().spawn(async move {
+            race(kept.writer.deposed(), this.keep_trimmed(&kept)).await;
+            this.owned.borrow_mut().retain(|_, owned| !Rc::ptr_eq(owned, &kept));
+        });
+        Some(owned)
+    }
+
+    async fn keep_trimmed(&self, owned: &Owned) {
+        loop {
+            let (through, state) = (owned.writer.last(), codec::encode(&*owned.shard.borrow()));
+            // Always with chores, so that a shard has an owner ready before anybody needs one.
+            if owned.writer.commit(through).await.is_err()
+                || owned.writer.checkpoint(through, state, true).await.is_err()
+            {
+                return;
+            }
+            owned.changed.until(|| (owned.newest.get() > through).then_some(())).await;
+            self.peers.rt().sleep(CHECKPOINT_AFTER).await;
+        }
+    }
+
+    /// The work waiting in the shards that this node owns. All of it is committed.
+    pub async fn chores(&self) -> Vec<Chore> {
+        let mut all = Vec::new();
+        let shards: Vec<_> = self.owned.borrow().values().cloned().collect();
+        for owned in shards {
+            let chores: Vec<_> = owned.shard.borrow().chores().collect();
+            let committed =
+                self.peers.rt().timeout(CHECKPOINT_AFTER, owned.writer.commit(owned.newest.get()));
+            if !chores.is_empty() && committed.await == Ok(Ok(())) {
+                all.extend(chores);
+            }
+        }
+        all
+    }
+
+    /// Gives up every shard, so that others can take them at once.
+    pub async fn shut_down(&self) {
+        let shards = self.owned.take();
+        futures::future::join_all(shards.values().map(|owned| owned.writer.close())).await;
+    }
+}

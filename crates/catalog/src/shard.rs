@@ -1,0 +1,225 @@
+//! One shard's state machine.
+//!
+//! A disk goes `Creating` → `Listed` → `Hidden` → `Buried`, or from `Creating` straight to `Buried`.
+//! Ids are handed out in order, so an id that was handed out and has no entry is dead too: tombstones
+//! take no space.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use kelpie_front::{DiskSummary, Refusal};
+use kelpie_types::{DiskId, LogId, Novelty, Position, Recent};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Query {
+    LookUp(String),
+    List,
+    Fate(DiskId),
+    Change(Change),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Reserve(DiskSummary),
+    Publish { disk: DiskId, ticket: u64, seen: u64 },
+    Abandon(DiskId),
+    Update(DiskId, Listing),
+    Bury(DiskId),
+    Forget(DiskId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Found(Option<DiskSummary>, u64),
+    List(Vec<DiskSummary>),
+    Fate(Fate),
+    Reserved(DiskId),
+    Changed(Result<(), Refusal>),
+}
+
+/// What the catalog shows of a disk's own state, as of a position in that disk's log.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    pub as_of: Position,
+    pub size: u64,
+    pub flat: bool,
+    pub deleted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Creating,
+    Alive,
+    /// For ever: this is the proof on which its log and objects are freed.
+    Dead,
+}
+
+/// Work that a shard's owner must see to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    /// Abandon it if its maker doesn't finish.
+    Creating(DiskId),
+    /// Lift the dead clone's hold, then forget it.
+    Release { clone: DiskId, parent: DiskId },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    Creating,
+    Listed,
+    /// Deleted, but clones need its snapshots.
+    Hidden,
+    Buried,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    phase: Phase,
+    summary: DiskSummary,
+    listing: Listing,
+    /// The command that published it.
+    ticket: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shard {
+    next: DiskId,
+    entries: BTreeMap<DiskId, Entry>,
+    names: BTreeMap<String, DiskId>,
+    /// Names that were given up, so that a late create can't bring a deleted disk back.
+    removals: Recent,
+    /// Ids that records lost in a salvage may have handed out. Nothing is freed on their account.
+    in_doubt: Vec<Range<DiskId>>,
+}
+
+impl Entry {
+    fn summary(&self) -> DiskSummary {
+        let parent = self.summary.parent.clone().filter(|_| !self.listing.flat);
+        DiskSummary { parent, ..self.summary.clone() }
+    }
+}
+
+impl Shard {
+    pub fn new(log: LogId) -> Self {
+        Self {
+            next: DiskId(256 + log.0),
+            entries: BTreeMap::new(),
+            names: BTreeMap::new(),
+            removals: Recent::default(),
+            in_doubt: Vec::new(),
+        }
+    }
+
+    pub fn answer(&mut self, query: &Query) -> Answer {
+        match query {
+            Query::LookUp(name) => Answer::Found(
+                self.names.get(name).map(|disk| self.entries[disk].summary()),
+                self.removals.count(),
+            ),
+            Query::List => {
+                Answer::List(self.names.values().map(|disk| self.entries[disk].summary()).collect())
+            }
+            Query::Fate(disk) => Answer::Fate(match self.entries.get(disk).map(|entry| entry.phase) {
+                Some(Phase::Listed | Phase::Hidden) => Fate::Alive,
+                Some(Phase::Buried) => Fate::Dead,
+                None if *disk < self.next && !self.in_doubt.iter().any(|ids| ids.contains(disk)) => {
+                    Fate::Dead
+                }
+                Some(Phase::Creating) | None => Fate::Creating,
+            }),
+            Query::Change(change) => self.apply(change),
+        }
+    }
+
+    pub fn apply(&mut self, change: &Change) -> Answer {
+        let phase = |disk| self.entries.get(disk).map(|entry: &Entry| entry.phase);
+        match change {
+            Change::Reserve(draft) => {
+                let disk = self.next;
+                self.next.0 += 256;
+                let summary = DiskSummary { id: disk.0, ..draft.clone() };
+                self.entries.insert(
+                    disk,
+                    Entry { phase: Phase::Creating, summary, listing: Listing::default(), ticket: None },
+                );
+                return Answer::Reserved(disk);
+            }
+            &Change::Publish { disk, ticket, seen } => {
+                return Answer::Changed(self.publish(disk, ticket, seen));
+            }
+            Change::Abandon(disk) if phase(disk) == Some(Phase::Creating) => self.bury(*disk),
+            Change::Update(disk, listing) => self.update(*disk, *listing),
+            Change::Bury(disk) => self.bury(*disk),
+            Change::Forget(disk) if phase(disk) == Some(Phase::Buried) => drop(self.entries.remove(disk)),
+            Change::Abandon(_) | Change::Forget(_) => {}
+        }
+        Answer::Changed(Ok(()))
+    }
+
+    fn publish(&mut self, disk: DiskId, ticket: u64, seen: u64) -> Result<(), Refusal> {
+        let entry = self.entries.get(&disk).ok_or(Refusal::Superseded)?;
+        let name = entry.summary.name.clone();
+        match (entry.phase, self.names.get(&name).map(|other| self.entries[other].ticket)) {
+            _ if entry.ticket == Some(ticket) => Ok(()),
+            (Phase::Creating, None) if self.removals.judge(ticket, seen, &name) == Novelty::Fresh => {
+                self.entries
+                    .entry(disk)
+                    .and_modify(|entry| (entry.phase, entry.ticket) = (Phase::Listed, Some(ticket)));
+                self.names.insert(name, disk);
+                Ok(())
+            }
+            (_, taken_by) => {
+                self.apply(&Change::Abandon(disk));
+                match taken_by {
+                    // An earlier try of this very command got there first.
+                    Some(Some(other)) if other == ticket => Ok(()),
+                    Some(_) => Err(Refusal::NameTaken),
+                    None => Err(Refusal::Superseded),
+                }
+            }
+        }
+    }
+
+    fn update(&mut self, disk: DiskId, listing: Listing) {
+        let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.listing.as_of < listing.as_of)
+        else {
+            return;
+        };
+        (entry.listing, entry.summary.size) = (listing, listing.size);
+        if listing.deleted {
+            self.unlist(disk);
+        }
+    }
+
+    fn unlist(&mut self, disk: DiskId) {
+        if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Listed) {
+            entry.phase = Phase::Hidden;
+            self.names.remove(&entry.summary.name);
+            self.removals.record(0, &entry.summary.name);
+        }
+    }
+
+    fn bury(&mut self, disk: DiskId) {
+        self.unlist(disk);
+        match self.entries.get_mut(&disk) {
+            Some(entry) if entry.summary.parent.is_some() => entry.phase = Phase::Buried,
+            _ => drop(self.entries.remove(&disk)),
+        }
+    }
+
+    /// Moves on past any id that lost records may have handed out.
+    pub fn skip_ids(&mut self) {
+        let skipped = self.next..DiskId(self.next.0 + (256 << 24));
+        self.next = skipped.end;
+        self.in_doubt.push(skipped);
+    }
+
+    pub fn chores(&self) -> impl Iterator<Item = Chore> {
+        self.entries.iter().filter_map(|(&disk, entry)| match (entry.phase, &entry.summary.parent) {
+            (Phase::Creating, _) => Some(Chore::Creating(disk)),
+            (Phase::Buried, Some(parent)) => Some(Chore::Release { clone: disk, parent: DiskId(parent.id) }),
+            _ => None,
+        })
+    }
+}

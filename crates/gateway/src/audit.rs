@@ -1,0 +1,33 @@
+//! Proving that copies are garbage, on any node, without disturbing the disk's writer.
+
+use std::time::Duration;
+
+use kelpie_catalog::Fate;
+use kelpie_holder::Garbage;
+use kelpie_inode::{Census, Meta, Suspect};
+use kelpie_types::{DiskId, ObjectId, codec};
+
+use crate::Gateway;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+impl Gateway {
+    /// What can be proved of these objects of one disk, if a proof can be had just now.
+    ///
+    /// Any committed checkpoint will do, however old: what it doesn't name, no later one can.
+    pub async fn judge(&self, disk: DiskId, objects: &[ObjectId]) -> Option<Vec<Garbage>> {
+        let deadline = self.rt().now() + PATIENCE;
+        let by_checkpoint = async {
+            let mark = self.logs.read_mark(disk.into()).await.ok()?;
+            let (meta, as_of): (Meta, _) = (codec::decode(&mark.state).ok()?, mark.through());
+            let suspects: Vec<_> = objects.iter().copied().map(Suspect::whole).collect();
+            let pins = Census { meta: &meta, as_of, pages: self }.pins(&suspects).await.ok()?;
+            Some(pins.into_iter().map(|(object, pins)| Garbage::Blocks { object, as_of, pins }).collect())
+        };
+        if let Ok(Some(garbage)) = self.rt().deadline(deadline, by_checkpoint).await {
+            return Some(garbage);
+        }
+        let fate = self.catalog.fate(disk, self.rt().now() + PATIENCE).await;
+        (fate == Ok(Fate::Dead)).then(|| vec![Garbage::Disk(disk)])
+    }
+}

@@ -1,0 +1,83 @@
+//! Sharing the memory for dirty data between disks.
+//!
+//! A disk may hold twice what is still free, as a port may in a switch's shared buffer. Busy disks then
+//! settle on equal shares, some is always left for a quiet one, and the sum stays bounded.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kelpie_env::Signal;
+
+/// A takeover reads and rewrites a log's whole tail, so this bounds how long one takes.
+const TAIL_MAX: u64 = 64 << 20;
+
+pub(crate) struct Budget {
+    size: u64,
+    used: Cell<u64>,
+    pub freed: Signal,
+}
+
+/// What one disk holds. Dropping it gives that back.
+pub(crate) struct Share {
+    budget: Rc<Budget>,
+    held: Cell<u64>,
+}
+
+impl Budget {
+    pub fn new(size: u64) -> Self {
+        Self { size, used: Cell::new(0), freed: Signal::default() }
+    }
+
+    pub fn used(&self) -> u64 {
+        self.used.get()
+    }
+
+    pub fn share(self: &Rc<Self>) -> Share {
+        Share { budget: self.clone(), held: Cell::new(0) }
+    }
+}
+
+impl Share {
+    /// How much of its allowance the disk is using. At 1 it must wait.
+    pub fn fullness(&self) -> f64 {
+        let free = self.budget.size.saturating_sub(self.budget.used.get());
+        self.held.get() as f64 / (2 * free).clamp(1, TAIL_MAX) as f64
+    }
+
+    pub fn take(&self, bytes: u64) {
+        self.held.update(|held| held + bytes);
+        self.budget.used.update(|used| used + bytes);
+    }
+
+    pub fn give_back(&self, bytes: u64) {
+        self.held.update(|held| held - bytes);
+        self.budget.used.update(|used| used - bytes);
+        self.budget.freed.notify();
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.give_back(self.held.get());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn greedy_disks_leave_room_for_a_quiet_one() {
+        let budget = Rc::new(Budget::new(1 << 20));
+        let greedy: Vec<_> = (0..4).map(|_| budget.share()).collect();
+        for _ in 0..1000 {
+            greedy.iter().filter(|share| share.fullness() < 1.0).for_each(|share| share.take(4096));
+        }
+        assert!(budget.used() < 1 << 20);
+        let quiet = budget.share();
+        quiet.take(4096);
+        assert!(quiet.fullness() < 0.1);
+        drop(greedy);
+        assert_eq!(budget.used(), 4096);
+    }
+}

@@ -1,0 +1,93 @@
+//! The newest change to each block that the last checkpoint doesn't cover.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use kelpie_types::{BLOCK_SIZE, Position};
+
+/// A stretch of blocks changed by one record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Run {
+    pub blocks: Range<u64>,
+    pub position: Position,
+    /// The guest has been told that it is done, so a read may show it before it commits.
+    pub acknowledged: bool,
+    /// Empty for zeros.
+    pub bytes: Bytes,
+}
+
+impl Run {
+    fn part(&self, blocks: Range<u64>) -> Self {
+        let offset = |block: u64| (block - self.blocks.start) as usize * BLOCK_SIZE;
+        let bytes = if self.bytes.is_empty() {
+            Bytes::new()
+        } else {
+            self.bytes.slice(offset(blocks.start)..offset(blocks.end))
+        };
+        Self { blocks, bytes, ..*self }
+    }
+}
+
+/// Runs that don't overlap, by their last block. It serves reads only: write-back works from the log's
+/// tail, so replacing a run here can't lose what an older snapshot needs.
+#[derive(Default)]
+pub(crate) struct DirtyMap(BTreeMap<u64, Run>);
+
+impl DirtyMap {
+    pub fn insert(&mut self, run: Run) {
+        let Range { start, end } = run.blocks;
+        while let Some((&last, old)) = self.0.range(start..).next()
+            && old.blocks.start < end
+        {
+            let old = self.0.remove(&last).expect("it was just found");
+            if old.blocks.start < start {
+                self.0.insert(start - 1, old.part(old.blocks.start..start));
+            }
+            if old.blocks.end > end {
+                self.0.insert(last, old.part(end..old.blocks.end));
+            }
+        }
+        if start < end {
+            self.0.insert(end - 1, run);
+        }
+    }
+
+    /// The dirty parts of `blocks`, in order.
+    pub fn within(&self, blocks: Range<u64>) -> impl Iterator<Item = Run> {
+        let runs = self
+            .0
+            .range(blocks.start..)
+            .map(|(_, run)| run)
+            .take_while(move |run| run.blocks.start < blocks.end);
+        runs.map(move |run| run.part(run.blocks.start.max(blocks.start)..run.blocks.end.min(blocks.end)))
+    }
+
+    /// Forgets what a checkpoint now covers.
+    pub fn clean(&mut self, through: Position) {
+        self.0.retain(|_, run| run.position > through);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(blocks: Range<u64>, position: u64) -> Run {
+        let bytes: Vec<u8> = blocks.clone().flat_map(|block| [block as u8; BLOCK_SIZE]).collect();
+        Run { blocks, position: Position(position), acknowledged: false, bytes: bytes.into() }
+    }
+
+    #[test]
+    fn a_newer_run_splits_an_older_one_and_outlives_its_checkpoint() {
+        let mut map = DirtyMap::default();
+        map.insert(run(0..10, 1));
+        map.insert(run(12..14, 2));
+        map.insert(run(4..6, 3));
+        map.insert(run(9..13, 4));
+        let expected = [run(1..4, 1), run(4..6, 3), run(6..9, 1), run(9..13, 4), run(13..14, 2)];
+        assert_eq!(map.within(1..20).collect::<Vec<_>>(), expected);
+        map.clean(Position(2));
+        assert_eq!(map.within(5..10).collect::<Vec<_>>(), [run(5..6, 3), run(9..10, 4)]);
+    }
+}

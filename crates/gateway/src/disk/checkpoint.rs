@@ -1,0 +1,228 @@
+//! Write-back. A checkpoint goes: data and inode pages on three hosts, the record committed, the log
+//! trimmed, and only then is anything freed.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{Instant, yield_now};
+use kelpie_holder::{Garbage, Space};
+use kelpie_inode::{Action, Census, Folded, Op, Step, Suspect, Unreadable, fold};
+use kelpie_log::Deposed;
+use kelpie_types::{Content, Map, ObjectId, Position, codec};
+
+use super::session::{Base, CHECKPOINT_AT, Session, weight};
+use crate::Gateway;
+use crate::cache::Vintage;
+
+/// Waiting lets overwrites merge. A checkpoint comes this long after the last write, or the first.
+const QUIET: Duration = Duration::from_secs(2);
+const AGE_MAX: Duration = Duration::from_secs(15);
+const RETRY: Duration = Duration::from_millis(250);
+/// Written blocks stay cached if they came in writes of at most this many.
+const CACHED_WRITE_BLOCKS: usize = 8;
+const SWEEP_TRIES: u32 = 3;
+
+impl Session {
+    /// Makes checkpoints for as long as the session lasts.
+    pub async fn write_back(&self, gateway: &Gateway) {
+        loop {
+            let prompted = self.checkpoint_due.notified();
+            match self.checkpoint_time() {
+                None => prompted.await,
+                Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
+                Some(_) if self.checkpoint(gateway).await.is_err() => return,
+                Some(_) => {}
+            }
+        }
+    }
+
+    fn checkpoint_time(&self) -> Option<Instant> {
+        let is_wanted = self.wanted.get() > self.base.borrow().through;
+        if self.head.borrow().is_dead() || (self.writer.is_trimmed() && !is_wanted) {
+            None
+        } else if is_wanted || self.share.fullness() >= CHECKPOINT_AT {
+            Some(Instant::default())
+        } else {
+            // Disks that were attached together shouldn't keep writing back together.
+            let age = AGE_MAX - AGE_MAX * (self.number % 256) as u32 / 1024;
+            Some((self.last_append.get() + QUIET).min(self.dirty_since.get() + age))
+        }
+    }
+
+    async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
+        let through = self.writer.last();
+        self.writer.commit(through).await?;
+        let began = self.rt.now();
+        self.dirty_since.set(began);
+        let steps: Vec<_> =
+            self.tail.borrow().iter().take_while(|step| step.position <= through).cloned().collect();
+        let folded = self.store(gateway, &steps).await;
+        self.refresh_cache(gateway, &folded).await;
+        let Folded { meta, suspects, retired, .. } = folded;
+        self.writer
+            .checkpoint(through, codec::encode(&meta), meta.unlisted.is_some() || meta.is_dead())
+            .await?;
+
+        self.base.replace(Rc::new(Base { meta, through }));
+        self.dirty.borrow_mut().clean(through);
+        let mut tail = self.tail.borrow_mut();
+        tail.drain(..steps.len());
+        if tail.is_empty() {
+            tail.shrink_to(16);
+        }
+        drop(tail);
+        let bytes: u64 = steps.iter().map(weight).sum();
+        self.share.give_back(bytes);
+        if self.share.fullness() > 0.0 {
+            self.drain_rate
+                .set(((bytes as f64 / (self.rt.now() - began).as_secs_f64()) as u64).max(256 << 10));
+        }
+        self.suspects.borrow_mut().extend(suspects);
+        self.retired.borrow_mut().extend(retired);
+        self.checkpointed.notify();
+        Ok(())
+    }
+
+    /// Folds the steps and gets the result onto three hosts, however long that takes.
+    async fn store(&self, gateway: &Gateway, steps: &[Step]) -> Folded {
+        let base = self.base.borrow().clone();
+        let folded = loop {
+            match fold(&base.meta, steps, gateway).await {
+                Ok(folded) => break folded,
+                Err(unreadable) => tracing::debug!(disk = %base.meta.disk, "write-back waits: {unreadable}"),
+            }
+            self.rt.sleep(RETRY).await;
+        };
+        // The drives' reserves are for checkpoints that give back more than they take.
+        let frees = !folded.retired.is_empty() || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
+        let changes = [&folded.data[..], &folded.inode[..]].concat();
+        while gateway
+            .objects
+            .store(&changes, if frees { Space::Reserve } else { Space::Normal })
+            .await
+            .is_err()
+        {
+            if !self.out_of_space.replace(true) {
+                tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
+            }
+            self.free_early(gateway, &base).await;
+            self.rt.sleep(4 * RETRY).await;
+        }
+        self.out_of_space.set(false);
+        folded
+    }
+
+    /// With no room for a checkpoint, frees deleted snapshots on the proof of the committed tail alone.
+    async fn free_early(&self, gateway: &Gateway, base: &Base) {
+        let mut meta = base.meta.clone();
+        let committed = self.writer.committed();
+        let mut later = meta.clone();
+        for step in self.tail.borrow().iter().take_while(|step| step.position <= committed) {
+            // A replay of this tail would need the snapshot that it rolls back to.
+            if matches!(step.op.action(), Some(Action::Rollback { .. })) {
+                return;
+            }
+            later.apply(step.position, &step.op);
+        }
+        let is_deleted =
+            |position: Position| !later.snapshots.iter().any(|snapshot| snapshot.position == position);
+        let retired: Vec<_> = meta
+            .snapshots
+            .extract_if(.., |snapshot| is_deleted(snapshot.position))
+            .filter_map(|s| s.root)
+            .collect();
+        if let Ok(mut garbage) =
+            find_garbage(gateway, &Base { meta, through: base.through }, &[], &retired).await
+        {
+            // The inode pages stay, so that this and the sweep after the checkpoint can be repeated.
+            garbage.retain(
+                |garbage| matches!(garbage, Garbage::Blocks { object, .. } if !object.slot.is_inode()),
+            );
+            gateway.objects.free(garbage).await;
+        }
+    }
+
+    /// Brings the clean cache up to the new checkpoint. Until that replaces the old one, the dirty
+    /// map still hides these blocks, so this needn't happen in one instant.
+    async fn refresh_cache(&self, gateway: &Gateway, folded: &Folded) {
+        self.cache_round.update(|round| round + 1);
+        let mut work = 0;
+        for change in &folded.data {
+            let mut sizes: Map<Position, usize> = Map::default();
+            change.blocks.iter().for_each(|block| *sizes.entry(block.position).or_default() += 1);
+            for block in &change.blocks {
+                let key = (change.object, Vintage::Live(self.number), block.index);
+                match &block.content {
+                    Content::Data(data) if sizes[&block.position] <= CACHED_WRITE_BLOCKS => {
+                        gateway.cache.keep_block(key, &data.bytes)
+                    }
+                    _ => gateway.cache.drop_block(&key),
+                }
+            }
+            work += change.blocks.len();
+            if work >= 256 {
+                work = 0;
+                yield_now().await;
+            }
+        }
+        folded.pages.iter().for_each(|(&id, page)| gateway.cache.keep_page(id, page.clone()));
+        folded.roots.iter().for_each(|(&id, root)| gateway.cache.keep_root(id, root.clone()));
+    }
+
+    /// Frees what checkpoints have given up, for as long as the session lasts. Whatever this misses,
+    /// the holders' own audits find.
+    pub async fn sweep(&self, gateway: &Gateway) {
+        loop {
+            self.checkpointed.until(|| self.has_garbage().then_some(())).await;
+            self.sweeping.set(true);
+            let (suspects, retired) = (self.suspects.take(), self.retired.take());
+            for _ in 0..SWEEP_TRIES {
+                let base = self.base.borrow().clone();
+                if let Ok(garbage) = find_garbage(gateway, &base, &suspects, &retired).await {
+                    for garbage in &garbage {
+                        if let Garbage::Blocks { object, .. } = garbage {
+                            gateway.cache.drop_inode(*object);
+                        }
+                    }
+                    gateway.objects.free(garbage).await;
+                    break;
+                }
+                self.rt.sleep(RETRY).await;
+            }
+            self.sweeping.set(false);
+        }
+    }
+
+    pub fn has_garbage(&self) -> bool {
+        !self.suspects.borrow().is_empty() || !self.retired.borrow().is_empty()
+    }
+
+    /// After a salvage: a checkpoint, and then a jump past every position that lost records may have had.
+    pub async fn leap(&self, gateway: &Gateway) -> Result<(), Deposed> {
+        if !self.head.borrow().is_dead() {
+            self.while_writer(self.checkpoint(gateway)).await??;
+            self.writer.leap().await?;
+        }
+        Ok(())
+    }
+}
+
+async fn find_garbage(
+    gateway: &Gateway,
+    base: &Base,
+    suspects: &[Suspect],
+    retired: &[ObjectId],
+) -> Result<Vec<Garbage>, Unreadable> {
+    let (as_of, mut suspects) = (base.through, suspects.to_vec());
+    let census = Census { meta: &base.meta, as_of, pages: gateway };
+    for &root in retired {
+        // An audit may have got there first, and freed the pages.
+        suspects.extend(census.released_by(root).await.unwrap_or_default());
+    }
+    Ok(census
+        .pins(&suspects)
+        .await?
+        .into_iter()
+        .map(|(object, pins)| Garbage::Blocks { object, as_of, pins })
+        .collect())
+}

@@ -1,0 +1,109 @@
+//! What a disk's writer owes the rest of the cluster, and when it may go home.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_catalog::Listing;
+use kelpie_holder::Garbage;
+use kelpie_inode::{Action, Op};
+use kelpie_log::Deposed;
+
+use super::Disk;
+use super::session::Session;
+use crate::{Gateway, PATIENCE};
+
+/// How long a writer with no client stays, in case another command follows.
+const LINGER: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(20);
+/// How long it waits for keepers that can't be put in order. They will adopt the log when they can be.
+const SETTLE_PATIENCE: Duration = Duration::from_secs(10);
+
+impl Disk {
+    /// Passes the disk's changes on to the catalog and its parent. Returns once the disk has its tombstone.
+    pub(super) async fn do_chores(&self, session: &Session) {
+        let (catalog, rt) = (&self.gateway.catalog, self.gateway.rt());
+        loop {
+            let has_chores = || {
+                Some(session.head.borrow())
+                    .filter(|head| head.unlisted.is_some() || head.is_dead())
+                    .map(|head| head.clone())
+            };
+            let meta = session.commanded.until(has_chores).await;
+            if session.writer.commit(session.last_command.get()).await.is_err() {
+                return;
+            }
+            if meta.is_dead() {
+                if catalog.bury(self.id, rt.now() + PATIENCE).await.is_ok() {
+                    session.buried.set(true);
+                    session.commanded.notify();
+                    return;
+                }
+                continue;
+            }
+            let as_of = meta.unlisted.unwrap_or_default();
+            let listing = Listing { as_of, size: meta.size, flat: !meta.inherits, deleted: meta.deleted };
+            if catalog.update(self.id, listing, rt.now() + PATIENCE).await.is_err() {
+                continue;
+            }
+            session.listed.set(as_of);
+            session.commanded.notify();
+            if let Some(parent) = meta.parent.filter(|_| !meta.needs_parent()) {
+                // Until a checkpoint covers the change, a replay may still read the parent's pages.
+                let settled = rt.timeout(LINGER, session.settle(as_of)).await == Ok(Ok(()));
+                if !settled || self.gateway.release(parent, self.id, rt.now() + PATIENCE).await.is_err() {
+                    rt.sleep(POLL).await;
+                    continue;
+                }
+            }
+            session.append(
+                Op::Act { ticket: 0, action: Box::new(Action::Listed(as_of)) },
+                Bytes::new(),
+                false,
+            );
+        }
+    }
+
+    /// Frees the objects and the log of a disk that has its tombstone.
+    pub(super) async fn clear_away(&self, session: &Session) {
+        self.gateway.logs.destroy(self.id.into()).await;
+        if session.head.borrow().written {
+            self.gateway.objects.free(vec![Garbage::Disk(self.id)]).await;
+        }
+    }
+
+    /// Returns when the session has nobody to serve and nothing left to do.
+    pub(super) async fn until_idle(&self, session: &Session) {
+        let rt = self.gateway.rt();
+        let is_unused = || !self.has_client() && rt.now() - session.last_use.get() >= LINGER;
+        loop {
+            self.changed.until(|| (!self.has_client()).then_some(())).await;
+            rt.sleep_until((session.last_use.get() + LINGER).max(rt.now() + POLL)).await;
+            if is_unused() {
+                let _ = session.tidy(&self.gateway).await;
+                let head = session.head.borrow();
+                let is_done = head.unlisted.is_none()
+                    && !head.is_dead()
+                    && !session.has_garbage()
+                    && !session.sweeping.get();
+                if is_unused() && is_done && session.writer.is_trimmed() {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Trims the log, and waits until its keepers are in order.
+    pub async fn tidy(&self, gateway: &Gateway) -> Result<(), Deposed> {
+        if !self.writer.is_trimmed() {
+            self.settle(self.writer.last()).await?;
+        }
+        let (deadline, mut pause) = (gateway.rt().now() + SETTLE_PATIENCE, POLL / 4);
+        while !self.writer.is_settled() && gateway.rt().now() < deadline {
+            self.while_writer(gateway.rt().sleep(pause)).await?;
+            pause = (pause * 2).min(10 * POLL);
+        }
+        Ok(())
+    }
+}

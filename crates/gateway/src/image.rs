@@ -1,0 +1,183 @@
+//! Reading a disk as one stored inode has it.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use kelpie_front::Extent;
+use kelpie_holder::ReadError;
+use kelpie_inode::{Layer, Pages, slot_runs};
+use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, BlockMask, ObjectId, Position};
+use smallvec::SmallVec;
+
+use crate::Gateway;
+use crate::cache::Vintage;
+
+static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+/// Longer reads of a live disk are taken for a scan, and would only push better blocks out.
+const CACHED_READ_BLOCKS: usize = 16;
+/// How much of a disk one request for extents looks at.
+pub(crate) const EXTENT_BLOCKS: u64 = 1 << 18;
+
+/// The blocks of one read. Those not found yet are `None`.
+pub(crate) struct Gathered {
+    pub first: u64,
+    pub blocks: SmallVec<[Option<Bytes>; 2]>,
+}
+
+impl Gathered {
+    pub fn new(blocks: Range<u64>) -> Self {
+        Self { first: blocks.start, blocks: blocks.map(|_| None).collect() }
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        self.first..self.first + self.blocks.len() as u64
+    }
+
+    /// Fills in `blocks` from `bytes`, or with zeros if that is empty.
+    pub fn fill(&mut self, blocks: Range<u64>, bytes: &Bytes) {
+        for (index, block) in blocks.enumerate() {
+            let part = if bytes.is_empty() {
+                zeros()
+            } else {
+                bytes.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)
+            };
+            self.blocks[(block - self.first) as usize] = Some(part);
+        }
+    }
+
+    /// Only for when every block has been looked up: what no layer has is a hole.
+    pub fn finish(self) -> Vec<Bytes> {
+        self.blocks.into_iter().map(|block| block.unwrap_or_else(zeros)).collect()
+    }
+}
+
+fn zeros() -> Bytes {
+    Bytes::from_static(&ZEROS)
+}
+
+/// A stored inode, and how its blocks are cached.
+pub(crate) trait Image {
+    fn root(&self) -> Option<ObjectId>;
+
+    fn vintage(&self, layer: &Layer) -> Vintage {
+        Vintage::Version(layer.version)
+    }
+
+    /// Whether blocks just read for it may still go into the cache.
+    fn is_current(&self) -> bool {
+        true
+    }
+}
+
+/// A snapshot.
+impl Image for Option<ObjectId> {
+    fn root(&self) -> Option<ObjectId> {
+        *self
+    }
+}
+
+struct Miss {
+    object: ObjectId,
+    version: Position,
+    vintage: Vintage,
+    blocks: BlockMask,
+}
+
+impl Gateway {
+    /// Looks up the blocks that `gathered` still lacks. Each goes straight to the one object that has it.
+    pub(crate) async fn gather(&self, image: &impl Image, gathered: &mut Gathered) -> Result<(), ReadError> {
+        let Some(root) = image.root().filter(|_| gathered.blocks.iter().any(Option::is_none)) else {
+            return Ok(());
+        };
+        let root = self.root(root).await.map_err(|_| ReadError::Unavailable)?;
+        let first = gathered.first;
+        let at = |object: ObjectId, index: u16| {
+            (u64::from(object.slot.0) * BLOCKS_PER_OBJECT as u64 + u64::from(index) - first) as usize
+        };
+        let mut misses: SmallVec<[Miss; 1]> = SmallVec::new();
+        for (slot, indices) in slot_runs(gathered.range()) {
+            let Some(page) = root.page_for(slot) else { continue };
+            let page = self.page(page).await.map_err(|_| ReadError::Unavailable)?;
+            for layer in page.layers_of(slot) {
+                let (object, vintage, mut blocks) =
+                    (layer.object, image.vintage(layer), BlockMask::default());
+                for index in indices.clone().filter(|&index| layer.blocks.contains(index)) {
+                    let block = &mut gathered.blocks[at(object, index)];
+                    *block = block.take().or_else(|| self.cache.block(&(object, vintage, index)));
+                    if block.is_none() {
+                        blocks.insert(index..index + 1);
+                    }
+                }
+                if !blocks.is_empty() {
+                    misses.push(Miss { object, version: layer.version, vintage, blocks });
+                }
+            }
+        }
+        let replies = try_join_all(
+            misses.iter().map(|miss| self.objects.read(miss.object, miss.version, &miss.blocks)),
+        )
+        .await?;
+        for (miss, reply) in misses.iter().zip(replies) {
+            // Clones boot from the same blocks, however they read them.
+            let is_shared = matches!(miss.vintage, Vintage::Version(_));
+            let keep = image.is_current() && (is_shared || gathered.blocks.len() <= CACHED_READ_BLOCKS);
+            for (index, block) in miss.blocks.iter().zip(reply) {
+                if keep {
+                    self.cache.keep_block((miss.object, miss.vintage, index), &block.bytes);
+                }
+                gathered.blocks[at(miss.object, index)] = Some(block.bytes);
+            }
+        }
+        Ok(())
+    }
+
+    /// The stretches of `blocks` that the inode maps, in order, and where the look ended. That is at
+    /// least [`EXTENT_BLOCKS`] on, and further where there are no pages.
+    pub(crate) async fn mapped(
+        &self,
+        root: Option<ObjectId>,
+        blocks: Range<u64>,
+    ) -> Result<(Vec<Range<u64>>, u64), ReadError> {
+        let Some(root) = root else { return Ok((Vec::new(), blocks.end)) };
+        let root = self.root(root).await.map_err(|_| ReadError::Unavailable)?;
+        let pages = &root.pages()[root.pages().partition_point(|page| page.blocks().end <= blocks.start)..];
+        let start = pages.first().map_or(blocks.end, |page| page.blocks().start).max(blocks.start);
+        let end = blocks.end.min(start + EXTENT_BLOCKS);
+        let mut stretches = Vec::new();
+        for page in pages.iter().take_while(|page| page.blocks().start < end) {
+            for layer in self.page(page).await.map_err(|_| ReadError::Unavailable)?.layers() {
+                let base = u64::from(layer.object.slot.0) * BLOCKS_PER_OBJECT as u64;
+                let runs =
+                    layer.blocks.runs().map(|run| base + u64::from(run.start)..base + u64::from(run.end));
+                stretches.extend(
+                    runs.map(|run| run.start.max(blocks.start)..run.end.min(end))
+                        .filter(|run| !run.is_empty()),
+                );
+            }
+        }
+        stretches.sort_unstable_by_key(|run| run.start);
+        Ok((stretches, end))
+    }
+}
+
+/// Describes `bytes` of a disk, given the blocks in it that hold data, sorted by start.
+pub(crate) fn extents(data: impl IntoIterator<Item = Range<u64>>, bytes: Range<u64>) -> Vec<Extent> {
+    let mut extents: Vec<Extent> = Vec::new();
+    let mut at = bytes.start;
+    let mut extend = |to: u64, hole: bool| {
+        let length = to.min(bytes.end).saturating_sub(at);
+        at += length;
+        match extents.last_mut() {
+            Some(last) if last.hole == hole => last.length += length,
+            _ if length > 0 => extents.push(Extent { length, hole }),
+            _ => {}
+        }
+    };
+    for run in data {
+        extend(run.start * BLOCK_SIZE as u64, true);
+        extend(run.end * BLOCK_SIZE as u64, false);
+    }
+    extend(bytes.end, true);
+    extents
+}

@@ -1,0 +1,115 @@
+//! The gateway: a disk's one writer, beside its guest.
+//!
+//! A write is appended to the disk's log and remembered in the dirty map. A read is answered from that
+//! map, the clean cache, or the holders. In the background, checkpoints fold the log into objects.
+
+mod audit;
+mod budget;
+mod cache;
+mod dirty;
+mod disk;
+mod image;
+mod messages;
+mod order;
+mod volume;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use disk::Disk;
+use kelpie_catalog::Catalog;
+use kelpie_env::Rt;
+use kelpie_front::{DiskLoad, NodeMetrics, Traffic};
+use kelpie_holder::Objects;
+use kelpie_log::Logs;
+use kelpie_peers::Peers;
+use kelpie_types::DiskId;
+pub use messages::Description;
+pub use volume::Handle;
+
+/// How long a request or command waits for the cluster before it fails.
+pub const PATIENCE: Duration = Duration::from_secs(25);
+const CACHE_SIZE_MIN: u64 = 1 << 20;
+
+pub struct Gateway {
+    peers: Peers,
+    logs: Logs,
+    catalog: Rc<Catalog>,
+    objects: Objects,
+    cache: cache::Cache,
+    budget: Rc<budget::Budget>,
+    disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
+    traffic: RefCell<Traffic>,
+    stopping: Cell<bool>,
+}
+
+/// Acknowledged writes could not be saved before the node stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unsaved;
+
+impl Gateway {
+    /// `cache_size` is split evenly between dirty and clean data.
+    pub fn start(peers: Peers, logs: Logs, catalog: Rc<Catalog>, cache_size: u64) -> Rc<Self> {
+        let half = cache_size.max(CACHE_SIZE_MIN) / 2;
+        let gateway = Rc::new(Self {
+            objects: Objects::new(peers.clone()),
+            peers: peers.clone(),
+            logs,
+            catalog,
+            cache: cache::Cache::new(half),
+            budget: Rc::new(budget::Budget::new(half)),
+            disks: RefCell::default(),
+            traffic: RefCell::default(),
+            stopping: Cell::new(false),
+        });
+        peers.serve(&gateway, Self::answer);
+        peers.serve(&gateway, Self::give_way);
+        gateway
+    }
+
+    fn rt(&self) -> &Rt {
+        self.peers.rt()
+    }
+
+    pub fn objects(&self) -> &Objects {
+        &self.objects
+    }
+
+    fn disk(self: &Rc<Self>, id: DiskId) -> Rc<Disk> {
+        let known = self.disks.borrow().get(&id).and_then(Weak::upgrade);
+        known.unwrap_or_else(|| {
+            let disk = Disk::new(self.clone(), id);
+            self.disks.borrow_mut().insert(id, Rc::downgrade(&disk));
+            disk
+        })
+    }
+
+    fn open_disks(&self) -> Vec<Rc<Disk>> {
+        self.disks.borrow().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Fills in the gateway's part.
+    pub fn measure(&self, metrics: &mut NodeMetrics) {
+        metrics.traffic = self.traffic.borrow().clone();
+        metrics.attached_disks = self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
+        metrics.dirty_bytes = self.budget.used();
+        (metrics.cached_bytes, metrics.cache_hits, metrics.cache_misses) = self.cache.figures();
+    }
+
+    /// The few disks with the most requests lately.
+    pub fn busiest(&self, count: usize) -> Vec<DiskLoad> {
+        let mut loads: Vec<_> = self.open_disks().iter().filter_map(|disk| disk.load()).collect();
+        loads.sort_by_key(|load| std::cmp::Reverse(load.iops));
+        loads.truncate(count);
+        loads
+    }
+
+    /// Refuses further requests, saves every acknowledged write, and gives up all logs.
+    pub async fn shut_down(&self) -> Result<(), Unsaved> {
+        self.stopping.set(true);
+        let disks = self.open_disks();
+        futures::future::join_all(disks.iter().map(|disk| disk.shut_down())).await.into_iter().collect()
+    }
+}

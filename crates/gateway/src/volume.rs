@@ -1,0 +1,188 @@
+//! A client's handle on a disk or a snapshot: bounds, time limits and counting.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::Instant;
+use kelpie_front::{
+    Error, Extent, Histogram, IoError, REQUEST_SIZE_MAX, Refusal, Traffic, Volume, VolumeInfo,
+};
+use kelpie_inode::Snapshot;
+use kelpie_types::{BLOCK_SIZE, DiskId};
+
+use crate::disk::{Client, Data};
+use crate::image::{Gathered, extents};
+use crate::{Gateway, PATIENCE};
+
+const BLOCK: u64 = BLOCK_SIZE as u64;
+
+pub struct Handle {
+    gateway: Rc<Gateway>,
+    target: Target,
+}
+
+enum Target {
+    Live(Client),
+    Snapshot { disk: DiskId, snapshot: Snapshot, deleted: Cell<bool> },
+}
+
+/// The blocks that a range of bytes touches.
+pub(crate) fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
+}
+
+impl Gateway {
+    /// Makes this node the disk's gateway. `name` is only for reports.
+    pub async fn attach(
+        self: &Rc<Self>,
+        disk: DiskId,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let attached = self.rt().deadline(deadline, self.disk(disk).attach(name)).await;
+        Ok(Handle { gateway: self.clone(), target: Target::Live(attached.map_err(|_| Error::Unavailable)??) })
+    }
+
+    pub async fn open_snapshot(
+        self: &Rc<Self>,
+        disk: DiskId,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let (_, snapshot) = self.stored_snapshot(disk, name, deadline).await?;
+        Ok(Handle {
+            gateway: self.clone(),
+            target: Target::Snapshot { disk, snapshot, deleted: Cell::new(false) },
+        })
+    }
+}
+
+impl Handle {
+    fn range(&self, offset: u64, length: u64, length_max: u64) -> Result<Range<u64>, IoError> {
+        let end = offset.checked_add(length).filter(|&end| end <= self.info().size && length <= length_max);
+        Ok(offset..end.ok_or(IoError::OutOfRange)?)
+    }
+
+    /// Runs one request within the disk's limits and the time limit, and counts it.
+    async fn serve<T>(
+        &self,
+        bytes: u64,
+        count: impl FnOnce(&mut Traffic) -> &mut Histogram,
+        request: impl Future<Output = Result<T, IoError>>,
+    ) -> Result<T, IoError> {
+        if self.gateway.stopping.get() {
+            return Err(IoError::ShuttingDown);
+        }
+        let (rt, began) = (self.gateway.rt(), self.gateway.rt().now());
+        let client = self.client().ok();
+        if let Some(client) = client {
+            client.throttle(bytes).await;
+        }
+        let result = rt.timeout(PATIENCE, request).await.unwrap_or_else(|_| {
+            Err(if client.is_some_and(Client::lacks_space) { IoError::NoSpace } else { IoError::TimedOut })
+        });
+        let traffic = &mut *self.gateway.traffic.borrow_mut();
+        traffic.errors += u64::from(result.is_err());
+        count(traffic).record((rt.now() - began).as_micros() as u64);
+        result
+    }
+
+    fn client(&self) -> Result<&Client, IoError> {
+        if let Target::Live(client) = &self.target { Ok(client) } else { Err(IoError::ReadOnly) }
+    }
+
+    async fn change(&self, bytes: Range<u64>, data: Data, fua: bool) -> Result<(), IoError> {
+        let size = if let Data::Bytes(data) = &data { data.len() as u64 } else { 0 };
+        self.gateway.traffic.borrow_mut().bytes_written += size;
+        self.serve(size, |traffic| &mut traffic.writes, self.client()?.write(bytes, data, fua)).await
+    }
+
+    /// Tries `attempt` on a snapshot until it works, or the snapshot turns out to have been deleted.
+    async fn persist<T, E>(&self, attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, IoError> {
+        let Target::Snapshot { disk, snapshot, deleted } = &self.target else {
+            unreachable!("only snapshots are read so")
+        };
+        let rt = self.gateway.rt();
+        while !deleted.get() {
+            if let Ok(value) = attempt().await {
+                return Ok(value);
+            }
+            deleted.set(
+                match Box::pin(self.gateway.describe(*disk, false, rt.now() + Duration::from_secs(1))).await {
+                    Ok(now) => !now.meta.snapshots.iter().any(|other| other.position == snapshot.position),
+                    Err(error) => error == Refusal::NoSuchDisk.into(),
+                },
+            );
+            rt.sleep(Duration::from_millis(50)).await;
+        }
+        Err(IoError::Fenced)
+    }
+
+    async fn read_blocks(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
+        match &self.target {
+            Target::Live(client) => client.read(blocks).await,
+            Target::Snapshot { snapshot, .. } => {
+                Box::pin(self.persist(async || {
+                    let mut gathered = Gathered::new(blocks.clone());
+                    self.gateway.gather(&snapshot.root, &mut gathered).await.map(|()| gathered.finish())
+                }))
+                .await
+            }
+        }
+    }
+}
+
+impl Volume for Handle {
+    fn info(&self) -> VolumeInfo {
+        match &self.target {
+            Target::Live(client) => VolumeInfo { size: client.size(), read_only: false },
+            Target::Snapshot { snapshot, .. } => VolumeInfo { size: snapshot.size, read_only: true },
+        }
+    }
+
+    async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
+        let bytes = self.range(offset, length as u64, REQUEST_SIZE_MAX as u64)?;
+        self.gateway.traffic.borrow_mut().bytes_read += length as u64;
+        let blocks = blocks_of(&bytes);
+        let mut parts =
+            self.serve(length as u64, |traffic| &mut traffic.reads, self.read_blocks(blocks.clone())).await?;
+        if let Some(last) = parts.last_mut() {
+            last.truncate(BLOCK_SIZE - (blocks.end * BLOCK - bytes.end) as usize);
+            drop(parts[0].split_to((offset % BLOCK) as usize));
+        }
+        Ok(parts)
+    }
+
+    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
+        self.change(self.range(offset, data.len() as u64, REQUEST_SIZE_MAX as u64)?, Data::Bytes(data), fua)
+            .await
+    }
+
+    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
+        self.change(self.range(offset, length, u64::MAX)?, Data::Zeros, fua).await
+    }
+
+    async fn flush(&self) -> Result<(), IoError> {
+        let Ok(client) = self.client() else { return Ok(()) };
+        self.serve(0, |traffic| &mut traffic.flushes, client.flush()).await
+    }
+
+    async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        let bytes = self.range(offset, length, u64::MAX)?;
+        let blocks = blocks_of(&bytes);
+        let mapped = async {
+            match &self.target {
+                Target::Live(client) => client.mapped(blocks.clone()).await,
+                Target::Snapshot { snapshot, .. } => {
+                    self.persist(async || self.gateway.mapped(snapshot.root, blocks.clone()).await).await
+                }
+            }
+        };
+        let (data, end) =
+            self.gateway.rt().timeout(PATIENCE, mapped).await.map_err(|_| IoError::TimedOut)??;
+        Ok(extents(data, offset..bytes.end.min(end * BLOCK)))
+    }
+}

@@ -1,0 +1,147 @@
+//! References, worked out from inodes instead of counted. Nothing here changes when it is repeated.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use kelpie_types::{BlockMask, ObjectId, Pin, Position, Slot};
+
+use crate::page::page_of;
+use crate::{Meta, Pages, Root, Unreadable};
+
+/// An object that may have something to free.
+#[derive(Clone, Debug)]
+pub struct Suspect {
+    pub object: ObjectId,
+    /// If this is all that was given up, and another inode needs the same, there is nothing to do.
+    released: Option<Pin>,
+}
+
+impl Suspect {
+    pub fn whole(object: ObjectId) -> Self {
+        Self { object, released: None }
+    }
+}
+
+/// What one committed checkpoint of a disk needs.
+pub struct Census<'a, P> {
+    pub meta: &'a Meta,
+    pub as_of: Position,
+    pub pages: &'a P,
+}
+
+impl<P: Pages> Census<'_, P> {
+    /// Everything that an inode which has been given up may have been the last to need.
+    pub async fn released_by(&self, retired: ObjectId) -> Result<Vec<Suspect>, Unreadable> {
+        if retired.disk != self.meta.disk || self.meta.roots().any(|root| root == retired) {
+            return Ok(Vec::new());
+        }
+        let (root, survivors) = (self.pages.root(retired).await?, self.roots_since(Position::ZERO).await?);
+        let mut suspects = vec![Suspect::whole(retired)];
+        for page in root.pages().iter().filter(|page| page.id.disk == self.meta.disk) {
+            if !survivors.iter().any(|other| other.page_for(page.id.slot) == Some(page)) {
+                suspects.push(Suspect::whole(page.id));
+                let layers = self.pages.page(page).await?;
+                let own = layers.layers().iter().filter(|layer| layer.object.disk == self.meta.disk);
+                suspects.extend(own.map(|layer| Suspect {
+                    object: layer.object,
+                    released: Some(Pin { version: layer.version, blocks: layer.blocks.clone() }),
+                }));
+            }
+        }
+        Ok(suspects)
+    }
+
+    /// The pins on each suspect that may have something to free. None at all means that it is dead.
+    /// Objects born after the checkpoint are left out, since it can say nothing of them.
+    pub async fn pins(&self, suspects: &[Suspect]) -> Result<BTreeMap<ObjectId, Vec<Pin>>, Unreadable> {
+        let mut by_page: BTreeMap<Slot, Vec<&Suspect>> = BTreeMap::new();
+        let mut found = BTreeMap::new();
+        for suspect in
+            suspects.iter().filter(|s| s.object.disk == self.meta.disk && s.object.birth <= self.as_of)
+        {
+            let object = suspect.object;
+            if !object.slot.is_inode() {
+                by_page.entry(page_of(object.slot)).or_default().push(suspect);
+            } else if !self.names_page(object).await? {
+                found.insert(object, Vec::new());
+            }
+        }
+        let Some(oldest) = by_page.values().flatten().map(|suspect| suspect.object.birth).min() else {
+            return Ok(found);
+        };
+        let roots = self.roots_since(oldest).await?;
+        for (number, suspects) in by_page {
+            let mut needs: BTreeMap<ObjectId, BTreeMap<Position, BlockMask>> =
+                suspects.iter().map(|suspect| (suspect.object, BTreeMap::new())).collect();
+            let mut visited = BTreeSet::new();
+            for page in roots.iter().filter_map(|root| root.page_for(number)) {
+                if page.id.disk == self.meta.disk && visited.insert(page.id) {
+                    for layer in self.pages.page(page).await?.layers() {
+                        if let Some(versions) = needs.get_mut(&layer.object) {
+                            versions.entry(layer.version).or_default().add(&layer.blocks);
+                        }
+                    }
+                }
+            }
+            for suspect in suspects {
+                let versions = &needs[&suspect.object];
+                let still_needed = suspect.released.as_ref().is_some_and(|pin| {
+                    let mut rest = pin.blocks.clone();
+                    versions.get(&pin.version).inspect(|blocks| rest.subtract(blocks));
+                    rest.is_empty()
+                });
+                if !still_needed {
+                    let pins =
+                        versions.iter().map(|(&version, blocks)| Pin { version, blocks: blocks.clone() });
+                    found.insert(suspect.object, pins.collect());
+                }
+            }
+            kelpie_env::yield_now().await;
+        }
+        Ok(found)
+    }
+
+    /// Every object that the inodes name, this disk's or not, with the highest version needed of each.
+    pub async fn named(&self) -> Result<BTreeMap<ObjectId, Position>, Unreadable> {
+        let mut named = BTreeMap::new();
+        for id in self.meta.roots() {
+            if named.insert(id, id.birth).is_some() {
+                continue;
+            }
+            for page in self.pages.root(id).await?.pages() {
+                if named.insert(page.id, page.id.birth).is_none() {
+                    for layer in self.pages.page(page).await?.layers() {
+                        let version = named.entry(layer.object).or_default();
+                        *version = layer.version.max(*version);
+                    }
+                }
+            }
+        }
+        Ok(named)
+    }
+
+    async fn names_page(&self, object: ObjectId) -> Result<bool, Unreadable> {
+        if object.slot == Slot::ROOT {
+            return Ok(self.meta.roots().any(|root| root == object));
+        }
+        for root in self.root_ids_since(object.birth) {
+            if self.pages.root(root).await?.page_for(object.slot).is_some_and(|page| page.id == object) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A root can't name what was born after it, nor can an ancestor's root name anything of this disk.
+    fn root_ids_since(&self, birth: Position) -> impl Iterator<Item = ObjectId> {
+        self.meta.roots().filter(move |root| root.disk == self.meta.disk && root.birth >= birth)
+    }
+
+    async fn roots_since(&self, birth: Position) -> Result<Vec<Rc<Root>>, Unreadable> {
+        let mut roots = Vec::new();
+        for id in self.root_ids_since(birth).collect::<BTreeSet<_>>() {
+            roots.push(self.pages.root(id).await?);
+        }
+        Ok(roots)
+    }
+}

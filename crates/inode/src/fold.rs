@@ -1,0 +1,287 @@
+//! From a checkpoint and the records after it to the next checkpoint.
+//!
+//! Every id and version comes from a record's position, record by record. So the result doesn't depend
+//! on where earlier folds stopped, and a successor that repeats a half-done one agrees with it.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+use std::rc::Rc;
+
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_types::{
+    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Change, Content, Coverage, Map, ObjectId,
+    Position, Slot,
+};
+
+use crate::page::page_of;
+use crate::{
+    Action, Layer, Meta, Op, Page, PageRef, Pages, Root, Step, Suspect, Unreadable, slot_runs, stored,
+};
+
+/// How many blocks are folded between chances for other tasks to run.
+const BLOCKS_PER_TURN: u64 = 256;
+
+/// What must be stored before `meta` may be committed as a checkpoint, and what to look at afterwards.
+pub struct Folded {
+    pub meta: Meta,
+    /// In log order for each object.
+    pub data: Vec<Rc<Change>>,
+    pub inode: Vec<Rc<Change>>,
+    pub pages: Map<ObjectId, Rc<Page>>,
+    pub roots: Map<ObjectId, Rc<Root>>,
+    /// Objects that the live inode needs less of than it did.
+    pub suspects: Vec<Suspect>,
+    /// The roots of inodes that were given up whole.
+    pub retired: Vec<ObjectId>,
+}
+
+/// The blocks written to one object since the inode was last sealed. No snapshot lies among them.
+struct Pending {
+    from: Position,
+    to: Position,
+    /// Each index's position, floor and bytes; no bytes for a discard.
+    blocks: BTreeMap<u16, (Position, Position, Option<bytes::Bytes>)>,
+}
+
+struct Folder<'a, P> {
+    source: &'a P,
+    out: Folded,
+    /// The root that `refs` came from, if they have been loaded.
+    loaded: Option<Option<ObjectId>>,
+    refs: BTreeMap<Slot, PageRef>,
+    /// Pages being edited, and the position that last changed each.
+    drafts: BTreeMap<Slot, (Page, Position)>,
+    pending: BTreeMap<ObjectId, Pending>,
+}
+
+pub async fn fold(base: &Meta, steps: &[Step], source: &impl Pages) -> Result<Folded, Unreadable> {
+    let out = Folded {
+        meta: base.clone(),
+        data: Vec::new(),
+        inode: Vec::new(),
+        pages: Map::default(),
+        roots: Map::default(),
+        suspects: Vec::new(),
+        retired: Vec::new(),
+    };
+    let mut folder = Folder {
+        source,
+        out,
+        loaded: None,
+        refs: BTreeMap::new(),
+        drafts: BTreeMap::new(),
+        pending: BTreeMap::new(),
+    };
+    let mut work = 0;
+    for step in steps {
+        if let Some(blocks) = step.blocks() {
+            work += (step.body.len() / BLOCK_SIZE) as u64 + 1;
+            folder.change(step, blocks).await?;
+            folder.out.meta.apply(step.position, &step.op);
+        } else {
+            folder.act(step).await;
+        }
+        if work >= BLOCKS_PER_TURN {
+            work = 0;
+            kelpie_env::yield_now().await;
+        }
+    }
+    folder.seal().await;
+    Ok(folder.out)
+}
+
+impl<P: Pages> Folder<'_, P> {
+    async fn act(&mut self, step: &Step) {
+        let action = step.op.action();
+        let ends_live_inode = matches!(action, Some(Action::Rollback { .. } | Action::Delete { .. }));
+        if ends_live_inode || matches!(action, Some(Action::Snapshot { .. } | Action::Flattened)) {
+            self.seal().await;
+        }
+        let meta = &mut self.out.meta;
+        self.out.retired.extend(meta.root.filter(|_| ends_live_inode));
+        let before: Vec<_> =
+            meta.snapshots.iter().map(|snapshot| (snapshot.position, snapshot.root)).collect();
+        meta.apply(step.position, &step.op);
+        let is_gone =
+            |position| meta.snapshots.binary_search_by_key(&position, |snapshot| snapshot.position).is_err();
+        self.out
+            .retired
+            .extend(before.into_iter().filter_map(|(position, root)| root.filter(|_| is_gone(position))));
+    }
+
+    async fn change(&mut self, step: &Step, blocks: Range<u64>) -> Result<(), Unreadable> {
+        self.load_root().await?;
+        if let Op::Write { .. } = step.op {
+            let mut body = step.body.clone();
+            for (slot, indices) in slot_runs(blocks) {
+                self.load_page(page_of(slot)).await?;
+                let bytes = body.split_to(indices.len() * BLOCK_SIZE);
+                self.edit(step.position, slot, indices, Some(bytes));
+            }
+            return Ok(());
+        }
+        // A trim can span terabytes, so it visits only the pages and slots that have something.
+        let slot_of = |block: u64| Slot((block / BLOCKS_PER_OBJECT as u64) as u32);
+        let span = page_of(slot_of(blocks.start))..=page_of(slot_of(blocks.end.max(blocks.start + 1) - 1));
+        let stored = self.refs.range(span.clone()).map(|(&number, _)| number);
+        let mut numbers: Vec<_> = stored.chain(self.drafts.range(span).map(|(&number, _)| number)).collect();
+        numbers.sort();
+        numbers.dedup();
+        for number in numbers {
+            self.load_page(number).await?;
+            let mut slots: Vec<_> =
+                self.drafts[&number].0.layers().iter().map(|layer| layer.object.slot).collect();
+            slots.dedup();
+            for slot in slots {
+                let start = u64::from(slot.0) * BLOCKS_PER_OBJECT as u64;
+                let within = blocks.start.max(start)..blocks.end.min(start + BLOCKS_PER_OBJECT as u64);
+                slot_runs(within).for_each(|(slot, indices)| self.edit(step.position, slot, indices, None));
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `bytes` to, or else trims, some blocks of one slot. The page is loaded.
+    fn edit(&mut self, position: Position, slot: Slot, indices: Range<u16>, bytes: Option<bytes::Bytes>) {
+        let (meta, touched) = (&self.out.meta, BlockMask::of_range(indices.clone()));
+        let (page, changed) = self.drafts.get_mut(&page_of(slot)).expect("the page was loaded");
+        let mut span = page.span_of(slot);
+        if bytes.is_some() && !page.0[span.clone()].iter().any(|layer| meta.is_writable(layer.object)) {
+            let object = ObjectId { disk: meta.disk, slot, birth: position };
+            page.0.insert(span.end, Layer { object, version: Position::ZERO, blocks: BlockMask::default() });
+            span.end += 1;
+        }
+        for at in span.rev() {
+            let layer = &mut page.0[at];
+            let is_own = meta.is_writable(layer.object);
+            let mut affected = touched.clone();
+            if is_own && bytes.is_some() {
+                layer.blocks.add(&touched);
+            } else {
+                affected.intersect(&layer.blocks);
+                layer.blocks.subtract(&touched);
+            }
+            if affected.is_empty() {
+                continue;
+            }
+            *changed = position;
+            if !is_own || layer.blocks.is_empty() {
+                self.out
+                    .suspects
+                    .extend((layer.object.disk == meta.disk).then(|| Suspect::whole(layer.object)));
+            }
+            if layer.blocks.is_empty() {
+                self.pending.remove(&layer.object);
+                page.0.remove(at);
+            } else if is_own {
+                let from = std::mem::replace(&mut layer.version, position);
+                let pending = self.pending.entry(layer.object).or_insert(Pending {
+                    from,
+                    to: from,
+                    blocks: BTreeMap::new(),
+                });
+                pending.to = position;
+                for index in affected.iter() {
+                    let start = usize::from(index - indices.start) * BLOCK_SIZE;
+                    let block = bytes.as_ref().map(|bytes| bytes.slice(start..start + BLOCK_SIZE));
+                    pending.blocks.insert(index, (position, meta.floor(), block));
+                }
+            }
+        }
+    }
+
+    async fn load_root(&mut self) -> Result<(), Unreadable> {
+        if self.loaded.is_none() {
+            let id = self.out.meta.root;
+            let root = match id.map(|id| (id, self.out.roots.get(&id))) {
+                Some((_, Some(sealed))) => sealed.clone(),
+                Some((id, None)) => self.source.root(id).await?,
+                None => Rc::default(),
+            };
+            self.refs = root.pages().iter().map(|page| (page.id.slot, *page)).collect();
+            self.loaded = Some(id);
+        }
+        Ok(())
+    }
+
+    async fn load_page(&mut self, number: Slot) -> Result<(), Unreadable> {
+        if let Entry::Vacant(vacant) = self.drafts.entry(number) {
+            let page = match self.refs.get(&number).map(|page| (page, self.out.pages.get(&page.id))) {
+                Some((_, Some(sealed))) => sealed.clone(),
+                Some((page, None)) => self.source.page(page).await?,
+                None => Rc::default(),
+            };
+            vacant.insert((Rc::unwrap_or_clone(page), Position::ZERO));
+        }
+        Ok(())
+    }
+
+    /// Turns the edits so far into objects, so that the live root can be named from outside.
+    async fn seal(&mut self) {
+        let (Some(old_root), Some(new_root)) = (self.loaded.take(), self.out.meta.root) else { return };
+        let mut work = 0;
+        for (object, Pending { from, to, blocks }) in std::mem::take(&mut self.pending) {
+            work += blocks.len() as u64;
+            let blocks = blocks.into_iter().map(|(index, (position, floor, bytes))| {
+                let content = bytes
+                    .map_or(Content::Discarded, |bytes| Content::Data(BlockData::new(object, index, bytes)));
+                Block { index, position, floor, content }
+            });
+            self.out.data.push(Rc::new(Change {
+                object,
+                coverage: Coverage::span(from, to),
+                blocks: blocks.collect(),
+            }));
+            if work >= BLOCKS_PER_TURN {
+                work = 0;
+                kelpie_env::yield_now().await;
+            }
+        }
+
+        let disk = self.out.meta.disk;
+        let mut replaced: Vec<_> = old_root.into_iter().collect();
+        for (number, (mut page, birth)) in std::mem::take(&mut self.drafts) {
+            if birth == Position::ZERO {
+                continue;
+            }
+            if broken(Rule::StaleInodeRange) {
+                write_stale_range(&mut page, birth);
+            }
+            replaced.extend(self.refs.remove(&number).map(|old| old.id));
+            if !page.0.is_empty() {
+                let id = ObjectId { disk, slot: number, birth };
+                let change = stored::change(id, &page);
+                let count = |own_only: bool| {
+                    let layers = page.0.iter().filter(|layer| !own_only || layer.object.disk == disk);
+                    layers.map(|layer| layer.blocks.len() as u32).sum()
+                };
+                self.refs.insert(
+                    number,
+                    PageRef {
+                        id,
+                        length: change.blocks.len() as u16,
+                        mapped: count(false),
+                        own: count(true),
+                    },
+                );
+                self.out.inode.push(Rc::new(change));
+                self.out.pages.insert(id, Rc::new(page));
+            }
+        }
+        let root = Root(std::mem::take(&mut self.refs).into_values().collect());
+        self.out.inode.push(Rc::new(stored::change(new_root, &root)));
+        self.out.roots.insert(new_root, Rc::new(root));
+        self.out.suspects.extend(replaced.into_iter().filter(|id| id.disk == disk).map(Suspect::whole));
+    }
+}
+
+/// Sheepdog's bug, on purpose: the last request writes its neighbours' entries too, from an image
+/// taken before they were filled in.
+fn write_stale_range(page: &mut Page, last: Position) {
+    let Some(slot) = page.0.iter().find(|layer| layer.version == last).map(|layer| layer.object.slot) else {
+        return;
+    };
+    let is_recent = |layer: &Layer| layer.object.birth.0 + 256 > last.0;
+    page.0.retain(|layer| layer.object.slot.0.abs_diff(slot.0) != 1 || !is_recent(layer));
+}

@@ -1,0 +1,219 @@
+//! All of a disk's state but the inode pages.
+
+use std::collections::BTreeSet;
+
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_front::{CacheMode, Limits, Refusal};
+use kelpie_types::{DiskId, Novelty, ObjectId, Position, Recent, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Op};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meta {
+    pub disk: DiskId,
+    pub size: u64,
+    pub cache: CacheMode,
+    pub limits: Limits,
+    /// The live inode. A clone's is its parent's snapshot's until the first write.
+    pub root: Option<ObjectId>,
+    /// The disk that has a hold for this one.
+    pub parent: Option<DiskId>,
+    /// The live inode may name objects of ancestors.
+    pub inherits: bool,
+    /// The last rollback. Objects born before it may have blocks from the abandoned future, so they
+    /// take no more writes.
+    pub rolled_back: Position,
+    /// Oldest first, hidden ones included.
+    pub snapshots: Vec<Snapshot>,
+    pub attached: Option<Attached>,
+    pub recent: Recent,
+    pub deleted: bool,
+    /// It has had objects of its own.
+    pub written: bool,
+    /// The latest change that the catalog may not know of.
+    pub unlisted: Option<Position>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    pub position: Position,
+    pub size: u64,
+    pub created: u64,
+    pub root: Option<ObjectId>,
+    pub inherits: bool,
+    /// The clones that need it: a set of names, so that any message about them can be repeated.
+    pub holds: BTreeSet<DiskId>,
+    /// Deleted, and living on for its holds.
+    pub hidden: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attached {
+    pub id: u64,
+    /// The attachment's last change, and where it is.
+    pub serial: u64,
+    pub position: Position,
+}
+
+impl Meta {
+    pub fn new(disk: DiskId, size: u64, cache: CacheMode) -> Self {
+        Self {
+            disk,
+            size,
+            cache,
+            limits: Limits::default(),
+            root: None,
+            parent: None,
+            inherits: false,
+            rolled_back: Position::ZERO,
+            snapshots: Vec::new(),
+            attached: None,
+            recent: Recent::default(),
+            deleted: false,
+            written: false,
+            unlisted: None,
+        }
+    }
+
+    pub fn clone_of(disk: DiskId, cache: CacheMode, parent: DiskId, snapshot: &Snapshot) -> Self {
+        Self {
+            root: snapshot.root,
+            parent: Some(parent),
+            inherits: true,
+            ..Self::new(disk, snapshot.size, cache)
+        }
+    }
+
+    pub fn visible_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        self.snapshots.iter().filter(|snapshot| !snapshot.hidden)
+    }
+
+    pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
+        self.visible_snapshots().find(|snapshot| snapshot.name == name)
+    }
+
+    /// The roots of all its inodes, the live one first and then the newest snapshot.
+    pub fn roots(&self) -> impl Iterator<Item = ObjectId> {
+        self.root.into_iter().chain(self.snapshots.iter().rev().filter_map(|snapshot| snapshot.root))
+    }
+
+    /// What a write made now must leave alone: everything up to the newest snapshot.
+    pub fn floor(&self) -> Position {
+        let newest = self.snapshots.last().filter(|_| !broken(Rule::IgnoreSnapshotFloor));
+        newest.map_or(Position::ZERO, |snapshot| snapshot.position)
+    }
+
+    /// Whether writes to the object's slot go into that object, and not into a new one.
+    pub fn is_writable(&self, object: ObjectId) -> bool {
+        object.disk == self.disk && object.birth > self.rolled_back
+    }
+
+    pub fn needs_parent(&self) -> bool {
+        self.inherits || self.snapshots.iter().any(|snapshot| snapshot.inherits)
+    }
+
+    /// Nothing is left of it that anybody needs.
+    pub fn is_dead(&self) -> bool {
+        self.deleted && self.snapshots.is_empty()
+    }
+
+    /// Whether a command should be appended (`true`), or needs nothing more done (`false`).
+    pub fn vet(&self, ticket: u64, seen: u64, action: &Action) -> Result<bool, Refusal> {
+        let novelty =
+            action.subject().map_or(Novelty::Fresh, |subject| self.recent.judge(ticket, seen, &subject));
+        let exists = |name: &str| self.snapshot(name).map(drop).ok_or(Refusal::NoSuchSnapshot);
+        match action {
+            Action::Release { .. } if self.is_dead() => return Ok(false),
+            // Even with no hold to lift, it must go on record to stop one that is still on its way.
+            Action::Release { .. } | Action::Listed(_) => return Ok(true),
+            _ if novelty == Novelty::Repeat => return Ok(false),
+            Action::Hold { clone, .. } if self.snapshots.iter().any(|s| s.holds.contains(clone)) => {
+                return Ok(false);
+            }
+            _ if self.deleted => return Err(Refusal::NoSuchDisk),
+            Action::Resize { size } if *size < self.size => {
+                return Err(Refusal::WouldShrink { size: self.size });
+            }
+            Action::Snapshot { name, .. } if exists(name).is_ok() => return Err(Refusal::NameTaken),
+            Action::DeleteSnapshot { name } | Action::Rollback { name } => exists(name)?,
+            Action::Hold { snapshot, .. } if !self.visible_snapshots().any(|s| s.position == *snapshot) => {
+                return Err(Refusal::NoSuchSnapshot);
+            }
+            Action::Delete { with_snapshots: false } if self.visible_snapshots().next().is_some() => {
+                return Err(Refusal::HasSnapshots { count: self.visible_snapshots().count() as u64 });
+            }
+            _ => {}
+        }
+        if novelty == Novelty::Superseded { Err(Refusal::Superseded) } else { Ok(true) }
+    }
+
+    pub fn apply(&mut self, position: Position, op: &Op) {
+        match op {
+            Op::Write { serial, .. } | Op::Zero { serial, .. } => {
+                self.root = Some(ObjectId { disk: self.disk, slot: Slot::ROOT, birth: position });
+                self.written = true;
+                if let Some(attached) = self.attached.as_mut().filter(|_| *serial != 0) {
+                    (attached.serial, attached.position) = (*serial, position);
+                }
+            }
+            Op::Attach { id } => self.attached = Some(Attached { id: *id, serial: 0, position }),
+            Op::Act { ticket, action } => {
+                let listing = |meta: &Self| (meta.size, meta.inherits, meta.needs_parent(), meta.deleted);
+                let before = listing(self);
+                self.act(position, action);
+                if listing(self) != before {
+                    self.unlisted = Some(position);
+                }
+                // A thousand clones at once must not push every other command out of memory.
+                if let Some(subject) = action.subject().filter(|_| !matches!(**action, Action::Hold { .. })) {
+                    self.recent.record(*ticket, &subject);
+                }
+            }
+        }
+    }
+
+    fn act(&mut self, position: Position, action: &Action) {
+        match action {
+            Action::Resize { size } => self.size = *size,
+            Action::SetLimits(limits) => self.limits = *limits,
+            Action::Snapshot { name, created } => self.snapshots.push(Snapshot {
+                name: name.clone(),
+                position,
+                size: self.size,
+                created: *created,
+                root: self.root,
+                inherits: self.inherits,
+                holds: BTreeSet::new(),
+                hidden: false,
+            }),
+            Action::DeleteSnapshot { name } => {
+                self.snapshots.iter_mut().for_each(|snapshot| snapshot.hidden |= snapshot.name == *name);
+            }
+            Action::Rollback { name } => {
+                let snapshot = self.snapshot(name).expect("a rollback is vetted before it is appended");
+                (self.root, self.size, self.inherits) = (snapshot.root, snapshot.size, snapshot.inherits);
+                (self.rolled_back, self.attached) = (position, None);
+            }
+            Action::Delete { .. } => {
+                (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);
+                self.snapshots.iter_mut().for_each(|snapshot| snapshot.hidden = true);
+            }
+            Action::Hold { snapshot, clone } => {
+                let held = self.snapshots.iter_mut().find(|held| held.position == *snapshot);
+                held.expect("a hold is vetted before it is appended").holds.insert(*clone);
+            }
+            Action::Release { clone } => {
+                self.snapshots.iter_mut().for_each(|s| s.holds.retain(|hold| hold != clone))
+            }
+            Action::Flattened => {
+                self.inherits = false;
+                self.root.take_if(|root| root.disk != self.disk);
+            }
+            Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
+        }
+        self.snapshots
+            .retain(|snapshot| !snapshot.hidden || !(snapshot.holds.is_empty() || broken(Rule::IgnoreHolds)));
+    }
+}

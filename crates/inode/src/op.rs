@@ -1,0 +1,111 @@
+//! The records of a disk's log.
+
+use bytes::Bytes;
+use kelpie_front::Limits;
+use kelpie_types::{BLOCK_SIZE, DiskId, Position};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// The record's body holds whole blocks. `serial` counts the attachment's changes, so that a gateway
+    /// which lost its turn can tell which of them survived. It is zero for changes that are no guest's.
+    Write {
+        serial: u64,
+        block: u64,
+    },
+    Zero {
+        serial: u64,
+        block: u64,
+        count: u64,
+    },
+    /// A client has the disk. This ends any earlier attachment.
+    Attach {
+        id: u64,
+    },
+    /// A command, checked before it was appended.
+    Act {
+        ticket: u64,
+        action: Box<Action>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Resize {
+        size: u64,
+    },
+    SetLimits(Limits),
+    Snapshot {
+        name: String,
+        created: u64,
+    },
+    DeleteSnapshot {
+        name: String,
+    },
+    Rollback {
+        name: String,
+    },
+    Delete {
+        with_snapshots: bool,
+    },
+    /// The snapshot taken at this position must live on for the clone.
+    Hold {
+        snapshot: Position,
+        clone: DiskId,
+    },
+    /// The clone has a tombstone, or no longer needs its parent.
+    Release {
+        clone: DiskId,
+    },
+    /// The live inode names nothing of any ancestor.
+    Flattened,
+    /// The catalog knows of the change made at this position.
+    Listed(Position),
+}
+
+/// One record, decoded.
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub position: Position,
+    pub op: Op,
+    pub body: Bytes,
+}
+
+impl Step {
+    /// The disk's blocks that it changes, if it is a write or a trim.
+    pub fn blocks(&self) -> Option<std::ops::Range<u64>> {
+        match self.op {
+            Op::Write { block, .. } => Some(block..block + (self.body.len() / BLOCK_SIZE) as u64),
+            Op::Zero { block, count, .. } => Some(block..block + count),
+            Op::Attach { .. } | Op::Act { .. } => None,
+        }
+    }
+}
+
+impl Op {
+    pub fn serial(&self) -> u64 {
+        match *self {
+            Self::Write { serial, .. } | Self::Zero { serial, .. } => serial,
+            Self::Attach { .. } | Self::Act { .. } => 0,
+        }
+    }
+
+    pub fn action(&self) -> Option<&Action> {
+        if let Self::Act { action, .. } = self { Some(action) } else { None }
+    }
+}
+
+impl Action {
+    /// Commands with the same subject supersede each other. Those without one are harmless to repeat.
+    pub(crate) fn subject(&self) -> Option<String> {
+        match self {
+            Self::Snapshot { name, .. } | Self::DeleteSnapshot { name } => Some(format!("@{name}")),
+            Self::Hold { clone, .. } | Self::Release { clone } => Some(clone.to_string()),
+            Self::Rollback { .. } => Some("rollback".into()),
+            Self::SetLimits(_) => Some("limits".into()),
+            Self::Resize { .. } => Some("size".into()),
+            Self::Delete { .. } => Some("delete".into()),
+            Self::Flattened | Self::Listed(_) => None,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The inode: a root that lists pages, and pages that say which object has each block.
+
+use std::ops::Range;
+
+use kelpie_types::{BLOCKS_PER_OBJECT, BlockMask, DiskId, ObjectId, Position, Slot};
+use serde::{Deserialize, Serialize};
+
+/// A page maps 512 MiB. Even with every block in a different object it fits in one object itself.
+pub const SLOTS_PER_PAGE: u32 = 128;
+
+/// Some blocks of a slot, and where they are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layer {
+    pub object: ObjectId,
+    pub version: Position,
+    pub blocks: BlockMask,
+}
+
+/// The layers of some slots, in slot order. The layers of one slot have no block in common.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page(pub(crate) Vec<Layer>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageRef {
+    pub id: ObjectId,
+    /// How many blocks the page itself takes.
+    pub length: u16,
+    /// How many blocks it maps, and how many of those are in objects of the disk that wrote it.
+    pub mapped: u32,
+    pub own: u32,
+}
+
+/// The pages that aren't empty, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root(pub(crate) Vec<PageRef>);
+
+/// The number that the page which maps `slot` is stored under. For a page's own number, that number.
+pub(crate) fn page_of(slot: Slot) -> Slot {
+    if slot.is_inode() { slot } else { Slot(Slot::FIRST_PAGE.0 + slot.0 / SLOTS_PER_PAGE) }
+}
+
+/// Splits a range of a disk's blocks by slot.
+pub fn slot_runs(blocks: Range<u64>) -> impl Iterator<Item = (Slot, Range<u16>)> {
+    const PER_SLOT: u64 = BLOCKS_PER_OBJECT as u64;
+    let slots = if blocks.is_empty() { 0..0 } else { blocks.start / PER_SLOT..blocks.end.div_ceil(PER_SLOT) };
+    slots.map(move |slot| {
+        let within = |block: u64| block.saturating_sub(slot * PER_SLOT).min(PER_SLOT) as u16;
+        (Slot(slot as u32), within(blocks.start)..within(blocks.end))
+    })
+}
+
+impl Page {
+    pub fn layers(&self) -> &[Layer] {
+        &self.0
+    }
+
+    pub fn layers_of(&self, slot: Slot) -> &[Layer] {
+        &self.0[self.span_of(slot)]
+    }
+
+    pub(crate) fn span_of(&self, slot: Slot) -> Range<usize> {
+        let start = self.0.partition_point(|layer| layer.object.slot < slot);
+        start..start + self.0[start..].iter().take_while(|layer| layer.object.slot == slot).count()
+    }
+
+    /// Roughly how much memory it takes.
+    pub fn weight(&self) -> usize {
+        let bitmap =
+            |layer: &Layer| if layer.blocks.len() == BLOCKS_PER_OBJECT { 0 } else { BLOCKS_PER_OBJECT / 8 };
+        self.0.iter().map(|layer| size_of::<Layer>() + bitmap(layer)).sum()
+    }
+}
+
+impl PageRef {
+    /// The disk's blocks that it is for.
+    pub fn blocks(&self) -> Range<u64> {
+        let span = u64::from(SLOTS_PER_PAGE) * BLOCKS_PER_OBJECT as u64;
+        let start = u64::from(self.id.slot.0 - Slot::FIRST_PAGE.0) * span;
+        start..start + span
+    }
+
+    /// How many of the blocks that it maps come from ancestors of `disk`.
+    pub fn inherited(&self, disk: DiskId) -> u32 {
+        if self.id.disk == disk { self.mapped - self.own } else { self.mapped }
+    }
+}
+
+impl Root {
+    pub fn pages(&self) -> &[PageRef] {
+        &self.0
+    }
+
+    /// The page that maps `slot`, or that is stored under it.
+    pub fn page_for(&self, slot: Slot) -> Option<&PageRef> {
+        self.0.binary_search_by_key(&page_of(slot), |page| page.id.slot).ok().map(|index| &self.0[index])
+    }
+}
+
+/// A page or a root as an object: its length, then its encoding, padded to whole blocks.
+pub mod stored {
+    use bytes::Bytes;
+    use kelpie_types::{BLOCK_SIZE, Block, BlockData, Change, Content, Coverage, ObjectId, Position, codec};
+    use serde::Serialize;
+    use serde::de::DeserializeOwned;
+
+    /// Two writers that make the same id make the same bytes, since both follow from the log alone.
+    pub(crate) fn change(object: ObjectId, value: &impl Serialize) -> Change {
+        let encoded = codec::encode(value);
+        let mut bytes = (encoded.len() as u32).to_le_bytes().to_vec();
+        bytes.extend_from_slice(&encoded);
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
+        let bytes = Bytes::from(bytes);
+        let blocks = bytes.chunks(BLOCK_SIZE).zip(0..).map(|(chunk, index)| Block {
+            index,
+            position: object.birth,
+            floor: Position::ZERO,
+            content: Content::Data(BlockData::new(object, index, bytes.slice_ref(chunk))),
+        });
+        Change { object, coverage: Coverage::up_to(object.birth), blocks: blocks.collect() }
+    }
+
+    /// How many blocks there are, going by the first.
+    pub fn length(first: &BlockData) -> u16 {
+        let bytes = first.bytes.first_chunk().map_or(0, |&length| u32::from_le_bytes(length) as usize);
+        (bytes + 4).div_ceil(BLOCK_SIZE).min(kelpie_types::BLOCKS_PER_OBJECT) as u16
+    }
+
+    pub fn decode<T: DeserializeOwned>(blocks: &[BlockData]) -> Option<T> {
+        let bytes = blocks.iter().map(|block| &block.bytes[..]).collect::<Vec<_>>().concat();
+        codec::decode(bytes.get(4..)?).ok()
+    }
+}

@@ -1,0 +1,207 @@
+//! `kelpie check`: inodes against copies, and copies against inodes.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::State;
+use kelpie_front::{CheckReport, Error};
+use kelpie_holder::{Garbage, Inspection};
+use kelpie_inode::Census;
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{COPIES, DiskId, NodeId, ObjectId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const OBJECTS_AT_ONCE: usize = 16;
+const FINDINGS_MAX: usize = 20;
+const REPAIR_PAUSE: Duration = Duration::from_secs(1);
+/// Repair is given up after this many pauses in a row with no progress.
+const REPAIR_STALLS_MAX: u32 = 8;
+const LEAK_PAGE: usize = 512;
+
+/// Has a node go through some more of its copies. The reply is the leaks, and where to go on from.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindLeaks {
+    after: Option<ObjectId>,
+    repair: bool,
+}
+
+impl Call for FindLeaks {
+    const KIND: Kind = Kind::FindLeaks;
+    type Reply = (Vec<ObjectId>, Option<ObjectId>);
+}
+
+type Named = BTreeMap<ObjectId, Position>;
+
+fn note(report: &mut CheckReport, finding: impl FnOnce() -> String) {
+    if report.findings.len() < FINDINGS_MAX {
+        report.findings.push(finding());
+    }
+}
+
+impl Node {
+    pub(crate) async fn check_copies(
+        &self,
+        name: &str,
+        disk: DiskId,
+        repair: bool,
+    ) -> Result<CheckReport, Error> {
+        let mut report = CheckReport::default();
+        let named = match self.named(disk).await? {
+            Ok(named) => named,
+            Err(page) => Named::from([(page, page.birth)]),
+        };
+        report.objects = named.len() as u64;
+        let mut faulty = self.inspect(named, &mut report).await;
+        self.drop_unnamed(disk, &mut faulty).await?;
+        let (found, mut stalls) = (faulty.len(), 0);
+        while repair && !faulty.is_empty() && stalls < REPAIR_STALLS_MAX {
+            let prompts =
+                stream::iter(faulty.keys()).map(|&object| self.gateway.objects().prompt_recovery(object));
+            prompts.buffer_unordered(OBJECTS_AT_ONCE).count().await;
+            self.rt().sleep(REPAIR_PAUSE).await;
+            let before = faulty.len();
+            faulty = self
+                .inspect(
+                    faulty.into_iter().map(|(object, (version, _))| (object, version)).collect(),
+                    &mut report,
+                )
+                .await;
+            self.drop_unnamed(disk, &mut faulty).await?;
+            stalls = if faulty.len() < before { 0 } else { stalls + 1 };
+        }
+        report.repaired = (found - faulty.len()) as u64;
+        let view = self.peers.view();
+        for (object, (_, inspection)) in faulty {
+            *(if inspection.good == 0 { &mut report.lost } else { &mut report.degraded }) += 1;
+            let faults: Vec<_> = inspection
+                .faults
+                .iter()
+                .map(|&(node, fault)| format!("{} {fault}", view.name_of(node)))
+                .collect();
+            note(&mut report, || {
+                format!("{name}: object {object} has {} good copies: {}", inspection.good, faults.join(", "))
+            });
+        }
+        Ok(report)
+    }
+
+    /// What the disk's inodes name, or else the inode page that can't be read.
+    async fn named(&self, disk: DiskId) -> Result<Result<Named, ObjectId>, Error> {
+        let mut unreadable = None;
+        loop {
+            let description = self.gateway.describe(disk, true, self.deadline()).await?;
+            let (as_of, meta) = (description.settled, description.stored());
+            match (Census { meta: &meta, as_of, pages: &*self.gateway }).named().await {
+                Ok(named) => return Ok(Ok(named)),
+                // A newer checkpoint may have freed it, but then it isn't named a second time.
+                Err(page) if unreadable.replace(page.0) == Some(page.0) => return Ok(Err(page.0)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn inspect(
+        &self,
+        objects: Named,
+        report: &mut CheckReport,
+    ) -> BTreeMap<ObjectId, (Position, Inspection)> {
+        let inspect = async |(object, version)| {
+            (object, (version, self.gateway.objects().inspect(object, version).await))
+        };
+        let mut inspections = stream::iter(objects).map(inspect).buffer_unordered(OBJECTS_AT_ONCE);
+        let mut faulty = BTreeMap::new();
+        while let Some((object, (version, inspection))) = inspections.next().await {
+            report.bytes_read += inspection.bytes_read;
+            if inspection.good < COPIES {
+                faulty.insert(object, (version, inspection));
+            }
+        }
+        faulty
+    }
+
+    /// The disk is live, so something that is missing may have been rightly freed since.
+    async fn drop_unnamed<T>(&self, disk: DiskId, faulty: &mut BTreeMap<ObjectId, T>) -> Result<(), Error> {
+        if !faulty.is_empty()
+            && let Ok(named) = self.named(disk).await?
+        {
+            faulty.retain(|object, _| named.contains_key(object));
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
+        let view = self.peers.view();
+        let on_one = async |node: NodeId| {
+            let (mut leaks, mut after) = (Vec::new(), None);
+            loop {
+                let call = self.peers.call_while_alive(
+                    node,
+                    FindLeaks { after, repair },
+                    Duration::from_secs(300),
+                    2 * REPAIR_PAUSE,
+                );
+                let Ok((found, next)) = call.await else { return (node, leaks, false) };
+                leaks.extend(found);
+                after = next;
+                if after.is_none() {
+                    return (node, leaks, true);
+                }
+            }
+        };
+        let up = view.members.iter().filter(|member| member.state == State::Up);
+        let mut outcomes = stream::iter(up).map(|member| on_one(member.id)).buffer_unordered(64);
+        let mut report = CheckReport::default();
+        while let Some((node, leaks, finished)) = outcomes.next().await {
+            *(if repair { &mut report.repaired } else { &mut report.leaked }) += leaks.len() as u64;
+            for object in leaks.iter().filter(|_| !repair) {
+                note(&mut report, || {
+                    format!("{} holds blocks of {object} that nothing names", view.name_of(node))
+                });
+            }
+            if !finished {
+                note(&mut report, || format!("{} could not be searched for leaks", view.name_of(node)));
+            }
+        }
+        report
+    }
+
+    pub(crate) async fn find_leaks(
+        self: Rc<Self>,
+        _: NodeId,
+        request: FindLeaks,
+    ) -> (Vec<ObjectId>, Option<ObjectId>) {
+        let objects = self.holder.copies_after(request.after, LEAK_PAGE);
+        (self.leaks_among(&objects, request.repair).await, objects.last().copied())
+    }
+
+    /// Which of this node's copies, given in id order, hold something that no inode names.
+    pub(crate) async fn leaks_among(&self, objects: &[ObjectId], free: bool) -> Vec<ObjectId> {
+        let (store, mut leaks) = (self.holder.store(), Vec::new());
+        for objects in objects.chunk_by(|a, b| a.disk == b.disk) {
+            for garbage in self.gateway.judge(objects[0].disk, objects).await.unwrap_or_default() {
+                match &garbage {
+                    Garbage::Disk(_) => {
+                        leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some()))
+                    }
+                    Garbage::Blocks { object, pins, .. } if pins.is_empty() => {
+                        leaks.extend(store.info(*object).map(|_| object))
+                    }
+                    Garbage::Blocks { object, as_of, pins } => {
+                        match store.unpinned(*object, *as_of, pins).await {
+                            Ok(1..) => leaks.push(*object),
+                            _ => continue,
+                        }
+                    }
+                }
+                if free {
+                    self.holder.discard(garbage).await;
+                }
+            }
+        }
+        leaks
+    }
+}

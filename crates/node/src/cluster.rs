@@ -1,0 +1,118 @@
+//! The operator's commands on nodes, including the one for when a majority is gone for good.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::{State, View};
+use kelpie_front::{ClusterCommand, Error, Refusal};
+use kelpie_membership::{Request, RequestError};
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{LogId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
+const SALVAGE_ROUNDS: usize = 4;
+
+/// Has a node take over the stranded logs that it keeps. The reply is how many it couldn't.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Salvage {
+    /// The epoch in which the loss was accepted.
+    epoch: u64,
+}
+
+impl Call for Salvage {
+    const KIND: Kind = Kind::Salvage;
+    type Reply = u64;
+}
+
+fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
+    view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
+}
+
+impl Node {
+    pub(crate) async fn change_cluster(&self, command: ClusterCommand) -> Result<(), Error> {
+        let view = self.peers.view();
+        self.request(match command {
+            ClusterCommand::Drain { node, on } => Request::Drain { node: id_of(&view, &node)?, on },
+            ClusterCommand::Maintenance { node, on } => {
+                Request::Maintenance { node: id_of(&view, &node)?, on }
+            }
+            ClusterCommand::Remove { node } => Request::Remove { node: self.removable(&view, &node).await? },
+            ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
+            ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
+            ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost).await,
+        })
+        .await
+    }
+
+    async fn request(&self, request: Request) -> Result<(), Error> {
+        self.membership.request(request).await.map_err(|error| match error {
+            RequestError::Unavailable => Error::Unavailable,
+            RequestError::Unknown => Error::Unknown,
+            RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
+        })
+    }
+
+    async fn removable(&self, view: &View, name: &str) -> Result<NodeId, Refusal> {
+        let node = id_of(view, name)?;
+        match self
+            .ask_for_report(node, Vec::new())
+            .await
+            .map(|report| (report.holder.objects, report.keeper.logs))
+        {
+            None | Some((0, 0)) => Ok(node),
+            Some((objects, logs)) => Err(Refusal::Unsafe {
+                why: format!("{name} still has {objects} objects and {logs} logs; drain it first"),
+            }),
+        }
+    }
+
+    async fn accept_loss(&self, view: &View, names: &[String]) -> Result<(), Error> {
+        let lost = names.iter().map(|name| id_of(view, name)).collect::<Result<Vec<_>, _>>()?;
+        let reports = self.reports(view, |_| true, &[]).await;
+        for (member, report) in view.members.iter().zip(reports) {
+            let why = match (lost.contains(&member.id), report) {
+                (true, Some(_)) => format!("{} still answers, so it isn't lost", member.name),
+                (false, None) if member.state != State::Out => {
+                    format!("{} doesn't answer either; bring it back, or name it as lost too", member.name)
+                }
+                _ => continue,
+            };
+            return Err(Refusal::Unsafe { why }.into());
+        }
+        self.request(Request::AcceptLoss { lost }).await?;
+
+        // One node at a time, or they would fight over the logs that they share.
+        for _ in 0..SALVAGE_ROUNDS {
+            let (view, mut left) = (self.peers.view(), 0);
+            for member in view.members.iter().filter(|member| member.state == State::Up) {
+                left += self
+                    .peers
+                    .call(member.id, Salvage { epoch: view.number }, SALVAGE_PATIENCE)
+                    .await
+                    .unwrap_or(1);
+            }
+            if left == 0 {
+                return Ok(());
+            }
+            self.rt().sleep(kelpie_log::LEASE).await;
+        }
+        Err(Error::Unknown)
+    }
+
+    pub(crate) async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> u64 {
+        if self.peers.view().number != salvage.epoch {
+            return 1;
+        }
+        let salvage_one = async |log: LogId| match log.disk() {
+            _ if self.keeper.retire_if_left_out(&self.logs, log).await => true,
+            Some(disk) => self.gateway.salvage(disk).await,
+            None => self.catalog.salvage(log).await,
+        };
+        let outcomes = stream::iter(self.keeper.stranded(&[])).map(salvage_one).buffer_unordered(16);
+        outcomes.fold(0, async |left, salvaged| left + u64::from(!salvaged)).await
+    }
+}

@@ -1,0 +1,196 @@
+//! The two front-end traits: from names to ids, and on to whoever does the work.
+
+use kelpie_env::Instant;
+use kelpie_front::*;
+use kelpie_gateway::Handle;
+use kelpie_inode::{Action, Pages};
+use kelpie_types::{BLOCK_SIZE, DiskId, OBJECT_SIZE, ObjectId, Position, Slot};
+
+use crate::Node;
+
+/// Splits `NAME` or `NAME@SNAP`.
+fn parse_export(export: &str) -> (&str, Option<&str>) {
+    export.split_once('@').map_or((export, None), |(disk, snapshot)| (disk, Some(snapshot)))
+}
+
+impl Node {
+    pub(crate) async fn find(&self, name: &str, deadline: Instant) -> Result<DiskSummary, Error> {
+        check_name(name)?;
+        let (found, _) = self.catalog.look_up(name, deadline).await.map_err(|_| Error::Unavailable)?;
+        Ok(found.ok_or(Refusal::NoSuchDisk)?)
+    }
+
+    /// How many bytes an inode maps, and how many of those it inherits.
+    async fn allocation(&self, disk: DiskId, root: Option<ObjectId>) -> Option<(u64, u64)> {
+        let Some(root) = root else { return Some((0, 0)) };
+        let root = self.gateway.root(root).await.ok()?;
+        let bytes = |blocks: u32| u64::from(blocks) * BLOCK_SIZE as u64;
+        let pages = root.pages().iter();
+        Some((
+            pages.clone().map(|page| bytes(page.mapped)).sum(),
+            pages.map(|page| bytes(page.inherited(disk))).sum(),
+        ))
+    }
+}
+
+impl Control for Node {
+    async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
+        check_name(disk)?;
+        let deadline = self.deadline();
+        loop {
+            let (found, catalog_seen) =
+                self.catalog.look_up(disk, deadline).await.map_err(|_| Error::Unavailable)?;
+            let mut ticket = Ticket { id: self.rt().random() >> 11, disk: None, catalog_seen, disk_seen: 0 };
+            let Some(found) = found else { return Ok(ticket) };
+            match self.gateway.describe(DiskId(found.id), false, deadline).await {
+                Ok(description) => {
+                    (ticket.disk, ticket.disk_seen) = (Some(found.id), description.meta.recent.count())
+                }
+                // It was being deleted, and by now the catalog knows.
+                Err(Error::Refused(Refusal::NoSuchDisk)) => continue,
+                Err(error) => return Err(error),
+            }
+            return Ok(ticket);
+        }
+    }
+
+    async fn execute(&self, name: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error> {
+        check_name(name)?;
+        let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
+        let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
+        let action = match command {
+            DiskCommand::Create { size, cache } => return self.create(name, size, cache, ticket).await,
+            DiskCommand::Clone { parent, snapshot, cache } => {
+                return self.create_clone(name, &parent, &named(snapshot)?, cache, ticket).await;
+            }
+            DiskCommand::Flatten => return self.gateway.flatten(disk?, deadline).await,
+            DiskCommand::Resize { size } => check_size(size).map(|()| Action::Resize { size })?,
+            DiskCommand::SetLimits { limits } => Action::SetLimits(Limits {
+                iops: limits.iops.filter(|&rate| rate > 0),
+                bytes_per_second: limits.bytes_per_second.filter(|&rate| rate > 0),
+                ..limits
+            }),
+            DiskCommand::Delete { with_snapshots } => Action::Delete { with_snapshots },
+            DiskCommand::CreateSnapshot { snapshot } => {
+                Action::Snapshot { name: named(snapshot)?, created: self.rt().unix_time() }
+            }
+            DiskCommand::DeleteSnapshot { snapshot } => Action::DeleteSnapshot { name: named(snapshot)? },
+            DiskCommand::Rollback { snapshot } => Action::Rollback { name: named(snapshot)? },
+        };
+        self.gateway.act(disk?, ticket.id, ticket.disk_seen, action, deadline).await
+    }
+
+    async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
+        self.change_cluster(command).await
+    }
+
+    async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {
+        self.catalog.list(self.deadline()).await.map_err(|_| Error::Unavailable)
+    }
+
+    async fn disk(&self, name: &str) -> Result<DiskDetails, Error> {
+        let deadline = self.deadline();
+        let summary = self.find(name, deadline).await?;
+        loop {
+            let description = self.gateway.describe(DiskId(summary.id), true, deadline).await?;
+            let meta = &description.meta;
+            // The root is freed as soon as there is a newer checkpoint.
+            let Some((allocated, shared)) = self.allocation(meta.disk, meta.root).await else { continue };
+            return Ok(DiskDetails {
+                name: summary.name,
+                id: summary.id,
+                size: meta.size,
+                cache: meta.cache,
+                parent: summary.parent.filter(|_| meta.inherits),
+                allocated: allocated.min(meta.size),
+                shared: shared.min(meta.size),
+                attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
+                snapshots: meta.visible_snapshots().count() as u64,
+                limits: meta.limits,
+            });
+        }
+    }
+
+    async fn snapshots(&self, name: &str) -> Result<Vec<SnapshotInfo>, Error> {
+        let deadline = self.deadline();
+        let meta =
+            self.gateway.describe(DiskId(self.find(name, deadline).await?.id), false, deadline).await?.meta;
+        let describe = |snapshot: &kelpie_inode::Snapshot| SnapshotInfo {
+            name: snapshot.name.clone(),
+            size: snapshot.size,
+            created: snapshot.created,
+            clones: snapshot.holds.len() as u64,
+        };
+        Ok(meta.visible_snapshots().map(describe).collect())
+    }
+
+    async fn locate(&self, name: &str, offset: u64) -> Result<Location, Error> {
+        let deadline = self.deadline();
+        let summary = self.find(name, deadline).await?;
+        if offset >= summary.size {
+            return Err(Refusal::PastTheEnd { size: summary.size }.into());
+        }
+        let disk = DiskId(summary.id);
+        let mut object =
+            ObjectId { disk, slot: Slot((offset / OBJECT_SIZE as u64) as u32), birth: Position::ZERO };
+        // A block that a clone hasn't written is with its ancestor's holders.
+        if summary.parent.is_some() {
+            let index = (offset % OBJECT_SIZE as u64 / BLOCK_SIZE as u64) as u16;
+            let root = self.gateway.describe(disk, true, deadline).await?.meta.root;
+            let inherited = async {
+                let root = self.gateway.root(root?).await.ok()?;
+                let page = self.gateway.page(root.page_for(object.slot)?).await.ok()?;
+                page.layers_of(object.slot)
+                    .iter()
+                    .find(|layer| layer.blocks.contains(index))
+                    .map(|layer| layer.object)
+            };
+            object = inherited.await.unwrap_or(object);
+        }
+        let keepers = self.logs.keepers(disk.into()).await.map_err(|_| Error::Unavailable)?;
+        let view = self.peers.view();
+        let names = |nodes: kelpie_epoch::Nodes| nodes.into_iter().map(|node| view.name_of(node)).collect();
+        Ok(Location { holders: names(view.holders(object.partition())), log_keepers: names(keepers) })
+    }
+
+    async fn status(&self) -> Status {
+        self.gather_status().await
+    }
+
+    async fn check_disk(&self, name: &str, repair: bool) -> Result<CheckReport, Error> {
+        self.check_copies(name, DiskId(self.find(name, self.deadline()).await?.id), repair).await
+    }
+
+    async fn check_leaks(&self, repair: bool) -> Result<CheckReport, Error> {
+        Ok(self.check_all_for_leaks(repair).await)
+    }
+
+    fn metrics(&self) -> NodeMetrics {
+        self.own_metrics()
+    }
+}
+
+impl Exports for Node {
+    type Volume = Handle;
+
+    async fn names(&self) -> Result<Vec<String>, Error> {
+        Ok(self.disks().await?.into_iter().map(|disk| disk.name).collect())
+    }
+
+    async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
+        let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
+        let summary = self.find(name, deadline).await?;
+        let Some(snapshot) = snapshot else { return Ok(VolumeInfo { size: summary.size, read_only: false }) };
+        let meta = self.gateway.describe(DiskId(summary.id), false, deadline).await?.meta;
+        Ok(VolumeInfo { size: meta.snapshot(snapshot).ok_or(Refusal::NoSuchSnapshot)?.size, read_only: true })
+    }
+
+    async fn open(&self, export: &str) -> Result<Handle, Error> {
+        let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
+        let disk = DiskId(self.find(name, deadline).await?.id);
+        match snapshot {
+            Some(snapshot) => self.gateway.open_snapshot(disk, snapshot, deadline).await,
+            None => self.gateway.attach(disk, name, deadline).await,
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Making a disk: an id from the catalog, a hold on the parent if it is a clone, its log, and only
+//! then its name. A maker that dies halfway leaves a reservation, which the catalog's owner buries.
+
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_front::{CacheMode, DiskSummary, Error, Parent, Refusal, Ticket, check_size};
+use kelpie_inode::{Action, Meta};
+use kelpie_types::{DiskId, codec};
+
+use crate::Node;
+
+const RETRY: Duration = Duration::from_millis(100);
+
+impl Node {
+    pub(crate) async fn create(
+        &self,
+        name: &str,
+        size: u64,
+        cache: CacheMode,
+        ticket: Ticket,
+    ) -> Result<(), Error> {
+        check_size(size)?;
+        let draft = DiskSummary {
+            name: name.into(),
+            id: 0,
+            size,
+            cache,
+            parent: None,
+            created: self.rt().unix_time(),
+        };
+        let deadline = self.deadline();
+        while !self
+            .try_to_make(&draft, ticket, deadline, async |disk| Ok(Meta::new(disk, size, cache)))
+            .await?
+        {}
+        Ok(())
+    }
+
+    pub(crate) async fn create_clone(
+        &self,
+        name: &str,
+        parent_name: &str,
+        snapshot_name: &str,
+        cache: Option<CacheMode>,
+        ticket: Ticket,
+    ) -> Result<(), Error> {
+        let deadline = self.deadline();
+        let parent = DiskId(self.find(parent_name, deadline).await?.id);
+        loop {
+            // What was seen of the parent comes from before the reservation. So if that is buried and
+            // its hold lifted, the parent will refuse the hold should it arrive late.
+            let (meta, snapshot) = self.gateway.stored_snapshot(parent, snapshot_name, deadline).await?;
+            let draft = DiskSummary {
+                name: name.into(),
+                id: 0,
+                size: snapshot.size,
+                cache: cache.unwrap_or(meta.cache),
+                parent: Some(Parent {
+                    id: parent.0,
+                    disk: parent_name.into(),
+                    snapshot: snapshot_name.into(),
+                }),
+                created: self.rt().unix_time(),
+            };
+            let hold = async |clone| {
+                let action = Action::Hold { snapshot: snapshot.position, clone };
+                self.gateway.act(parent, self.rt().random(), meta.recent.count(), action, deadline).await?;
+                Ok(Meta::clone_of(clone, draft.cache, parent, &snapshot))
+            };
+            if self.try_to_make(&draft, ticket, deadline, hold).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// One try, under an id of its own: a log must never be created twice. `false` means try again.
+    async fn try_to_make(
+        &self,
+        draft: &DiskSummary,
+        ticket: Ticket,
+        deadline: Instant,
+        prepare: impl AsyncFnOnce(DiskId) -> Result<Meta, Error>,
+    ) -> Result<bool, Error> {
+        if ticket.disk.is_some() {
+            return Err(Refusal::NameTaken.into());
+        }
+        let disk = self.catalog.reserve(draft.clone(), deadline).await.map_err(|_| Error::Unavailable)?;
+        let created = async {
+            let state = codec::encode(&prepare(disk).await?);
+            self.logs.create(disk.into(), state).await.map_err(|_| Error::Unavailable)
+        };
+        let Err(error) = created.await else {
+            let published = self.catalog.publish(disk, ticket, deadline).await.map_err(|_| Error::Unknown)?;
+            return Ok(published.map(|()| true)?);
+        };
+        let _ = self.catalog.abandon(disk, deadline).await;
+        match error {
+            Error::Refused(refusal) if refusal != Refusal::Superseded => Err(refusal.into()),
+            _ => {
+                self.rt().sleep(RETRY).await;
+                Ok(false)
+            }
+        }
+    }
+}

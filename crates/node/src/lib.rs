@@ -1,0 +1,148 @@
+//! One whole node: membership, keeper, holder, catalog and gateway wired together, behind the
+//! [`Control`](kelpie_front::Control) and [`Exports`](kelpie_front::Exports) traits.
+//!
+//! The binary and the simulator both start exactly this, each with its own [`Env`].
+
+mod check;
+mod cluster;
+mod control;
+mod create;
+mod status;
+mod upkeep;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_catalog::Catalog;
+use kelpie_env::{Env, Instant, Local, Rt, Service};
+pub use kelpie_gateway::Handle;
+use kelpie_gateway::{Gateway, PATIENCE};
+use kelpie_holder::Holder;
+use kelpie_log::{Keeper, Logs};
+use kelpie_membership::{Heartbeats, Membership};
+use kelpie_peers::Peers;
+use kelpie_store::Store;
+use kelpie_wal::Wal;
+
+/// Other nodes that are stopping at the same moment may still need this one as a keeper.
+const LINGER: Duration = Duration::from_millis(200);
+
+pub struct Config {
+    pub membership: kelpie_membership::Config,
+    /// The gateway's memory for data, clean and dirty.
+    pub cache_size: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Membership(#[from] kelpie_membership::StartError),
+    #[error("can't open the keeper's files: {0}")]
+    Wal(#[from] kelpie_wal::OpenError),
+    #[error("can't open the object store: {0}")]
+    Store(#[from] kelpie_store::OpenError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("writes that were acknowledged but not flushed could not be saved, because too few nodes answer")]
+pub struct ShutdownError;
+
+pub struct Node {
+    membership: Membership,
+    peers: Peers,
+    keeper: Rc<Keeper>,
+    logs: Logs,
+    holder: Rc<Holder>,
+    catalog: Rc<Catalog>,
+    gateway: Rc<Gateway>,
+    stopping: Cell<bool>,
+    /// Bytes a second that recovery has lately brought in.
+    recovery_speed: Cell<u64>,
+}
+
+/// A node that has loaded its folder and is yet to find its cluster.
+pub struct Opening(Rc<Node>);
+
+impl Node {
+    /// Touches only the folder. The caller runs the heartbeats, on a thread of their own if it has threads.
+    pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
+        let (membership, heartbeats) = Membership::open(env.clone(), config.membership).await?;
+        let (wal, store) = futures::join!(
+            Wal::open(env.rt.clone(), env.folder.clone()),
+            Store::open(env.rt.clone(), env.folder.clone())
+        );
+        let ((wal, recovered), store) = (wal?, store?);
+        if recovered.damaged {
+            membership.forget_lineage().await;
+        }
+        let (identity, watcher) = (membership.identity().clone(), membership.clone());
+        let peers =
+            Peers::new(env.rt, identity.node, env.network, membership.views(), move |number, from| {
+                watcher.heard_of(number, from);
+            });
+        peers.serve_pings();
+        let logs = Logs::new(peers.clone(), identity.life);
+        let catalog = Catalog::start(peers.clone(), logs.clone());
+        let node = Rc::new(Self {
+            keeper: Keeper::start(peers.clone(), identity, wal, recovered),
+            holder: Holder::start(peers.clone(), store),
+            gateway: Gateway::start(peers.clone(), logs.clone(), catalog.clone(), config.cache_size),
+            membership,
+            peers: peers.clone(),
+            logs,
+            catalog,
+            stopping: Cell::new(false),
+            recovery_speed: Cell::new(0),
+        });
+        peers.serve(&node, Self::report);
+        peers.serve(&node, Self::find_leaks);
+        peers.serve(&node, Self::salvage);
+        Ok((Opening(node), heartbeats))
+    }
+
+    /// Saves every acknowledged write and hands over all logs. The process should then end.
+    pub async fn shutdown(&self) -> Result<(), ShutdownError> {
+        self.stopping.set(true);
+        let saved = self.gateway.shut_down().await;
+        self.rt().sleep(LINGER).await;
+        self.catalog.shut_down().await;
+        saved.map_err(|_| ShutdownError)
+    }
+
+    fn rt(&self) -> &Rt {
+        self.peers.rt()
+    }
+
+    /// When a command that begins now must end.
+    fn deadline(&self) -> Instant {
+        self.rt().now() + PATIENCE
+    }
+}
+
+impl Opening {
+    /// What answers other nodes. It must be listening before [`join`](Self::join) is called.
+    pub fn service(&self) -> Rc<dyn Service> {
+        self.0.clone()
+    }
+
+    /// Founds or joins the cluster, and starts the node's background work.
+    pub async fn join(self) -> Result<Rc<Node>, StartError> {
+        let node = self.0;
+        node.membership.join(async || node.keeper.found(Catalog::founding_logs()).await).await?;
+        node.holder.run(node.clone());
+        node.start_upkeep();
+        Ok(node)
+    }
+}
+
+impl Service for Node {
+    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+        if request.first() == Some(&kelpie_membership::SERVICE) {
+            self.membership.handle(request)
+        } else {
+            self.peers.handle(request)
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! Health, put together from what every node says of itself. A missing report is never ok.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_epoch::{Member, State, View};
+use kelpie_front::*;
+use kelpie_holder::HolderReport;
+use kelpie_log::KeeperReport;
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{COPIES, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// What is left of the two seconds for asking again which logs the silent nodes have stranded.
+const SECOND_PATIENCE: Duration = Duration::from_millis(400);
+const BUSIEST: usize = 10;
+/// A drive with less than this free is as good as full.
+const NEARLY_FULL: u64 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Nodes to count as down, whatever the epoch says: it may be unable to change.
+    absent: Vec<NodeId>,
+}
+
+impl Call for Report {
+    const KIND: Kind = Kind::Report;
+    type Reply = NodeReport;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The epoch whose consequences the rest takes into account.
+    epoch: u64,
+    pub holder: HolderReport,
+    pub keeper: KeeperReport,
+    problems: Vec<String>,
+    recovery_speed: u64,
+    attached_disks: u64,
+    traffic: Traffic,
+    busiest: Vec<DiskLoad>,
+}
+
+impl Node {
+    pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
+        let mut metrics = NodeMetrics::default();
+        self.gateway.measure(&mut metrics);
+        NodeReport {
+            epoch: self.holder.epoch(),
+            holder: self.holder.report(),
+            keeper: self.keeper.report(&request.absent),
+            problems: self.membership.problems(),
+            recovery_speed: self.recovery_speed.get(),
+            attached_disks: metrics.attached_disks,
+            traffic: metrics.traffic,
+            busiest: self.gateway.busiest(BUSIEST),
+        }
+    }
+
+    pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
+        let patience = if absent.is_empty() { PATIENCE } else { SECOND_PATIENCE };
+        self.peers.call(node, Report { absent }, patience).await.ok()
+    }
+
+    /// One entry for each member, in order.
+    pub(crate) async fn reports(
+        &self,
+        view: &View,
+        ask: impl Fn(&Member) -> bool,
+        absent: &[NodeId],
+    ) -> Vec<Option<NodeReport>> {
+        let report = async |member: &Member| {
+            if ask(member) { self.ask_for_report(member.id, absent.to_vec()).await } else { None }
+        };
+        join_all(view.members.iter().map(report)).await
+    }
+
+    pub(crate) async fn gather_status(&self) -> Status {
+        let view = self.peers.view();
+        let reports = self.reports(&view, |member| member.state == State::Up, &[]).await;
+        let answered = || {
+            view.members.iter().zip(&reports).filter_map(|(member, report)| Some((member, report.as_ref()?)))
+        };
+        let is_silent =
+            |(member, report): &(&Member, &Option<NodeReport>)| member.state == State::Up && report.is_none();
+        let silent: Vec<_> =
+            view.members.iter().zip(&reports).filter(is_silent).map(|(member, _)| member.id).collect();
+
+        let mut stranded: BTreeSet<_> =
+            answered().flat_map(|(_, report)| report.keeper.stranded.clone()).collect();
+        if !silent.is_empty() && view.members.len() - answered().count() >= 2 {
+            let again = self
+                .reports(&view, |member| member.state == State::Up && !silent.contains(&member.id), &silent)
+                .await;
+            stranded.extend(again.into_iter().flatten().flat_map(|report| report.keeper.stranded));
+        }
+        let hosts: BTreeSet<_> =
+            answered().filter(|(member, _)| !member.draining).map(|(member, _)| &member.host).collect();
+
+        let mut problems = Vec::new();
+        if hosts.len() < COPIES {
+            problems.push(format!(
+                "only {} of the {COPIES} hosts that a write needs are up and answering",
+                hosts.len()
+            ));
+        }
+        if !stranded.is_empty() {
+            problems.push(format!(
+                "{} logs lack a majority of their keepers, so their disks are stopped; bring nodes back, \
+                 or see `kelpie cluster accept-loss`",
+                stranded.len()
+            ));
+        }
+        let unavailable = !problems.is_empty();
+        problems.extend(absences(&view, &silent));
+        problems.extend(shortcomings(&view, &answered().collect::<Vec<_>>()));
+
+        let sum = |figure: fn(&NodeReport) -> u64| answered().map(|(_, report)| figure(report)).sum::<u64>();
+        let (objects_left, bytes_per_second) = (sum(|r| r.holder.objects_left), sum(|r| r.recovery_speed));
+        let bytes_left =
+            objects_left.saturating_mul(sum(|r| r.holder.used_bytes) / sum(|r| r.holder.objects).max(1));
+        let mut busiest_disks: Vec<_> = answered().flat_map(|(_, report)| report.busiest.clone()).collect();
+        busiest_disks.sort_by_key(|load| std::cmp::Reverse(load.iops));
+        busiest_disks.truncate(BUSIEST);
+        let mut nodes: Vec<_> = view
+            .members
+            .iter()
+            .zip(&reports)
+            .map(|(member, report)| node_status(member, report.as_ref()))
+            .collect();
+        nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
+        Status {
+            health: match (unavailable, problems.is_empty()) {
+                (true, _) => Health::Unavailable,
+                (false, false) => Health::Degraded,
+                (false, true) => Health::Ok,
+            },
+            epoch: view.number,
+            voters: view.voters.iter().map(|&voter| view.name_of(voter)).collect(),
+            nodes,
+            recovery: Recovery {
+                objects_left,
+                bytes_copied: sum(|r| r.holder.bytes_copied),
+                bytes_per_second,
+                seconds_left: bytes_left.checked_div(bytes_per_second).filter(|_| objects_left > 0),
+                rate_limit: view.settings.recovery_rate,
+                scrubbed_bytes: sum(|r| r.holder.scrubbed_bytes),
+                scrub_rate_limit: view.settings.scrub_rate,
+            },
+            problems,
+            stranded: (stranded.into_iter())
+                .map(|log| {
+                    log.disk()
+                        .map_or_else(|| format!("catalog shard {}", log.0), |disk| format!("disk {}", disk.0))
+                })
+                .collect(),
+            traffic: answered()
+                .fold(Traffic::default(), |total, (_, report)| add_traffic(total, &report.traffic)),
+            busiest_disks,
+        }
+    }
+
+    pub(crate) fn own_metrics(&self) -> NodeMetrics {
+        let (view, holder, keeper) = (self.peers.view(), self.holder.report(), self.keeper.report(&[]));
+        let count = |state| view.members.iter().filter(|member| member.state == state).count() as u64;
+        let mut metrics = NodeMetrics {
+            epoch: view.number,
+            nodes_up: count(State::Up),
+            nodes_down: count(State::Down),
+            logs: keeper.logs,
+            logs_unsettled: keeper.unsettled,
+            log_bytes: keeper.bytes,
+            objects: holder.objects,
+            used_bytes: holder.used_bytes,
+            free_bytes: holder.free_bytes,
+            damaged_objects: holder.damaged,
+            recovery_objects_left: holder.objects_left,
+            recovery_bytes_copied: holder.bytes_copied,
+            scrubbed_bytes: holder.scrubbed_bytes,
+            peer_bytes_sent: self.peers.bytes_sent(),
+            ..NodeMetrics::default()
+        };
+        self.gateway.measure(&mut metrics);
+        metrics
+    }
+}
+
+/// A few names, and how many more there are.
+fn name_some<'a>(members: impl Iterator<Item = &'a Member>) -> Option<String> {
+    let mut names: Vec<_> = members.map(|member| member.name.as_str()).collect();
+    names.sort_unstable();
+    match names.len() {
+        0 => None,
+        1..=6 => Some(names.join(", ")),
+        count => Some(format!("{} and {} more", names[..5].join(", "), count - 5)),
+    }
+}
+
+fn absences(view: &View, silent: &[NodeId]) -> Vec<String> {
+    let down = || view.members.iter().filter(|member| member.state == State::Down);
+    let risk = match down().map(|member| &member.host).collect::<BTreeSet<_>>().len() {
+        1 => "some older data has two copies",
+        2 => "some older data may have one copy, and is being re-copied first",
+        _ => "some older data may have no copy in reach",
+    };
+    let problems = [
+        name_some(down())
+            .map(|names| format!("down: {names}; new writes still get three copies, but {risk}")),
+        name_some(silent.iter().filter_map(|&node| view.member(node)))
+            .map(|names| format!("not answering: {names}")),
+        view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
+    ];
+    problems.into_iter().flatten().collect()
+}
+
+fn shortcomings(view: &View, reports: &[(&Member, &NodeReport)]) -> Vec<String> {
+    let those = |test: &dyn Fn(&NodeReport) -> bool| {
+        name_some(reports.iter().filter(|(_, r)| test(r)).map(|&(member, _)| member))
+    };
+    let total = |figure: fn(&NodeReport) -> u64| {
+        Some(reports.iter().map(|(_, r)| figure(r)).sum::<u64>()).filter(|&sum| sum > 0)
+    };
+    let paused = if view.settings.recovery_rate == Some(0) { " (recovery is paused)" } else { "" };
+    let objects_left = total(|r| r.holder.objects_left).unwrap_or(0);
+    let problems = [
+        those(&|r| r.epoch != view.number).map(|names| format!("not yet on epoch {}: {names}", view.number)),
+        total(|r| r.holder.doubted_partitions).map(|count| {
+            format!(
+                "recovery has {count} partitions to compare, and up to {objects_left} objects to copy{paused}"
+            )
+        }),
+        total(|r| r.holder.patches)
+            .map(|count| format!("{count} copies hold only recent writes, and wait to be completed")),
+        total(|r| r.holder.damaged)
+            .map(|count| format!("{count} copies have damaged blocks, which are being replaced")),
+        total(|r| r.keeper.unsettled).map(|count| {
+            format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted")
+        }),
+        those(&|r| r.holder.free_bytes < NEARLY_FULL)
+            .map(|names| format!("out of space: {names}; delete data or add nodes")),
+    ];
+    let own: BTreeSet<_> = reports.iter().flat_map(|(_, report)| &report.problems).collect();
+    problems.into_iter().flatten().chain(own.into_iter().take(10).cloned()).collect()
+}
+
+fn node_status(member: &Member, report: Option<&NodeReport>) -> NodeStatus {
+    let figure = |get: fn(&NodeReport) -> u64| report.map_or(0, get);
+    NodeStatus {
+        name: member.name.clone(),
+        state: match member.state {
+            State::Up => NodeState::Up,
+            State::Down => NodeState::Down,
+            State::Out => NodeState::Out,
+        },
+        address: member.address.to_string(),
+        host: member.host.clone(),
+        rack: member.rack.clone(),
+        draining: member.draining,
+        maintenance: member.maintenance,
+        reporting: report.is_some(),
+        objects: figure(|r| r.holder.objects),
+        used_bytes: figure(|r| r.holder.used_bytes),
+        free_bytes: figure(|r| r.holder.free_bytes),
+        logs: figure(|r| r.keeper.logs),
+        attached_disks: figure(|r| r.attached_disks),
+        bytes_copied: figure(|r| r.holder.bytes_copied),
+    }
+}
+
+fn add_traffic(mut total: Traffic, more: &Traffic) -> Traffic {
+    total.reads.add(&more.reads);
+    total.writes.add(&more.writes);
+    total.flushes.add(&more.flushes);
+    total.bytes_read += more.bytes_read;
+    total.bytes_written += more.bytes_written;
+    total.errors += more.errors;
+    total
+}
