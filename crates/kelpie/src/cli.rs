@@ -8,7 +8,7 @@ use clap_complete::Shell;
 use crate::error::{Context, Result};
 use crate::output::{self, Output};
 use crate::target::Target;
-use crate::{local, manage};
+use crate::{local, manage, node};
 
 const EXIT_STATUS: &str = "Exit status: 0 done; 1 refused or failed, nothing changed; 2 bad usage; \
                            3 outcome unknown, safe to repeat.";
@@ -33,6 +33,8 @@ pub enum Command {
     Down(local::Folder),
     /// Print a new cluster secret
     Secret,
+    /// Run one node, in the foreground
+    Node(Box<node::Flags>),
     #[command(flatten)]
     Manage(manage::Command),
     /// Print completions for a shell

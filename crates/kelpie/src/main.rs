@@ -4,6 +4,7 @@ mod cli;
 mod error;
 mod local;
 mod manage;
+mod node;
 mod output;
 mod signals;
 mod target;
@@ -19,7 +20,7 @@ use crate::error::Result;
 fn main() -> ExitCode {
     let cli = Cli::parse();
     kelpie_os::raise_file_limit();
-    match kelpie_os::run(|_| run(cli)) {
+    match kelpie_os::run(|rt| run(rt, cli)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::note(format_args!("kelpie: {error}"));
@@ -28,11 +29,12 @@ fn main() -> ExitCode {
     }
 }
 
-async fn run(Cli { target, output, command }: Cli) -> Result {
+async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result {
     match command {
         Command::Up(up) => local::up(up, output).await,
         Command::Down(folder) => local::down(folder, output).await,
         Command::Secret => output::write(format_args!("{}\n", kelpie_os::Secret::generate().reveal())),
+        Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
         Command::Manage(command) => command.run(&target, output).await,
         Command::Completions { shell } => cli::completions(shell),
         Command::Man { dir } => cli::man(dir),

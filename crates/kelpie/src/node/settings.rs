@@ -1,0 +1,236 @@
+//! A node's settings: flags, over a configuration file, over defaults.
+
+use std::fmt::Display;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use kelpie_nbd::Endpoint;
+use serde::{Deserialize, Deserializer};
+
+use crate::error::{Context, Error, Result};
+use crate::target::Target;
+use crate::units::Size;
+
+const CACHE_SIZE_DEFAULT: u64 = 256 << 20;
+const CACHE_SIZE_MIN: Size = Size(1 << 20);
+const REPAIR_AFTER_DEFAULT: Duration = Duration::from_secs(300);
+const WEIGHT_DEFAULT: u32 = 100;
+
+/// The configuration file has the same keys as the flags.
+#[derive(Default, clap::Args, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Flags {
+    /// A TOML file with any of these settings; flags win
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    config: Option<PathBuf>,
+    /// Unique in the cluster [default: the hostname]
+    #[arg(long)]
+    name: Option<String>,
+    /// This node's own folder; it is made if need be
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Where to hear other nodes, on TCP and UDP
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where other nodes reach this one [default: --listen, or the IP that leads to --join]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<Parsed<HostPort>>,
+    /// Where to serve disks; may be repeated
+    #[arg(long, value_name = "IP:PORT|unix:PATH")]
+    nbd: Vec<Parsed<Endpoint>>,
+    /// Require TLS for NBD over TCP, with these NAME:HEXKEY lines as pre-shared keys
+    #[arg(long, value_name = "FILE")]
+    nbd_tls_psk: Option<PathBuf>,
+    /// Serve disk NAME over vhost-user-blk whenever this folder has a file NAME.sock
+    #[arg(long, value_name = "DIR")]
+    vhost_dir: Option<PathBuf>,
+    /// Any members; may include this node
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    join: Vec<Parsed<HostPort>>,
+    /// Found a cluster, unless the folder holds one or a --join address answers for one
+    #[arg(long)]
+    bootstrap: bool,
+    /// No two copies share a host [default: the hostname]
+    #[arg(long, value_name = "LABEL")]
+    host: Option<String>,
+    /// Copies are spread over racks as far as possible
+    #[arg(long, value_name = "LABEL")]
+    rack: Option<String>,
+    /// This node's share of the data, relative to the others' [default: 100]
+    #[arg(long)]
+    weight: Option<std::num::NonZeroU32>,
+    /// The gateway's memory for data, clean and dirty [default: 256M]
+    #[arg(long, value_name = "SIZE")]
+    cache_size: Option<Parsed<Size>>,
+    /// How long a node may be down before all its data is re-copied [default: 5m]
+    #[arg(long, value_name = "DURATION")]
+    repair_after: Option<Parsed<humantime::Duration>>,
+    /// How to log to stderr; KELPIE_LOG sets how much, such as `debug` [default: text]
+    #[arg(long)]
+    log_format: Option<LogFormat>,
+    // On the command line these two are the common options.
+    #[arg(skip)]
+    api: Option<String>,
+    #[arg(skip)]
+    secret_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Debug)]
+pub struct Settings {
+    pub name: String,
+    pub data: PathBuf,
+    pub secret_file: PathBuf,
+    pub listen: SocketAddr,
+    pub advertise: String,
+    pub api: SocketAddr,
+    pub nbd: Vec<Endpoint>,
+    pub nbd_tls_psk: Option<PathBuf>,
+    pub vhost_dir: Option<PathBuf>,
+    pub join: Vec<String>,
+    pub bootstrap: bool,
+    pub host: String,
+    pub rack: String,
+    pub weight: u32,
+    pub cache_size: u64,
+    pub repair_after: Duration,
+    pub log_format: LogFormat,
+}
+
+impl Flags {
+    pub fn settle(self, common: Target) -> Result<Settings> {
+        let file = self.config.as_deref().map(Self::load).transpose()?.unwrap_or_default();
+        let needs = |flag: &str| Error::Usage(format!("a node needs --{flag}; see `kelpie node --help`"));
+        let hostname = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let listen = self.listen.or(file.listen).ok_or(needs("listen"))?;
+        let api = common.api.or(file.api).ok_or(needs("api"))?;
+        let join: Vec<_> = either(self.join, file.join).into_iter().map(|address| address.0).collect();
+        let settings = Settings {
+            name: self.name.or(file.name).unwrap_or_else(hostname),
+            data: self.data.or(file.data).ok_or(needs("data"))?,
+            secret_file: common.secret_file.or(file.secret_file).ok_or(needs("secret-file"))?,
+            listen,
+            advertise: match self.advertise.or(file.advertise) {
+                Some(Parsed(HostPort(address))) => address,
+                None => reachable_at(listen, &join)?.to_string(),
+            },
+            api: api.parse().map_err(|_| Error::Usage(format!("a node's --api is IP:PORT, not {api:?}")))?,
+            nbd: either(self.nbd, file.nbd),
+            nbd_tls_psk: self.nbd_tls_psk.or(file.nbd_tls_psk),
+            vhost_dir: self.vhost_dir.or(file.vhost_dir),
+            join,
+            bootstrap: self.bootstrap || file.bootstrap,
+            host: self.host.or(file.host).unwrap_or_else(hostname),
+            rack: self.rack.or(file.rack).unwrap_or_default(),
+            weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),
+            cache_size: self.cache_size.or(file.cache_size).map_or(CACHE_SIZE_DEFAULT, |size| size.0.0),
+            repair_after: self
+                .repair_after
+                .or(file.repair_after)
+                .map_or(REPAIR_AFTER_DEFAULT, |time| *time.0),
+            log_format: self.log_format.or(file.log_format).unwrap_or(LogFormat::Text),
+        };
+        kelpie_front::check_name(&settings.name).map_err(|error| Error::Usage(error.to_string()))?;
+        if settings.cache_size < CACHE_SIZE_MIN.0 {
+            return Err(Error::Usage(format!("--cache-size must be at least {CACHE_SIZE_MIN}")));
+        }
+        Ok(settings)
+    }
+
+    fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).on("read", path)?;
+        toml::from_str(&text).map_err(|error| Error::Usage(format!("{}: {error}", path.display())))
+    }
+}
+
+fn either<T>(flags: Vec<Parsed<T>>, file: Vec<Parsed<T>>) -> Vec<T> {
+    if flags.is_empty() { file } else { flags }.into_iter().map(|value| value.0).collect()
+}
+
+/// For a node that listens on every interface: the one that leads to the members, or else outside.
+fn reachable_at(listen: SocketAddr, join: &[String]) -> Result<SocketAddr> {
+    if !listen.ip().is_unspecified() {
+        return Ok(listen);
+    }
+    // Connecting a UDP socket consults the routing table, and sends nothing.
+    let source = |target: SocketAddr| -> Option<IpAddr> {
+        let socket = UdpSocket::bind((listen.ip(), 0)).ok()?;
+        socket.connect(target).and_then(|()| socket.local_addr()).ok().map(|local| local.ip().to_canonical())
+    };
+    let members = join.iter().flat_map(|address| address.to_socket_addrs().into_iter().flatten());
+    // Debian maps a host's own name to loopback, so that is used only if no member is anywhere else.
+    let ip = (members.filter_map(source).min_by_key(IpAddr::is_loopback))
+        .or_else(|| source(SocketAddr::from(([192, 0, 2, 1], 9))))
+        .ok_or(Error::Usage("can't tell how other nodes reach this one; give --advertise".into()))?;
+    Ok(SocketAddr::new(ip, listen.port()))
+}
+
+/// Something that reads the same in a flag and in the file.
+#[derive(Clone)]
+struct Parsed<T>(T);
+
+impl<T: FromStr> FromStr for Parsed<T> {
+    type Err = T::Err;
+
+    fn from_str(text: &str) -> std::result::Result<Self, T::Err> {
+        text.parse().map(Self)
+    }
+}
+
+impl<'de, T: FromStr<Err: Display>> Deserialize<'de> for Parsed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+#[derive(Clone)]
+struct HostPort(String);
+
+impl FromStr for HostPort {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        match text.rsplit_once(':') {
+            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(Self(text.into())),
+            _ => Err("an address is HOST:PORT"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_win_over_the_packaged_file() {
+        let config = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/kelpie.toml").into());
+        let join = vec!["127.0.0.1:9".parse().unwrap()];
+        let flags = Flags { config, join, data: Some("/srv/a".into()), ..Flags::default() };
+        let settings = flags.settle(Target::default()).unwrap();
+        assert_eq!(settings.data, Path::new("/srv/a"));
+        assert_eq!(settings.secret_file, Path::new("/etc/kelpie/secret"));
+        assert_eq!(
+            (settings.listen.to_string(), settings.advertise),
+            ("0.0.0.0:7400".into(), "127.0.0.1:7400".into())
+        );
+    }
+
+    #[test]
+    fn every_example_in_the_packaged_file_is_valid() {
+        let text =
+            include_str!("../../../../packaging/kelpie.toml").replace("\n#", "\n").replace("\n ", "\n# ");
+        let flags: Flags = toml::from_str(&text).unwrap();
+        assert_eq!(flags.cache_size.map(|size| size.0), Some(Size(CACHE_SIZE_DEFAULT)));
+        assert_eq!(flags.repair_after.map(|time| *time.0), Some(REPAIR_AFTER_DEFAULT));
+        assert!(toml::from_str::<Flags>("cache_size = '1G'").is_err());
+    }
+}
