@@ -1,0 +1,76 @@
+# shellcheck shell=bash
+# Installs what building and testing need. Sourced by scripts/quickstart, scripts/test and .ci/run.
+
+# A C toolchain, make and perl, for the two TLS libraries that are built from source.
+BUILD_PACKAGES=(build-essential perl)
+TEST_PACKAGES=(
+    qemu-utils qemu-system-x86 libnbd-bin fio e2fsprogs # real clients and guests
+    iproute2 nftables util-linux mount                  # the audit's networks and drives
+    chromium nodejs                                     # the dashboard
+)
+
+# An ordinary user's path often lacks e2fsck, ip and nft, and a new shell may lack cargo.
+export PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin:/usr/sbin:/sbin
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+is_installed() {
+    [ "$(dpkg-query --show --showformat='${db:Status-Status}' "$1" 2>/dev/null)" = installed ]
+}
+
+candidate_version() {
+    LC_ALL=C apt-cache policy "$1" | awk '/Candidate:/ { print $2 }'
+}
+
+# Installs those of the named packages that are missing.
+install_packages() {
+    if ! command -v apt-get >/dev/null; then
+        echo "This is not Debian, so install the equivalents of these yourself: $*" >&2
+        return
+    fi
+    local package missing=() options=(--yes --quiet --no-install-recommends -o DPkg::Lock::Timeout=600)
+    for package; do is_installed "$package" || missing+=("$package"); done
+    [ ${#missing[@]} -gt 0 ] || return 0
+
+    echo "Installing ${missing[*]}" >&2
+    as_root apt-get update --quiet
+    # QEMU's packages must all have one version, and a backport of qemu-utils may be here already.
+    if [[ " ${missing[*]} " = *" qemu-system-x86 "* ]]; then
+        for package in qemu-utils qemu-block-extra; do
+            if is_installed $package; then
+                missing+=("$package=$(candidate_version qemu-system-x86)")
+                options+=(--allow-downgrades)
+            fi
+        done
+    fi
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install "${options[@]}" "${missing[@]}"
+}
+
+# Installing the package that has promtool would also start a Prometheus server, so it is only unpacked.
+unpack_promtool() {
+    local tools=${CARGO_TARGET_DIR:-$PWD/target}/tools
+    export PATH=$PATH:$tools/usr/bin
+    if command -v promtool >/dev/null; then return; fi
+    mkdir -p "$tools"
+    (cd "$tools" && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb . && rm prometheus_*.deb)
+}
+
+prepare_to_build() {
+    if ! command -v cargo >/dev/null; then
+        echo "Kelpie needs Rust; see https://rustup.rs" >&2
+        exit 1
+    fi
+    install_packages "${BUILD_PACKAGES[@]}"
+}
+
+prepare_to_test() {
+    prepare_to_build
+    install_packages "${TEST_PACKAGES[@]}"
+    # promtool and the test guest are downloaded, which takes package lists.
+    if command -v apt-get >/dev/null && [ -z "$(candidate_version linux-image-cloud-amd64)" ]; then
+        as_root apt-get update --quiet
+    fi
+    unpack_promtool
+}
