@@ -22,8 +22,8 @@ pub(crate) enum Refusal {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask {
     pub log: LogId,
-    /// The asker's life. Its own leases don't stand in its way.
-    pub life: Life,
+    /// The life of an asker that means to take over. Its own leases don't stand in its way.
+    pub taker: Option<Life>,
     pub fence: Option<Generation>,
 }
 

@@ -8,7 +8,7 @@ use kelpie_peers::{Call, CallError};
 use kelpie_types::{LogId, NodeId};
 
 use crate::messages::ReadMark;
-use crate::poll::{Trust, Verdict};
+use crate::poll::{Purpose, Trust, Verdict};
 use crate::record::Mark;
 use crate::{Logs, PATIENCE, Unavailable, remember};
 
@@ -33,7 +33,7 @@ pub struct Unanswered {
 
 impl Logs {
     pub async fn ownership(&self, log: LogId) -> Ownership {
-        let answers = self.poll(log, None).await;
+        let answers = self.poll(log, Purpose::Look).await;
         let Some(roster) = &answers.roster else { return Ownership::Unknown };
         if let Some((holder, _)) =
             answers.lease_holder().filter(|_| self.verdict(&answers) == Verdict::TooFew)
@@ -103,7 +103,7 @@ impl Logs {
 
     /// The nodes that keep the log at present.
     pub async fn keepers(&self, log: LogId) -> Result<Nodes, Unavailable> {
-        self.poll(log, None).await.roster.map(|roster| roster.nodes()).ok_or(Unavailable)
+        self.poll(log, Purpose::Look).await.roster.map(|roster| roster.nodes()).ok_or(Unavailable)
     }
 
     /// Some committed checkpoint of the log, most likely the newest.

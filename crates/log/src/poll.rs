@@ -37,6 +37,14 @@ pub(crate) enum Verdict {
     TooFew,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Look,
+    /// Step 1 of a takeover.
+    Probe,
+    Fence(Generation),
+}
+
 #[derive(Default)]
 pub(crate) struct Answers {
     fence: bool,
@@ -110,7 +118,9 @@ impl Answers {
 impl Logs {
     /// Asks the log's keepers, following rosters to newer ones, until the answers are conclusive or
     /// there is nobody left to wait for.
-    pub(crate) async fn poll(&self, log: LogId, fence: Option<Generation>) -> Answers {
+    pub(crate) async fn poll(&self, log: LogId, purpose: Purpose) -> Answers {
+        let taker = (purpose != Purpose::Look).then_some(self.0.life);
+        let fence = if let Purpose::Fence(generation) = purpose { Some(generation) } else { None };
         let view = self.peers().view();
         let mut answers = Answers { fence: fence.is_some(), ..Answers::default() };
         let mut asked = Set::default();
@@ -122,7 +132,7 @@ impl Logs {
         let mut wider = 0..2;
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
-                let call = self.peers().call(node, Ask { log, life: self.0.life, fence }, PATIENCE);
+                let call = self.peers().call(node, Ask { log, taker, fence }, PATIENCE);
                 calls.push(async move { (node, call.await) });
             }
             let Some((node, reply)) = calls.next().await else {
@@ -176,7 +186,7 @@ impl Logs {
 
     /// A roster of one set that a majority of that set has stored, so that no earlier one can come back.
     pub(crate) async fn standing_roster(&self, log: LogId) -> Option<Roster> {
-        let answers = self.poll(log, None).await;
+        let answers = self.poll(log, Purpose::Look).await;
         let roster = answers.roster.clone().filter(|roster| roster.next.is_none() && !roster.provisional)?;
         let has_it = |seat: Seat| {
             let standing = answers.by_node.get(&seat.node);

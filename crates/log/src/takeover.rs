@@ -11,7 +11,7 @@ use kelpie_peers::Kind;
 use kelpie_types::{LogId, NodeId, Position};
 
 use crate::messages::{Dismiss, Held, ReadMark, Recall};
-use crate::poll::{Answers, Trust, Verdict};
+use crate::poll::{Answers, Purpose, Trust, Verdict};
 use crate::record::{Generation, Mark, Payload, Record};
 use crate::roster::{Roster, Seat, Stamp};
 use crate::writer::{Inheritance, Writer};
@@ -59,10 +59,10 @@ impl Logs {
             (Verdict::TooFew, None) if !salvage => Err(TakeoverError::Unavailable),
             (verdict, _) => Ok(verdict),
         };
-        judge(&self.poll(log, None).await)?;
+        judge(&self.poll(log, Purpose::Probe).await)?;
 
         let (generation, fenced_at) = (self.next_generation(), self.rt().now());
-        let answers = self.poll(log, Some(generation)).await;
+        let answers = self.poll(log, Purpose::Fence(generation)).await;
         let result = async {
             let verdict = judge(&answers)?;
             let (roster, must_store) =

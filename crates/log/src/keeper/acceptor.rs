@@ -28,7 +28,7 @@ impl Keeper {
     fn standing(&self, from: NodeId, ask: &Ask) -> Standing {
         let mut logs = self.logs.borrow_mut();
         let Some(kept) = logs.get_mut(&ask.log) else { return Standing::default() };
-        let lease = self.lease(kept, Some(ask.life));
+        let lease = self.lease(kept, ask.taker);
         let fence = ask.fence.filter(|&generation| {
             kept.duty.tenure.is_some() && lease == Lease::Free && generation >= kept.duty.promised
         });
