@@ -269,6 +269,10 @@ impl Drop for Writer {
 }
 
 impl Shared {
+    pub fn writes(&self, log: LogId) -> bool {
+        self.log == log && !self.state.borrow().deposed
+    }
+
     fn rt(&self) -> &Rt {
         self.logs.rt()
     }
