@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kelpie_env::Signal;
 use kelpie_peers::Peers;
-use kelpie_types::{LogId, NodeId};
+use kelpie_types::NodeId;
 
 use crate::messages::{Authority, Renew};
 use crate::writer::Shared;
@@ -33,10 +33,6 @@ impl Leases {
 
     pub fn add(&self, writer: &Rc<Shared>) {
         self.writers.borrow_mut().push(Rc::downgrade(writer));
-    }
-
-    pub fn has_writer(&self, log: LogId) -> bool {
-        self.writers.borrow().iter().filter_map(Weak::upgrade).any(|writer| writer.writes(log))
     }
 
     /// Has the writers that lack a lease ask for one without waiting for the next round.

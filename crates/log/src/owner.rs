@@ -40,10 +40,6 @@ impl Logs {
         {
             return Ownership::Leased(holder);
         }
-        // Keepers show a node its own lease as free.
-        if self.0.leases.has_writer(log) {
-            return Ownership::Leased(self.peers().me());
-        }
         let willing = roster.all_seats().find(|&seat| answers.trust(seat) != Trust::Silent);
         Ownership::Free(willing.map_or(self.peers().me(), |seat| seat.node))
     }

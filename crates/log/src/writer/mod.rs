@@ -269,10 +269,6 @@ impl Drop for Writer {
 }
 
 impl Shared {
-    pub fn writes(&self, log: LogId) -> bool {
-        self.log == log && !self.state.borrow().deposed
-    }
-
     fn rt(&self) -> &Rt {
         self.logs.rt()
     }
