@@ -162,6 +162,15 @@ impl Peers {
         patience: Duration,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
         let timing = self.0.promptness.begin(to, C::KIND);
+        self.call_untimed(to, request, patience).inspect(|reply| timing.end(reply.is_ok()))
+    }
+
+    fn call_untimed<C: Call>(
+        &self,
+        to: NodeId,
+        request: C,
+        patience: Duration,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
         let reply = if to == self.me() {
             self.call_myself(request).left_future()
         } else {
@@ -169,11 +178,7 @@ impl Peers {
         };
         let rt = self.rt().clone();
         let deadline = rt.now() + patience;
-        async move {
-            let reply = rt.deadline(deadline, reply).await.unwrap_or(Err(CallError::TimedOut));
-            timing.end(reply.is_ok());
-            reply
-        }
+        async move { rt.deadline(deadline, reply).await.unwrap_or(Err(CallError::TimedOut)) }
     }
 
     /// Like [`call`](Self::call), but gives up as soon as the node has answered nothing at all for
@@ -187,14 +192,15 @@ impl Peers {
     ) -> Result<C::Reply, CallError> {
         let watch = async {
             loop {
-                self.rt().sleep(silence / 2).await;
+                self.rt().sleep(silence / 4).await;
                 // A node answers a ping at once, however long its other work takes.
-                if self.call(to, envelope::Ping, silence / 2).await.is_err() && self.silence(to) >= silence {
+                if self.call(to, envelope::Ping, silence).await.is_err() && self.silence(to) >= silence {
                     return Err(CallError::TimedOut);
                 }
             }
         };
-        race(self.call(to, request, patience), watch).await
+        // The call may be long by nature, so only the pings count towards the node's silence.
+        race(self.call_untimed(to, request, patience), watch).await
     }
 
     /// Calls a node by way of a third, drawn at random: for when only this node can't reach it.

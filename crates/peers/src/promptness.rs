@@ -94,7 +94,7 @@ impl Promptness {
             let stall = if estimate.waiting > 0 { now - estimate.stalled_since } else { Duration::ZERO };
             estimate.decayed(now).max(stall)
         });
-        // Some calls take long by nature, so a short silence says nothing about other kinds.
+        // Calls differ in length, so a short silence says nothing about other kinds.
         let silence = self.silence(node);
         if silence > FAILURE_COST { own.max(silence) } else { own }
     }
