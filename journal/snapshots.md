@@ -1,0 +1,35 @@
+# Snapshots and clones without copying
+
+**Problem.** The first small write after a snapshot must not move 4 MiB, least of all while a holder is down, and
+deleting a snapshot must never free what a relative needs.
+
+**Options.** The first two were only thought through.
+
+1. *A new object after each snapshot, sharing blocks with its base inside the store* (the starting design). A stand-in for a
+   dead holder has no base, so the new object stays unfinished there, and the base can't be freed until every heir is
+   complete on three hosts. That is a second reference graph. Recovery also has to rediscover the sharing, or a thousand
+   snapshots arrive as a thousand copies.
+2. *A new layer in the inode after each snapshot.* The simplest store, but a slot gathers a layer for every snapshot ever taken,
+   and something has to merge them.
+3. *Several versions of a block in one object.* Each block says which earlier writes it replaces: those after its *floor*,
+   the newest snapshot when it was written. A snapshot names the same object at an older version.
+
+**Choice.** The third for snapshots. A copy is then a set that merges in any order, so write-back, patches, recovery and
+repair are one operation, and there is no copy-on-write left to race with anything.
+
+Clones and rollbacks use layers, since a clone's writes belong on other hosts. Each layer has a mask of its blocks, so a
+read goes straight to the right object however deep the lineage, and a clone copies nothing up. The masks also make holes,
+block status and `allocated` exact.
+
+A snapshot is acknowledged when its record commits, not when its inode is stored as the starting design had it. It is on three
+hosts either way, and snapshotting every disk doesn't set off write-back on every disk. The first to read or clone it waits
+for a checkpoint.
+
+References are never counted. The writer frees what its new checkpoint no longer names, and each holder slowly audits its own
+copies against any committed checkpoint, which catches whatever a crash or an absence left behind.
+
+**What was wrong.** The model found two ways for a late read of a deleted snapshot to get an older block instead of a
+refusal: a lowered floor was lost when its block was replaced, and recovery skipped a block whose floor had been lowered.
+
+**Costs.** A block overwritten under many snapshots makes its object's map long. A half-written slot costs 128 bytes of mask
+in the inode. The times and sizes measured are in [docs/performance.md](../docs/performance.md).
