@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::State;
-use kelpie_types::{KEEPERS, LogId, NodeId, Set};
+use kelpie_epoch::{State, View};
+use kelpie_types::{COPIES, KEEPERS, LogId, NodeId, Set};
 
 use crate::messages::{Ask, Lease, Standing};
 use crate::record::Generation;
@@ -76,7 +76,7 @@ impl Answers {
     }
 
     /// Step 3 of a takeover in `docs/log.md`.
-    pub fn verdict(&self, long_silent: impl Fn(NodeId) -> bool) -> Verdict {
+    pub fn verdict(&self, view: &View, long_silent: impl Fn(NodeId) -> bool) -> Verdict {
         let Some(roster) = &self.roster else { return Verdict::TooFew };
         if self.is_strong() {
             return Verdict::Strong;
@@ -93,7 +93,15 @@ impl Answers {
                 || (is_majority(count(&[Trust::Trusted, Trust::Restarted]), set.len())
                     && !set.iter().any(awaited))
         };
-        if roster.sets().all(will_do) { Verdict::Weak } else { Verdict::TooFew }
+        // A small roster may be one that a keeper was rolled back to. Restamped on that keeper's word
+        // alone, it would outrank the real one. Nothing could commit without three hosts anyway.
+        if roster.sets().all(will_do) && self.hosts(view) >= COPIES { Verdict::Weak } else { Verdict::TooFew }
+    }
+
+    /// How many hosts answered, whether or not they know the log.
+    fn hosts(&self, view: &View) -> usize {
+        let nodes = || self.by_node.keys().copied();
+        nodes().filter(|&node| !nodes().any(|other| other < node && view.same_host(other, node))).count()
     }
 
     /// The node that most of the answering seats have a lease running for, and how many they are.
@@ -181,7 +189,8 @@ impl Logs {
 
     pub(crate) fn verdict(&self, answers: &Answers) -> Verdict {
         let silences = self.0.silences.borrow();
-        answers.verdict(|node| silences.get(&node).is_some_and(|&(first, last)| last - first >= WEAK_WAIT))
+        let long_silent = |node| silences.get(&node).is_some_and(|&(first, last)| last - first >= WEAK_WAIT);
+        answers.verdict(&self.peers().view(), long_silent)
     }
 
     /// A roster of one set that a majority of that set has stored, so that no earlier one can come back.
