@@ -25,6 +25,8 @@ pub(crate) struct Ask {
     /// The life of an asker that means to take over. Its own leases don't stand in its way.
     pub taker: Option<Life>,
     pub fence: Option<Generation>,
+    /// The answer must tell of nothing that a power cut could undo. That to an accepted fence never does.
+    pub durable: bool,
 }
 
 /// A keeper's answer to [`Ask`]. The default says "unknown".

@@ -40,6 +40,8 @@ pub(crate) enum Verdict {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Look,
+    /// A look at what is safely on the keepers' drives.
+    Verify,
     /// Step 1 of a takeover.
     Probe,
     Fence(Generation),
@@ -127,8 +129,9 @@ impl Logs {
     /// Asks the log's keepers, following rosters to newer ones, until the answers are conclusive or
     /// there is nobody left to wait for.
     pub(crate) async fn poll(&self, log: LogId, purpose: Purpose) -> Answers {
-        let taker = (purpose != Purpose::Look).then_some(self.0.life);
+        let taker = matches!(purpose, Purpose::Probe | Purpose::Fence(_)).then_some(self.0.life);
         let fence = if let Purpose::Fence(generation) = purpose { Some(generation) } else { None };
+        let durable = purpose == Purpose::Verify;
         let view = self.peers().view();
         let mut answers = Answers { fence: fence.is_some(), ..Answers::default() };
         let mut asked = Set::default();
@@ -140,7 +143,7 @@ impl Logs {
         let mut wider = 0..2;
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
-                let call = self.peers().call(node, Ask { log, taker, fence }, PATIENCE);
+                let call = self.peers().call(node, Ask { log, taker, fence, durable }, PATIENCE);
                 calls.push(async move { (node, call.await) });
             }
             let Some((node, reply)) = calls.next().await else {
@@ -195,7 +198,7 @@ impl Logs {
 
     /// A roster of one set that a majority of that set has stored, so that no earlier one can come back.
     pub(crate) async fn standing_roster(&self, log: LogId) -> Option<Roster> {
-        let answers = self.poll(log, Purpose::Look).await;
+        let answers = self.poll(log, Purpose::Verify).await;
         let roster = answers.roster.clone().filter(|roster| roster.next.is_none() && !roster.provisional)?;
         let has_it = |seat: Seat| {
             let standing = answers.by_node.get(&seat.node);

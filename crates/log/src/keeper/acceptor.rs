@@ -19,7 +19,7 @@ use crate::roster::{Roster, Seat};
 impl Keeper {
     pub(super) async fn ask(self: Rc<Self>, from: NodeId, ask: Ask) -> Standing {
         let standing = self.standing(from, &ask);
-        if standing.holdings.is_some() {
+        if ask.durable || standing.holdings.is_some() {
             self.wal.sync().await;
         }
         standing
