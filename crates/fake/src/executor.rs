@@ -189,9 +189,13 @@ impl Executor {
     pub fn kill(&self, group: &Rc<Group>) {
         group.dead.set(true);
         // A task that ends its own process may hold borrows which the others' destructors need.
-        if !self.polling.borrow().as_ref().is_some_and(|polling| Rc::ptr_eq(polling, group)) {
+        if !self.is_polling(group) {
             self.bury(group);
         }
+    }
+
+    pub fn is_polling(&self, group: &Rc<Group>) -> bool {
+        self.polling.borrow().as_ref().is_some_and(|polling| Rc::ptr_eq(polling, group))
     }
 
     /// Drops every task and timer, and refuses new ones.

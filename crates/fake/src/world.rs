@@ -67,6 +67,14 @@ impl World {
         machine
     }
 
+    /// The machine whose task is running at this moment, for labelling logs.
+    pub fn current_machine(&self) -> Option<Machine> {
+        let runs = |machine: &&Machine| {
+            machine.process().is_some_and(|process| self.fabric.executor.is_polling(&process.0.group))
+        };
+        self.machines.borrow().iter().find(runs).cloned()
+    }
+
     pub fn set_conditions(&self, conditions: Conditions) {
         self.fabric.conditions.replace(conditions);
     }

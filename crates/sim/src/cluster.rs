@@ -1,0 +1,311 @@
+//! The harness: machines that run real nodes, and ways to call them.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::abortable;
+use kelpie_env::{Local, Rt, Service};
+use kelpie_fake::{Machine, Process, Random, World};
+use kelpie_front::{Control, DiskCommand, Error, Health, Status};
+use kelpie_node::{Config, Node, ShutdownError, StartError};
+
+use crate::logging;
+
+/// How many addresses a node is given to join by.
+const JOIN_ADDRESSES: usize = 12;
+const FORMING: Duration = Duration::from_secs(60);
+const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub nodes: usize,
+    /// Nodes are dealt out to hosts in turn, and hosts to racks.
+    pub hosts: usize,
+    pub racks: usize,
+    pub cache_size: u64,
+    pub repair_after: Duration,
+}
+
+impl Layout {
+    /// Each node on a host of its own.
+    pub fn of(nodes: usize) -> Self {
+        Self { nodes, hosts: nodes, racks: 1, cache_size: 8 << 20, repair_after: Duration::from_secs(600) }
+    }
+}
+
+/// A place for a node, which outlasts its processes and its folders.
+pub struct Member {
+    pub name: String,
+    pub host: usize,
+    pub machine: Machine,
+    process: RefCell<Option<Process>>,
+    node: RefCell<Option<Rc<Node>>>,
+}
+
+/// One run of a node that has joined.
+#[derive(Clone)]
+pub struct Server {
+    pub index: usize,
+    pub process: Process,
+    node: Rc<Node>,
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub layout: Layout,
+    members: RefCell<Vec<Rc<Member>>>,
+    agreement_halted: Rc<Cell<bool>>,
+}
+
+/// A node's service, less the calls that are to be lost.
+struct Filtered {
+    service: Rc<dyn Service>,
+    agreement_halted: Rc<Cell<bool>>,
+}
+
+impl Service for Filtered {
+    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+        if self.agreement_halted.get() && request.first() == Some(&kelpie_membership::SERVICE) {
+            return Box::pin(std::future::pending());
+        }
+        self.service.handle(request)
+    }
+}
+
+impl Member {
+    /// Why its last process ended itself or failed to start, if it did.
+    pub fn exit_reason(&self) -> Option<String> {
+        self.process.borrow().as_ref()?.halt_reason()
+    }
+}
+
+impl Server {
+    /// Runs `work` on the node, and gives `None` if that dies first. Dropping the future cancels it.
+    pub async fn call<F: Future + 'static>(&self, work: impl FnOnce(Rc<Node>) -> F) -> Option<F::Output> {
+        struct Cancel(futures::future::AbortHandle);
+        impl Drop for Cancel {
+            fn drop(&mut self) {
+                self.0.abort();
+            }
+        }
+        let (work, handle) = abortable(work(self.node.clone()));
+        let _cancel = Cancel(handle);
+        self.process.spawn(work).await?.ok()
+    }
+
+    /// Whether both are the same run of the same node.
+    pub fn is(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.node, &other.node)
+    }
+
+    pub async fn status(&self) -> Option<Status> {
+        self.call(async |node| node.status().await).await
+    }
+
+    /// Takes a ticket and carries the command out, once.
+    ///
+    /// # Panics
+    /// If the node dies meanwhile.
+    pub async fn execute(&self, disk: &str, command: DiskCommand) -> Result<(), Error> {
+        let disk = disk.to_owned();
+        let work = async move |node: Rc<Node>| node.execute(&disk, command, node.ticket(&disk).await?).await;
+        self.call(work).await.expect("the node outlives the command")
+    }
+
+    /// What SIGTERM does.
+    pub async fn shut_down(&self) -> Option<Result<(), ShutdownError>> {
+        let outcome = self.call(async |node| node.shutdown().await).await;
+        self.process.kill();
+        outcome
+    }
+}
+
+impl Cluster {
+    /// Starts a cluster, waits until it is healthy, and runs `script` on it.
+    pub fn simulate<T>(seed: u64, layout: Layout, script: impl AsyncFnOnce(Rc<Self>) -> T) -> T {
+        let world = World::new(seed);
+        logging::follow(Some(world.clone()));
+        let (members, agreement_halted) = Default::default();
+        let cluster = Rc::new(Self { world: world.clone(), layout, members, agreement_halted });
+        let outcome = world.run(async {
+            for index in 0..cluster.layout.nodes {
+                cluster.add(index % cluster.layout.hosts);
+            }
+            (0..cluster.layout.nodes).for_each(|index| cluster.boot(index, index == 0));
+            cluster.until_healthy(FORMING).await;
+            script(cluster.clone()).await
+        });
+        logging::follow(None);
+        outcome
+    }
+
+    pub fn rt(&self) -> Rt {
+        self.world.rt()
+    }
+
+    pub fn random(&self) -> &Random {
+        self.world.random()
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        self.rt().sleep(duration).await;
+    }
+
+    /// Adds a machine on the numbered host, and gives its index. Nothing runs on it yet.
+    pub fn add(&self, host: usize) -> usize {
+        let index = self.size();
+        let (process, node) = Default::default();
+        let machine = self.world.machine(format!("n{index}:1").as_str());
+        self.members.borrow_mut().push(Rc::new(Member {
+            name: format!("n{index}"),
+            host,
+            machine,
+            process,
+            node,
+        }));
+        index
+    }
+
+    pub fn size(&self) -> usize {
+        self.members.borrow().len()
+    }
+
+    pub fn member(&self, index: usize) -> Rc<Member> {
+        self.members.borrow()[index].clone()
+    }
+
+    pub fn machine(&self, index: usize) -> Machine {
+        self.member(index).machine.clone()
+    }
+
+    /// The index of the node that reports call by this name.
+    pub fn index_of(&self, name: &str) -> usize {
+        self.members.borrow().iter().position(|member| member.name == name).expect("a node has that name")
+    }
+
+    /// Starts the node, after killing its last process if need be. It exits if it can't join.
+    pub fn start(&self, index: usize) {
+        self.boot(index, false);
+    }
+
+    fn boot(&self, index: usize, bootstrap: bool) {
+        let member = self.member(index);
+        let join = self.members.borrow().iter().take(JOIN_ADDRESSES).map(|it| it.machine.address()).collect();
+        let membership = kelpie_membership::Config {
+            name: member.name.clone(),
+            address: member.machine.address(),
+            host: format!("h{}", member.host),
+            rack: format!("r{}", member.host % self.layout.racks),
+            weight: 1,
+            join,
+            bootstrap,
+            repair_after: self.layout.repair_after,
+        };
+        let config = Config { membership, cache_size: self.layout.cache_size };
+        let (process, agreement_halted) = (member.machine.boot(), self.agreement_halted.clone());
+        member.node.take();
+        member.process.replace(Some(process.clone()));
+        process.rt().spawn(async move {
+            let joined: Result<_, StartError> = async {
+                let (opening, heartbeats) = Node::open(process.env(), config).await?;
+                process.serve(Rc::new(Filtered { service: opening.service(), agreement_halted }));
+                process.rt().spawn(heartbeats.run(process.rt(), process.datagrams()));
+                opening.join().await
+            }
+            .await;
+            match joined {
+                Ok(node) => drop(member.node.replace(Some(node))),
+                Err(error) => process.rt().halt(&error.to_string()).await,
+            }
+        });
+    }
+
+    /// Ends the node and empties its folder.
+    pub fn destroy(&self, index: usize) {
+        self.machine(index).kill();
+        self.machine(index).drive().wipe();
+    }
+
+    /// Loses every call about epochs. Heartbeats still get through.
+    pub fn halt_agreement(&self, halted: bool) {
+        self.agreement_halted.set(halted);
+    }
+
+    /// The node, if it is alive and has joined. It may be paused.
+    pub fn try_server(&self, index: usize) -> Option<Server> {
+        let member = self.member(index);
+        let node = member.node.borrow().clone()?;
+        Some(Server { index, process: member.machine.process()?, node })
+    }
+
+    /// # Panics
+    /// If the node isn't running.
+    #[track_caller]
+    pub fn server(&self, index: usize) -> Server {
+        self.try_server(index).expect("the node is running")
+    }
+
+    /// Some node that is running and not paused, as soon as there is one.
+    pub async fn any_server(&self) -> Server {
+        loop {
+            let servers = (0..self.size()).filter_map(|index| self.try_server(index));
+            let servers: Vec<_> = servers.filter(|server| !server.process.is_paused()).collect();
+            if !servers.is_empty() {
+                return self.random().pick(&servers).clone();
+            }
+            self.sleep(HEALTH_INTERVAL).await;
+        }
+    }
+
+    /// Waits until some node says that health is ok, with just the running nodes reporting.
+    ///
+    /// # Panics
+    /// If that takes longer than `limit`.
+    pub async fn until_healthy(&self, limit: Duration) -> Status {
+        let deadline = self.rt().now() + limit;
+        loop {
+            let asked = self.rt().deadline(deadline, self.any_server()).await.expect("no node has started");
+            if let Some(status) = asked.status().await {
+                let reporting = status.nodes.iter().filter(|node| node.reporting).count();
+                let running =
+                    (0..self.size()).filter(|&index| self.machine(index).process().is_some()).count();
+                if status.health == Health::Ok && reporting == running {
+                    return status;
+                }
+                assert!(
+                    self.rt().now() < deadline,
+                    "not healthy after {limit:?}: {reporting} of {running} nodes report, {:?} {:?}",
+                    status.problems,
+                    status.stranded
+                );
+            }
+            self.sleep(HEALTH_INTERVAL).await;
+        }
+    }
+
+    /// Waits until no node has an object, nor any log but the catalog's.
+    ///
+    /// # Panics
+    /// If that takes longer than `limit`.
+    pub async fn until_empty(&self, limit: Duration) {
+        let deadline = self.rt().now() + limit;
+        loop {
+            let status = self.until_healthy(limit).await;
+            let placed = status.nodes.iter().filter(|node| node.reporting && !node.draining);
+            let hosts: std::collections::BTreeSet<_> = placed.map(|node| &node.host).collect();
+            let catalog = kelpie_catalog::SHARDS * hosts.len().min(5) as u64;
+            let objects: u64 = status.nodes.iter().map(|node| node.objects).sum();
+            let logs: u64 = status.nodes.iter().map(|node| node.logs).sum();
+            if (objects, logs) == (0, catalog) {
+                return;
+            }
+            assert!(
+                self.rt().now() < deadline,
+                "left over after {limit:?}: {objects} objects, and {logs} logs where the catalog has {catalog}"
+            );
+            self.sleep(4 * HEALTH_INTERVAL).await;
+        }
+    }
+}

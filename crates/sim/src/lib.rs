@@ -1,0 +1,16 @@
+//! Whole clusters of real nodes in a seeded, fake world.
+//!
+//! [`Cluster`] is the harness, for scripted tests. [`run_seed`] makes up a cluster, a workload and faults
+//! from one number, and has `judge` check every answer. Nodes are driven only through the `Control` and
+//! `Exports` traits, and the checks share no code with them. A broken promise is a panic.
+
+mod cluster;
+mod guest;
+mod judge;
+mod logging;
+mod swarm;
+
+pub use cluster::{Cluster, Layout, Member, Server};
+pub use guest::Guest;
+pub use logging::print_logs;
+pub use swarm::{Summary, Work, run_seed};

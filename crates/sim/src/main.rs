@@ -1,0 +1,81 @@
+//! Runs many seeds, or replays one with its logs.
+
+use std::ops::Range;
+use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use tracing::Level;
+
+/// A seed that takes this much real time is in a loop that lets no virtual time pass.
+const SEED_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// Simulates whole Kelpie clusters under faults, and checks every answer against the promises.
+#[derive(Parser)]
+struct Arguments {
+    /// Run these seeds, such as 0..1000, and list those that fail.
+    #[arg(long, value_parser = parse_range, required_unless_present = "seed", conflicts_with = "seed")]
+    seeds: Option<Range<u64>>,
+    /// How many seeds to run at once [default: one for each core].
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Replay one seed, with its logs.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How much a replay logs: `trace` shows every request.
+    #[arg(long, default_value = "debug")]
+    log: Level,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let ends = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    ends.filter(|range| !range.is_empty()).ok_or_else(|| "give a range such as 0..1000".into())
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    match (arguments.seed, arguments.seeds) {
+        (Some(seed), _) => replay(seed, arguments.log),
+        (None, seeds) => run_all(seeds.unwrap_or_default(), arguments.jobs.unwrap_or_else(cores)),
+    }
+}
+
+fn replay(seed: u64, level: Level) -> ExitCode {
+    std::thread::spawn(|| {
+        std::thread::sleep(SEED_TIME_MAX);
+        eprintln!("still running after {SEED_TIME_MAX:?} of real time");
+        std::process::exit(1);
+    });
+    kelpie_sim::print_logs(level);
+    println!("{:?}", kelpie_sim::run_seed(seed));
+    ExitCode::SUCCESS
+}
+
+/// Each seed gets a process of its own, because a node that panics aborts.
+fn run_all(seeds: Range<u64>, jobs: usize) -> ExitCode {
+    let program = std::env::current_exe().expect("this program has a path");
+    let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
+    let work = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < seeds.end
+        {
+            let mut child = Command::new(&program);
+            child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
+            let output = child.output().expect("this program can be run again");
+            if !output.status.success() {
+                failed.fetch_add(1, Ordering::Relaxed);
+                let complaint = String::from_utf8_lossy(&output.stderr);
+                let lines = complaint.lines().filter(|line| !line.is_empty() && !line.starts_with("note:"));
+                let lines: Vec<_> =
+                    lines.map(|line| line.split("panicked at ").last().unwrap_or(line)).collect();
+                println!("seed {seed}: {}", lines.join(" "));
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..jobs).for_each(|_| _ = scope.spawn(work)));
+    let failed = failed.into_inner();
+    println!("{failed} of {} seeds failed, in {:.0?}", seeds.end - seeds.start, began.elapsed());
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

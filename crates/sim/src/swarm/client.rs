@@ -1,0 +1,245 @@
+//! One attachment's requests, each judged as it ends. They run on the gateway's own process, so they
+//! pause and die with it.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_front::{IoError, Volume};
+use kelpie_node::Handle;
+
+use super::stage::Stage;
+use crate::Server;
+use crate::judge::{Era, History, Reader, SECTOR, Stamp, Write, ZEROS, fill, stamps};
+
+/// The promised 25 and 30 seconds, by a clock that may be a few percent off.
+const ERROR_AFTER: Duration = Duration::from_secs(24);
+const STALL_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Read(Range<u64>),
+    Extents(Range<u64>),
+    Write { sectors: Range<u64>, fua: bool },
+    Zero { sectors: Range<u64>, fua: bool },
+    Flush,
+}
+
+pub struct Client {
+    stage: Rc<Stage>,
+    name: String,
+    pub server: Server,
+    /// Each connection, and whether it has been told that it is fenced.
+    handles: Vec<(Handle, Cell<bool>)>,
+    history: Rc<RefCell<History>>,
+    /// The tick at which it began.
+    pub era: Era,
+    writeback: bool,
+    /// Cached writes that were answered, and that no flush has covered.
+    unsaved: RefCell<Vec<Rc<Write>>>,
+    /// The disk has since been attached elsewhere, rolled back or deleted.
+    pub superseded: Cell<bool>,
+    /// A request has failed.
+    pub troubled: Cell<bool>,
+}
+
+/// The stamps that a volume holds in `sectors`.
+pub async fn read_stamps(name: &str, volume: &Handle, sectors: Range<u64>) -> Result<Vec<Stamp>, IoError> {
+    let length = ((sectors.end - sectors.start) * SECTOR) as usize;
+    let bytes = volume.read(sectors.start * SECTOR, length).await?.concat();
+    assert_eq!(bytes.len(), length, "wrong answer: {name} gave a read of another length");
+    Ok(stamps(sectors.start, &bytes).unwrap_or_else(|why| panic!("wrong answer: {name}: {why}")))
+}
+
+impl Client {
+    pub fn new(
+        stage: &Rc<Stage>,
+        name: &str,
+        server: Server,
+        handles: Vec<Handle>,
+        history: Rc<RefCell<History>>,
+        writeback: bool,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            stage: stage.clone(),
+            name: name.into(),
+            server,
+            handles: handles.into_iter().map(|handle| (handle, Cell::new(false))).collect(),
+            history,
+            era: stage.tick(),
+            writeback,
+            unsaved: RefCell::default(),
+            superseded: Cell::new(false),
+            troubled: Cell::new(false),
+        })
+    }
+
+    /// The parts of the area that are on the disk, as far as this client knows.
+    pub fn windows(&self) -> Vec<Range<u64>> {
+        let size = self.handles.iter().map(|(handle, _)| handle.info().size).min().unwrap_or(0);
+        self.stage.plan.area.0.iter().map(|window| window.start..window.end.min(size / SECTOR)).collect()
+    }
+
+    /// Sends bursts of requests for as long as it is polled.
+    pub async fn keep_busy(self: Rc<Self>) {
+        let (stage, rt) = (&self.stage, self.stage.cluster.rt());
+        while self.server.process.is_alive() {
+            let lane = async |_| {
+                for _ in 0..=stage.random().below(3) {
+                    self.send(self.draw()).await;
+                }
+            };
+            let burst = join_all((0..=stage.random().below(stage.plan.depth)).map(lane));
+            // One request that is stuck must not keep all others away from a gateway in trouble.
+            let latecomer = async {
+                rt.sleep(rt.jitter(Duration::from_secs(3))).await;
+                lane(0).await;
+                std::future::pending().await
+            };
+            kelpie_env::race(burst, latecomer).await;
+            let _ = rt.timeout(rt.jitter(stage.plan.burst_gap), stage.stir.notified()).await;
+        }
+    }
+
+    fn draw(&self) -> Request {
+        let (random, windows) = (self.stage.random(), self.windows());
+        let window = random.pick(&windows);
+        let length = 1 + random.below((window.end - window.start).min(*random.pick(&[8, 8, 24, 64, 1024])));
+        let start = window.start + random.below(window.end - window.start - length + 1);
+        let mut sectors = start..start + length;
+        if random.chance(0.5) {
+            sectors = start - start % 8..sectors.end.next_multiple_of(8).min(window.end);
+        }
+        let wide = sectors.start..sectors.end.max(random.pick(&windows).end);
+        let fua = random.chance(self.stage.plan.flush_share);
+        match random.below(100) {
+            _ if random.chance(self.stage.plan.flush_share) => Request::Flush,
+            0 => Request::Zero { sectors: wide, fua },
+            1..8 => Request::Zero { sectors, fua },
+            8..55 => Request::Write { sectors, fua },
+            55..60 => Request::Extents(wide),
+            _ => Request::Read(sectors),
+        }
+    }
+
+    /// Says whether it succeeded.
+    pub async fn send(self: &Rc<Self>, request: Request) -> bool {
+        let this = self.clone();
+        self.server.call(async move |_| this.perform(request).await).await == Some(true)
+    }
+
+    async fn perform(&self, request: Request) -> bool {
+        let (stage, name, rt) = (&self.stage, &self.name, self.stage.cluster.rt());
+        let (handle, fenced) = stage.random().pick(&self.handles);
+        let (began, pauses) = (rt.now(), stage.pauses.get());
+        let must_fail = self.superseded.get() || fenced.get();
+        let outcome = match request.clone() {
+            Request::Read(sectors) => self.read(handle, sectors).await,
+            Request::Extents(sectors) => self.extents(handle, sectors).await,
+            Request::Write { sectors, fua } => self.change(handle, sectors, false, fua).await,
+            Request::Zero { sectors, fua } => self.change(handle, sectors, true, fua).await,
+            Request::Flush => self.flush(handle).await,
+        };
+        let took = rt.now() - began;
+        tracing::trace!("{name}, era {}: {request:?} took {took:?}: {outcome:?}", self.era);
+        assert!(took < STALL_MAX || stage.pauses.get() != pauses, "{name}: {request:?} stalled for {took:?}");
+        stage.work.borrow_mut().fenced_probes += u64::from(must_fail);
+        let Err(error) = outcome else {
+            assert!(!must_fail, "wrong answer: {name}: {request:?} worked on a fenced handle");
+            return true;
+        };
+        let is_excused = match error {
+            IoError::Fenced | IoError::ShuttingDown => true,
+            IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
+            IoError::OutOfRange | IoError::ReadOnly => false,
+        };
+        let has_cause = self.superseded.get() || !stage.is_calm_since(self.era);
+        assert!(is_excused && has_cause, "needless error: {name}: {request:?} gave {error:?} after {took:?}");
+        fenced.update(|fenced| fenced || error == IoError::Fenced);
+        self.troubled.set(true);
+        false
+    }
+
+    fn judge(&self, issued: u64, sectors: Range<u64>, stamp_of: impl Fn(u64) -> Stamp) {
+        let reader = Reader { era: self.era, issued, answered: self.stage.tick() };
+        for (index, sector) in self.stage.plan.area.within(sectors) {
+            let verdict = self.history.borrow_mut().read(index, stamp_of(sector), reader);
+            verdict.unwrap_or_else(|why| panic!("wrong answer: {}, sector {sector}: {why}", self.name));
+        }
+    }
+
+    async fn read(&self, handle: &Handle, sectors: Range<u64>) -> Result<(), IoError> {
+        let issued = self.stage.tick();
+        let stamps = read_stamps(&self.name, handle, sectors.clone()).await?;
+        self.judge(issued, sectors.clone(), |sector| stamps[(sector - sectors.start) as usize]);
+        self.stage.work.borrow_mut().reads += 1;
+        Ok(())
+    }
+
+    /// A hole is a read of zeros.
+    async fn extents(&self, handle: &Handle, sectors: Range<u64>) -> Result<(), IoError> {
+        let (issued, mut at) = (self.stage.tick(), sectors.start);
+        for extent in handle.extents(at * SECTOR, (sectors.end - at) * SECTOR).await? {
+            let end = at + extent.length / SECTOR;
+            if extent.hole {
+                self.judge(issued, at..end, |_| ZEROS);
+            }
+            at = end;
+        }
+        assert!(sectors.start < at && at <= sectors.end, "wrong answer: extents of {sectors:?} end at {at}");
+        Ok(())
+    }
+
+    async fn change(
+        &self,
+        handle: &Handle,
+        sectors: Range<u64>,
+        zeros: bool,
+        fua: bool,
+    ) -> Result<(), IoError> {
+        let (stage, issued) = (&self.stage, self.stage.tick());
+        let write = Write::new(if zeros { ZEROS } else { issued }, self.era, issued, self.writeback && !fua);
+        let write = Rc::new(write);
+        if !self.superseded.get() {
+            let mut history = self.history.borrow_mut();
+            stage.plan.area.within(sectors.clone()).for_each(|(index, _)| history.write(index, &write));
+        }
+        let offset = sectors.start * SECTOR;
+        let outcome = match zeros {
+            true => handle.zero(offset, sectors.end * SECTOR - offset, fua).await,
+            false => handle.write(offset, fill(issued, sectors).into(), fua).await,
+        };
+        outcome.inspect_err(|_| write.failed.set(stage.tick()))?;
+        write.answered.set(stage.tick());
+        stage.work.borrow_mut().writes += 1;
+        if write.cached {
+            self.unsaved.borrow_mut().push(write);
+        } else {
+            write.saved.set(write.answered.get());
+            self.announce_save();
+        }
+        Ok(())
+    }
+
+    async fn flush(&self, handle: &Handle) -> Result<(), IoError> {
+        let issued = self.stage.tick();
+        handle.flush().await?;
+        let now = self.stage.tick();
+        let mut unsaved = self.unsaved.borrow_mut();
+        unsaved.extract_if(.., |write| write.answered.get() < issued).for_each(|write| write.saved.set(now));
+        self.announce_save();
+        Ok(())
+    }
+
+    fn announce_save(&self) {
+        self.stage.last_node.set(self.server.index);
+        self.stage.saved.notify();
+    }
+
+    /// The cached writes so far, which a move between healthy gateways must not lose.
+    pub fn unsaved(&self) -> Vec<Rc<Write>> {
+        self.unsaved.borrow().clone()
+    }
+}

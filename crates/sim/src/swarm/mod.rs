@@ -1,0 +1,125 @@
+//! One seed: tenants use disks while a nemesis makes trouble, and then everything must come right.
+
+mod client;
+mod commands;
+mod nemesis;
+mod plan;
+mod stage;
+mod tenant;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_front::Control;
+use nemesis::Nemesis;
+use plan::Plan;
+use stage::Stage;
+pub use stage::Work;
+use tenant::Tenant;
+
+use crate::Cluster;
+
+/// How long the cluster gets for each thing that it owes once the faults have stopped.
+const RECOVERY: Duration = Duration::from_secs(120);
+/// A run with fewer answered requests of either kind proves too little.
+const REQUESTS_MIN: u64 = 40;
+const COMMANDS_MIN: u64 = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Differs between any two runs that differ.
+    pub trace: u64,
+    pub virtual_time: Duration,
+    pub work: Work,
+}
+
+/// # Panics
+/// If a promise is broken, a node panics, or too little work got done.
+pub fn run_seed(seed: u64) -> Summary {
+    let plan = Plan::draw(seed);
+    tracing::info!("{plan:?}");
+    Cluster::simulate(seed, plan.layout.clone(), async |cluster| {
+        let stage = Rc::new(Stage::new(cluster.clone(), plan));
+        let mut tenants: Vec<_> = (0..stage.plan.tenants).map(|number| Tenant::new(&stage, number)).collect();
+        let trouble = async {
+            let rotted = Nemesis::new(&stage).run().await;
+            until_enough_work(&stage).await;
+            stage.closing.set(true);
+            rotted
+        };
+        let watcher = cluster.rt().task(watch_status(stage.clone()));
+        let (rotted, _) = futures::join!(trouble, join_all(tenants.iter_mut().map(Tenant::run)));
+        drop(watcher);
+
+        tracing::info!("checking what is left");
+        let ending = async {
+            join_all(tenants.iter_mut().map(Tenant::read_everything)).await;
+            let mut names: Vec<_> = tenants.iter().filter_map(Tenant::disk_name).collect();
+            names.sort();
+            check_copies(&cluster, names, rotted).await;
+            tracing::info!("deleting everything");
+            join_all(tenants.iter_mut().map(Tenant::delete_everything)).await;
+            cluster.until_empty(RECOVERY).await;
+        };
+        cluster.rt().timeout(5 * RECOVERY, ending).await.expect("stuck in the final checks");
+        let work = stage.work.borrow().clone();
+        Summary { trace: cluster.world.trace(), virtual_time: cluster.world.elapsed(), work }
+    })
+}
+
+async fn until_enough_work(stage: &Stage) {
+    let deadline = stage.cluster.rt().now() + RECOVERY;
+    loop {
+        let work = stage.work.borrow().clone();
+        if work.reads.min(work.writes) >= REQUESTS_MIN && work.commands >= COMMANDS_MIN {
+            return;
+        }
+        assert!(stage.cluster.rt().now() < deadline, "too little work: {work:?}");
+        stage.cluster.sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// Status must answer in two seconds, whatever else is wrong.
+async fn watch_status(stage: Rc<Stage>) {
+    let (cluster, rt) = (&stage.cluster, stage.cluster.rt());
+    loop {
+        cluster.sleep(rt.jitter(Duration::from_secs(4))).await;
+        let server = cluster.any_server().await;
+        let (began, pauses) = (rt.now(), stage.pauses.get());
+        if let Some(status) = server.status().await {
+            let took = rt.now() - began;
+            assert!(
+                took < Duration::from_millis(2100) || stage.pauses.get() != pauses,
+                "status took {took:?}"
+            );
+            assert_eq!(status.health == kelpie_front::Health::Ok, status.problems.is_empty(), "{status:?}");
+        }
+    }
+}
+
+/// Everything named must have three good copies, and in time nothing else may have any.
+async fn check_copies(cluster: &Cluster, names: Vec<String>, rotted: bool) {
+    cluster.until_healthy(RECOVERY).await;
+    let checks = async move |node: Rc<kelpie_node::Node>| {
+        let listed = node.disks().await.expect("a healthy cluster lists its disks");
+        assert!(listed.iter().map(|disk| &disk.name).eq(&names), "wrong answer: {listed:?}, not {names:?}");
+        for name in names {
+            // Health can't know of rot that nothing has read, but it must be possible to repair it.
+            let report = node.check_disk(&name, rotted).await.expect("a healthy cluster can be checked");
+            assert_eq!((report.degraded, report.lost), (0, 0), "missing copies: {:?}", report.findings);
+        }
+    };
+    cluster.any_server().await.call(checks).await.expect("no node dies now");
+
+    let deadline = cluster.rt().now() + RECOVERY;
+    loop {
+        let report = cluster.any_server().await.call(async |node| node.check_leaks(false).await).await;
+        let report = report.expect("no node dies now").expect("a healthy cluster can be checked");
+        if report.findings.is_empty() {
+            return;
+        }
+        assert!(cluster.rt().now() < deadline, "leaks remain: {:?}", report.findings);
+        cluster.sleep(Duration::from_secs(3)).await;
+    }
+}

@@ -1,0 +1,84 @@
+//! What one seed is made of. Each leaves out some faults and commands, so that the rest come often
+//! enough to meet each other.
+
+use std::time::Duration;
+
+use kelpie_fake::{Conditions, Random};
+
+use super::nemesis::Fault;
+use super::tenant::Deed;
+use crate::Layout;
+use crate::judge::{Area, SECTOR};
+
+const SLOT: u64 = (4 << 20) / SECTOR;
+/// What one page of an inode maps.
+const PAGE: u64 = 128 * SLOT;
+/// Disks start out this long, which ends them in the middle of a block and of a window.
+pub const FIRST_SIZE: u64 = (2 * PAGE + 13) * SECTOR;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub layout: Layout,
+    pub area: Area,
+    pub tenants: usize,
+    /// The most requests that a client has under way.
+    pub depth: u64,
+    /// The mean wait between a client's bursts, and between a tenant's deeds.
+    pub burst_gap: Duration,
+    pub deed_gap: Duration,
+    pub writeback_share: f64,
+    pub flush_share: f64,
+    pub deeds: Vec<Deed>,
+    pub faults: Vec<Fault>,
+    pub episodes: u64,
+    /// How the network is between faults.
+    pub weather: Conditions,
+    /// In parts per million, either way.
+    pub drift_max: u64,
+}
+
+/// About half of `all`, each up to three times.
+fn some_of<T: Copy>(random: &Random, all: &[T]) -> Vec<T> {
+    let mut chosen = vec![*random.pick(all)];
+    for &item in all {
+        chosen.extend(std::iter::repeat_n(item, *random.pick(&[0, 0, 0, 1, 1, 3])));
+    }
+    chosen
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Self {
+        let random = Random::new(!seed);
+        let nodes: usize = *random.pick(&[3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9]);
+        let layout = Layout {
+            nodes,
+            hosts: if random.chance(0.2) { 3 + random.below(nodes as u64 - 2) as usize } else { nodes },
+            racks: *random.pick(&[1, 1, 2, 3]),
+            cache_size: *random.pick(&[1 << 20, 1 << 20, 4 << 20]),
+            repair_after: Duration::from_secs(*random.pick(&[3, 8, 600])),
+        };
+        let reach = *random.pick(&[16, 32, 64]);
+        let around = |sector: u64| sector - reach..sector + reach;
+        // The longest window holds writes that take more than one record.
+        let first = 0..*random.pick(&[reach, reach, reach, 640]);
+        let mut windows = vec![first, around(SLOT), around(PAGE), around(2 * PAGE)];
+        windows.extend((2..2 + random.below(4)).map(|slot| around(slot * SLOT)));
+        windows.sort_by_key(|window| window.start);
+        let millis = |choices: &[u64]| Duration::from_millis(*random.pick(choices));
+        Self {
+            layout,
+            area: Area(windows),
+            tenants: 1 + random.below(3) as usize,
+            depth: *random.pick(&[2, 8, 16, 32]),
+            burst_gap: millis(&[700, 1500, 4000]),
+            deed_gap: millis(&[300, 1000, 2500]),
+            writeback_share: *random.pick(&[0.0, 0.5, 1.0]),
+            flush_share: *random.pick(&[0.01, 0.1, 0.2]),
+            deeds: [&Deed::USUAL[..], &some_of(&random, &Deed::ALL)].concat(),
+            faults: some_of(&random, &Fault::ALL),
+            episodes: 2 + random.below(4),
+            weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),
+            drift_max: *random.pick(&[0, 100, 30_000]),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! What the tenants, their clients and the nemesis share.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use kelpie_env::Signal;
+use kelpie_fake::Random;
+
+use super::plan::Plan;
+use super::tenant::Snapshot;
+use crate::Cluster;
+use crate::judge::{NEVER, Tick};
+
+/// How much got done. Only what succeeded counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    pub reads: u64,
+    pub writes: u64,
+    pub commands: u64,
+    pub attachments: u64,
+    /// Requests on handles whose disk had been taken over.
+    pub fenced_probes: u64,
+    pub faults: u64,
+}
+
+pub struct Stage {
+    pub cluster: Rc<Cluster>,
+    pub plan: Plan,
+    pub work: RefCell<Work>,
+    ticks: Cell<Tick>,
+    /// Since when the cluster has been healthy and left alone.
+    pub calm_since: Cell<Tick>,
+    /// Counts pauses, which void time limits.
+    pub pauses: Cell<u64>,
+    pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
+    /// Something is about to happen, so clients should be busy.
+    pub stir: Signal,
+    /// A write has just been saved, or a command has just been sent, through the node in `last_node`.
+    pub saved: Signal,
+    pub commanded: Signal,
+    pub last_node: Cell<usize>,
+    pub closing: Cell<bool>,
+}
+
+impl Stage {
+    pub fn new(cluster: Rc<Cluster>, plan: Plan) -> Self {
+        Self {
+            cluster,
+            plan,
+            work: RefCell::default(),
+            ticks: Cell::new(0),
+            calm_since: Cell::new(NEVER),
+            pauses: Cell::default(),
+            snapshots: RefCell::default(),
+            stir: Signal::default(),
+            saved: Signal::default(),
+            commanded: Signal::default(),
+            last_node: Cell::new(0),
+            closing: Cell::new(false),
+        }
+    }
+
+    pub fn random(&self) -> &Random {
+        self.cluster.random()
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.ticks.update(|ticks| ticks + 1);
+        self.ticks.get()
+    }
+
+    pub fn is_calm_since(&self, tick: Tick) -> bool {
+        self.calm_since.get() < tick
+    }
+
+    /// Up to `longest`, with short waits as likely as long ones on a logarithmic scale.
+    pub async fn dally(&self, longest: Duration) {
+        let longest = longest / (1 << self.random().below(6));
+        self.cluster.sleep(self.random().duration(&(Duration::ZERO..=longest))).await;
+    }
+
+    /// Gets the clients going, and returns somewhere among their requests.
+    pub async fn stir_up(&self) {
+        self.stir.notify();
+        self.dally(Duration::from_millis(8)).await;
+    }
+}
