@@ -1,0 +1,92 @@
+//! The programs that people really use: QEMU's tools, libnbd's, fio and e2fsprogs.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::*;
+
+#[test]
+fn qemu_img_and_qemu_io_work() {
+    let cluster = Cluster::start(6);
+    cluster.run("disk create vm --size 32M");
+    let url = |node| cluster.url(node, "vm");
+    assert_eq!(
+        cluster.shell(&format!("qemu-img info --output=json {}", url(0))).json()["virtual-size"],
+        32 * MIB
+    );
+
+    let writes = "-c 'write -P 7 0 12M' -c 'write -f -P 9 4193792 1536' -c 'write -z 1M 1M' \
+                  -c 'discard 8M 4M' -c flush";
+    cluster.shell(&format!("qemu-io -f raw -d unmap {writes} {}", url(1)));
+    let reads = "-c 'read -P 7 0 1M' -c 'read -P 0 1M 1M' -c 'read -P 9 4193792 1536' \
+                 -c 'read -P 7 4195328 3M' -c 'read -P 0 8M 24M'";
+    cluster.shell(&format!("qemu-io -f raw {reads} {}", url(2)));
+
+    fs::write(cluster.path("raw"), [pattern(9 * MIB), vec![0; 22 * MIB], pattern(MIB)].concat()).unwrap();
+    cluster.shell("qemu-img convert -f raw -O qcow2 raw qcow2");
+    cluster.shell(&format!("qemu-img convert -n -W -f qcow2 -O raw qcow2 {}", url(3)));
+    cluster.shell(&format!("qemu-img compare -f raw -F raw raw {}", url(4)));
+}
+
+#[test]
+fn nbdcopy_and_nbdinfo_work_over_tcp_and_unix_sockets() {
+    // A socket's path must be short, which the cluster's folder may not be.
+    let sockets = tempfile::tempdir().unwrap();
+    let socket = sockets.path().join("nbd").display().to_string();
+    let mut cluster = Cluster::plan(6, &[]);
+    cluster.set_flag(5, "nbd", format!("unix:{socket}"));
+    let cluster = cluster.launch();
+    cluster.run("disk create vm --size 16M --cache writeback");
+
+    let contents = [pattern(5 * MIB), vec![0; 10 * MIB], pattern(MIB)].concat();
+    fs::write(cluster.path("in"), &contents).unwrap();
+    cluster.shell(&format!("nbdcopy --flush --connections=4 in 'nbd+unix:///vm?socket={socket}'"));
+    cluster.shell(&format!("nbdcopy {} out", cluster.url(1, "vm")));
+    assert_same(&fs::read(cluster.path("out")).unwrap(), &contents, "the copy");
+
+    let map = cluster.shell(&format!("nbdinfo --map --json {}", cluster.url(2, "vm"))).json();
+    let extents: Vec<_> = map.as_array().unwrap().iter().map(|e| json!([e["length"], e["type"]])).collect();
+    assert_eq!(json!(extents), json!([[5 * MIB, 0], [10 * MIB, 3], [MIB, 0]]));
+
+    let list = cluster.shell(&format!("nbdinfo --list --json {}", cluster.url(3, ""))).json();
+    let export = &list["exports"][0];
+    assert_eq!((&export["export-name"], &export["export-size"]), (&json!("vm"), &json!(16 * MIB)));
+    for ability in ["flush", "fua", "multi_conn", "trim", "zero"] {
+        assert_eq!(export[format!("can_{ability}")], true, "{ability}");
+    }
+}
+
+#[test]
+fn fio_verifies_its_writes_in_both_cache_modes() {
+    let cluster = Cluster::start(6);
+    for cache in ["writethrough", "writeback"] {
+        cluster.run(&format!("disk create {cache} --size 24M --cache {cache}"));
+        let job = "fio --name=job --ioengine=nbd --rw=randwrite --bsrange=512-64k --size=24M --iodepth=32 \
+                   --verify=crc32c --verify_fatal=1 --output-format=terse";
+        cluster.shell(&format!("{job} --end_fsync=1 --uri={}", cluster.url(0, cache)));
+        cluster.shell(&format!("{job} --verify_only --uri={}", cluster.url(1, cache)));
+    }
+    assert!(cluster.metric(1, "guest_read_bytes_total") > 24 * MIB, "fio verified too little");
+    cluster.run("check");
+}
+
+#[test]
+fn an_ext4_image_comes_out_of_another_node_identical_and_clean() {
+    let cluster = Cluster::start(6);
+    fs::create_dir(cluster.path("files")).unwrap();
+    for file in 0..200 {
+        fs::write(cluster.path(&format!("files/{file}")), pattern(file * 701)).unwrap();
+    }
+    cluster.shell("mke2fs -q -t ext4 -d files in 64M");
+
+    cluster.run("disk create by-nbd --size 64M");
+    cluster.shell(&format!("qemu-img convert -n -f raw -O raw in {}", cluster.url(0, "by-nbd")));
+    cluster.shell(&format!("nbdcopy {} out", cluster.url(3, "by-nbd")));
+    cluster.shell("cmp in out && e2fsck -fn out");
+
+    cluster.via(1, "disk import in by-api");
+    cluster.via(4, "disk export by-api exported");
+    cluster.shell("cmp in exported && e2fsck -fn exported");
+    assert!(number(&cluster.run("disk show by-api")["allocated"]) < 32 * MIB, "holes were filled in");
+}

@@ -1,0 +1,141 @@
+//! Nodes that crash, freeze or are destroyed, under load.
+
+use crate::harness::*;
+
+#[test]
+fn every_flushed_write_survives_repeated_sigkill_of_every_node() {
+    let mut cluster = Cluster::start(6);
+    let mut through = cluster.fill("through", 8 * MIB);
+    cluster.run("disk create back --size 8M --cache writeback");
+    let mut back = Image::zeros(8 * MIB);
+    for round in 0..3 {
+        let mut clients = [cluster.connect(round, "through"), cluster.connect(round + 1, "back")];
+        cluster.run(&format!("disk create made-{round} --size 1M"));
+        for offset in (round * SECTOR..7 * MIB).step_by(MIB / 2) {
+            through.scribble(&mut clients[0], offset, 9 * SECTOR);
+            back.scribble(&mut clients[1], offset, 99 * SECTOR);
+        }
+        clients[1].flush().unwrap();
+        cluster.kill(&cluster.all());
+        cluster.revive(&cluster.all());
+        cluster.assert_holds(5, "through", &through);
+        cluster.assert_holds(5, "back", &back);
+    }
+    assert_eq!(cluster.names("disk list"), ["back", "made-0", "made-1", "made-2", "through"]);
+    cluster.assert_heals(&[("through", &through), ("back", &back)]);
+}
+
+/// Right after a flush, destroys two of the nodes that `choose` lists and kills the gateway, all at once.
+fn lose_two_and_the_gateway(choose: fn(&Cluster) -> Vec<usize>, checkpointed: bool) {
+    let mut cluster = Cluster::start_impatient(7);
+    let busy = cluster.fill("busy", 16 * MIB);
+    cluster.run("disk create vm --size 16M --cache writeback");
+    let doomed = choose(&cluster)[..2].to_vec();
+    let gateway = cluster.other_than(&doomed);
+    let bystander = cluster.other_than(&[doomed[0], doomed[1], gateway]);
+
+    let (mut client, mut image) = (cluster.connect(gateway, "vm"), Image::zeros(16 * MIB));
+    image.scribble(&mut client, 0, 16 * MIB);
+    cluster.await_checkpoints();
+    let load = Load::start(cluster.connect(bystander, "busy"), busy);
+    image.scribble(&mut client, 0, BLOCK);
+    client.flush().unwrap();
+    if checkpointed {
+        until("a checkpoint", || cluster.metric(gateway, "dirty_bytes"), |&dirty| dirty == 0);
+    }
+    cluster.freeze(&[doomed[0], doomed[1], gateway]);
+    cluster.kill(&[gateway]);
+    cluster.destroy(&doomed);
+    cluster.revive(&[gateway]);
+
+    cluster.assert_holds(gateway, "vm", &image);
+    cluster.await_ok();
+    cluster.assert_heals(&[("vm", &image), ("busy", &load.finish())]);
+}
+
+#[test]
+fn a_flushed_block_survives_two_of_its_keepers_and_its_gateway() {
+    lose_two_and_the_gateway(|cluster| cluster.keepers("vm"), false);
+}
+
+#[test]
+fn a_flushed_block_survives_two_of_its_holders_and_its_gateway() {
+    lose_two_and_the_gateway(|cluster| cluster.holders("vm", 0), false);
+}
+
+#[test]
+fn a_written_back_block_survives_two_of_its_holders_and_its_gateway() {
+    lose_two_and_the_gateway(|cluster| cluster.holders("vm", 0), true);
+}
+
+#[test]
+fn a_guest_sees_no_error_when_a_node_freezes_or_dies() {
+    let mut cluster = Cluster::start(7);
+    let image = cluster.fill("vm", 32 * MIB);
+    let keepers = cluster.keepers("vm");
+    let load = Load::start(cluster.connect(cluster.other_than(&keepers), "vm"), image);
+    // Appends go to three of the five keepers, so at least one of these three is in use.
+    for &victim in &keepers[..3] {
+        cluster.freeze(&[victim]);
+        load.await_progress();
+        assert_eq!(cluster.await_state(victim, "down")["health"], "degraded");
+        cluster.thaw(&[victim]);
+        cluster.await_ok();
+
+        cluster.kill(&[victim]);
+        load.await_progress();
+        cluster.revive(&[victim]);
+    }
+    cluster.assert_heals(&[("vm", &load.finish())]);
+}
+
+#[test]
+fn writes_and_creates_go_on_while_nodes_die_and_return_without_time_to_recover() {
+    let mut cluster = Cluster::start_impatient(7);
+    let image = cluster.fill("vm", 32 * MIB);
+    let load = Load::start(cluster.connect(0, "vm"), image);
+    let victims = [[1, 2], [3, 4], [5, 6], [2, 3], [6, 1]];
+    for (round, pair) in victims.iter().enumerate() {
+        cluster.kill(pair);
+        cluster.run(&format!("disk create made-{round} --size 1M"));
+        load.await_progress();
+        cluster.revive(pair);
+    }
+    assert_eq!(cluster.names("disk list").len(), victims.len() + 1);
+    cluster.assert_heals(&[("vm", &load.finish())]);
+}
+
+#[test]
+fn a_read_waits_for_holders_that_are_all_away_and_never_gives_zeros() {
+    let mut cluster = Cluster::start_impatient(7);
+    let image = cluster.fill("vm", OBJECT);
+    let holders = cluster.holders("vm", 0);
+    let mut client = cluster.connect(cluster.other_than(&holders), "vm");
+    cluster.kill(&holders);
+    assert!(client.read(0, MIB).is_err());
+    assert_ne!(cluster.run("status")["health"], "ok");
+
+    client.send(nbd::READ, 0, MIB, &[]).unwrap();
+    cluster.revive(&holders);
+    assert_same(&client.receive().unwrap(), &image[..MIB], "the read that waited");
+    drop(client);
+    cluster.assert_heals(&[("vm", &image)]);
+}
+
+#[test]
+fn nothing_is_saved_on_fewer_than_three_hosts() {
+    let mut cluster = Cluster::plan(4, &[]);
+    cluster.set_flag(1, "host", "n0");
+    let mut cluster = cluster.launch();
+    let mut image = cluster.fill("vm", MIB);
+    let mut client = cluster.connect(0, "vm");
+
+    // Three nodes are left, but on two hosts.
+    cluster.kill(&[3]);
+    assert!(client.write(0, &pattern(BLOCK)).is_err());
+    assert_eq!(cluster.run("status")["health"], "unavailable");
+    cluster.revive(&[3]);
+    image.scribble(&mut client, 0, BLOCK);
+    drop(client);
+    cluster.assert_heals(&[("vm", &image)]);
+}

@@ -1,0 +1,119 @@
+//! A disk has one gateway at a time: hand-over, takeover and fencing.
+
+use crate::harness::nbd::{FLUSH, READ, WRITE};
+use crate::harness::*;
+
+#[test]
+fn a_second_attach_is_refused_until_the_first_client_leaves() {
+    let cluster = Cluster::start(6);
+    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("snapshot create vm@empty");
+    let (mut first, mut image) = (cluster.connect(0, "vm"), Image::zeros(8 * MIB));
+    image.scribble(&mut first, OBJECT - BLOCK, MIB);
+
+    let complaint = cluster.try_connect(1, "vm").err().expect("two gateways have the disk");
+    assert!(complaint.contains("n0"), "{complaint}");
+    assert_eq!(cluster.via(2, "disk show vm")["attached_to"], "n0");
+    cluster.try_via(2, "disk delete vm --with-snapshots").exits(1).says("client on node n0");
+    cluster.try_via(2, "snapshot rollback vm@empty").exits(1).says("client on node n0");
+    cluster.assert_holds(0, "vm", &image);
+    image.scribble(&mut first, 0, BLOCK);
+    drop(first);
+
+    // Nothing is flushed, and each gateway comes back to blocks that it once cached.
+    for node in [1, 0, 2, 1, 0] {
+        let mut client = cluster.connect(node, "vm");
+        assert_same(&client.read(0, BLOCK).unwrap(), &image[..BLOCK], "the block that the last one wrote");
+        image.scribble(&mut client, 0, BLOCK);
+    }
+    assert!(cluster.run("disk show vm")["attached_to"].is_null());
+    cluster.assert_heals(&[("vm", &image)]);
+}
+
+#[test]
+fn a_flush_on_one_connection_saves_the_writes_of_another() {
+    let mut cluster = Cluster::start(6);
+    cluster.run("disk create vm --size 8M --cache writeback");
+    let (mut writer, mut flusher) = (cluster.connect(0, "vm"), cluster.connect(0, "vm"));
+    let mut image = Image::zeros(8 * MIB);
+    image.scribble(&mut writer, 3 * MIB, 2 * MIB);
+    flusher.flush().unwrap();
+    cluster.kill(&[0]);
+    cluster.assert_holds(1, "vm", &image);
+}
+
+#[test]
+fn sigterm_saves_writes_that_were_never_flushed() {
+    let mut cluster = Cluster::start(6);
+    cluster.run("disk create vm --size 8M --cache writeback");
+    let (mut client, mut image) = (cluster.connect(0, "vm"), Image::zeros(8 * MIB));
+    image.scribble(&mut client, 3 * MIB, 2 * MIB);
+    cluster.stop(0);
+    cluster.assert_holds(1, "vm", &image);
+}
+
+#[test]
+fn a_paused_gateway_that_was_replaced_can_do_nothing_when_it_wakes() {
+    let mut cluster = Cluster::start(7);
+    for cache in ["writethrough", "writeback"] {
+        cluster.run(&format!("disk create {cache} --size 8M --cache {cache}"));
+        let mut image = Image::zeros(8 * MIB);
+        let mut old = [(); 3].map(|()| cluster.connect(0, cache));
+        image.scribble(&mut old[0], 0, 8 * BLOCK);
+        old[0].flush().unwrap();
+        old[0].read(0, BLOCK).unwrap();
+
+        cluster.freeze(&[0]);
+        let mut new = cluster.connect(1, cache);
+        image.scribble(&mut new, 0, 4 * BLOCK);
+        let load = Load::start(new, image);
+        // These wait in its sockets, so they are the first thing that it sees.
+        old[0].send(READ, 0, BLOCK, &[]).unwrap();
+        old[1].send(WRITE, 0, 8 * BLOCK, &pattern(8 * BLOCK)).unwrap();
+        old[2].send(FLUSH, 0, 0, &[]).unwrap();
+        cluster.thaw(&[0]);
+        for client in &mut old {
+            assert!(client.receive().is_err(), "a request succeeded on the old gateway");
+            assert!(client.read(0, BLOCK).is_err() && client.flush().is_err());
+        }
+
+        let image = load.finish();
+        // Not even when the disk comes back to that node.
+        let _current = cluster.connect(0, cache);
+        assert!(old[1].write(0, &pattern(BLOCK)).is_err());
+        drop((old, _current));
+        cluster.assert_heals(&[(cache, &image)]);
+    }
+}
+
+#[test]
+fn a_paused_gateway_that_was_not_replaced_carries_on() {
+    let mut cluster = Cluster::start(7);
+    let image = cluster.fill("vm", 8 * MIB);
+    let load = Load::start(cluster.connect(6, "vm"), image);
+    cluster.freeze(&[6]);
+    cluster.await_state(6, "down");
+    cluster.thaw(&[6]);
+    cluster.assert_heals(&[("vm", &load.finish())]);
+}
+
+#[test]
+fn a_gateway_killed_amid_writes_leaves_each_block_old_or_new_for_good() {
+    let mut cluster = Cluster::start(7);
+    let old = cluster.fill("vm", 8 * MIB);
+    let (mut client, new) = (cluster.connect(0, "vm"), pattern(8 * MIB));
+    for (piece, data) in new.chunks(MIB / 8).enumerate() {
+        client.send(WRITE, piece * data.len(), data.len(), data).unwrap();
+    }
+    client.receive().unwrap();
+    cluster.kill(&[0]);
+
+    let found = cluster.connect(1, "vm").read_all();
+    for at in (0..found.len()).step_by(BLOCK) {
+        let block = at..at + BLOCK;
+        assert!([&old[block.clone()], &new[block.clone()]].contains(&&found[block]), "torn at {at}");
+    }
+    assert!(found != *old, "the answered write is lost");
+    cluster.revive(&[0]);
+    cluster.assert_heals(&[("vm", &Image(found))]);
+}

@@ -1,0 +1,46 @@
+//! What the tests share. Nothing here judges speed: a wait ends when something is true, or gives up.
+
+mod cluster;
+mod commands;
+mod data;
+mod load;
+pub mod nbd;
+
+use std::fmt::Debug;
+use std::time::{Duration, Instant};
+
+pub use cluster::Cluster;
+pub use commands::number;
+pub use data::{Image, assert_same, compare, pattern};
+pub use load::Load;
+
+pub const SECTOR: usize = 512;
+pub const BLOCK: usize = 4096;
+pub const MIB: usize = 1 << 20;
+pub const OBJECT: usize = 4 * MIB;
+
+/// Far longer than anything takes, even on a loaded laptop.
+const GIVE_UP: Duration = Duration::from_secs(180);
+const POLL: Duration = Duration::from_millis(100);
+
+/// Repeats `attempt` until it succeeds, and shows its last complaint if it never does.
+#[track_caller]
+pub fn eventually<T, E: Debug>(what: &str, mut attempt: impl FnMut() -> Result<T, E>) -> T {
+    let deadline = Instant::now() + GIVE_UP;
+    loop {
+        match attempt() {
+            Ok(value) => return value,
+            Err(last) if Instant::now() > deadline => panic!("gave up waiting for {what}: {last:#?}"),
+            Err(_) => std::thread::sleep(POLL),
+        }
+    }
+}
+
+/// Waits until what `look` sees is `wanted`, and returns it.
+#[track_caller]
+pub fn until<T: Debug>(what: &str, mut look: impl FnMut() -> T, wanted: impl Fn(&T) -> bool) -> T {
+    eventually(what, || {
+        let seen = look();
+        if wanted(&seen) { Ok(seen) } else { Err(seen) }
+    })
+}

@@ -1,0 +1,17 @@
+//! Whole clusters of real processes, driven from outside as a user would: by NBD, the `kelpie` command
+//! and signals. docs/behaviours.md says which test shows what.
+//!
+//! A failing test prints the end of each node's log. Set `KELPIE_KEEP=1` to keep its folder too.
+
+mod bad_input;
+mod clients;
+mod damage;
+mod data_path;
+mod failures;
+mod gateways;
+mod harness;
+mod lineage;
+mod membership;
+mod operations;
+mod returning;
+mod snapshots;
