@@ -175,7 +175,7 @@ pub struct Command {
     pub exits: Vec<Option<i32>>,
     /// Whether a listing afterwards showed the change, where a listing can.
     pub took_effect: Option<bool>,
-    /// The session that was on the disk throughout, which should have had the command refused.
+    /// The session that was on the disk at the first attempt, which should have had the command refused.
     pub despite: Option<Id>,
     pub said: String,
 }

@@ -1,6 +1,6 @@
 //! A history arranged for the rules, with what can be deduced about each session.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::report::seconds;
 use crate::history::{
@@ -109,6 +109,20 @@ impl<'a> Index<'a> {
 
     pub fn calm_but_for(&self, span: Span, ignore: impl Fn(&Fault) -> bool) -> bool {
         self.faults_known && self.faults.iter().all(|(fault, felt)| ignore(fault) || !felt.overlaps(span))
+    }
+
+    /// Whether the session's gateway is known to have been alive and in touch with most of its keepers,
+    /// from its attach until `until`: no cut in the network, and at most two other nodes disturbed.
+    pub fn secure(&self, session: &Session, until: Micros) -> bool {
+        use FaultKind::*;
+        let span = Span { start: session.attach.span.start, end: until };
+        let felt = || self.faults.iter().filter(|(_, felt)| felt.overlaps(span)).map(|(fault, _)| fault);
+        let disturbed: BTreeSet<_> = felt().flat_map(|fault| &fault.nodes).collect();
+        self.faults_known
+            && session.open_until() > until
+            && !felt().any(|fault| matches!(fault.kind, Isolate | OneWay | Bridge | Flap))
+            && !disturbed.contains(&session.attach.node)
+            && disturbed.len() <= 2
     }
 
     /// From when the effect that `request` wrote or saw can no longer be lost with its gateway.

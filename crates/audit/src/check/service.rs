@@ -123,7 +123,7 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     let calm = index.calm(Span { start: span.start.saturating_sub(SLACK), end: span.end });
     let granted = *admission == Admission::Granted;
 
-    if calm && granted && owner.is_some_and(|owner| owner.open_until() > span.end) {
+    if granted && owner.is_some_and(|owner| index.secure(owner, span.end)) {
         report.breach(Rule::Exclusive, || describe("another gateway was alive and had a client"));
     }
     let vacant = owner.is_none_or(|owner| owner.open_until().saturating_add(SLACK) < span.start);
@@ -155,8 +155,7 @@ fn check_command(index: &Index, command: &Command, report: &mut Report) {
         "a listing afterwards didn't show it"
     } else if command.refused() && command.took_effect == Some(true) {
         "it took effect"
-    } else if calm && command.done() && blocker.is_some_and(|session| session.open_until() > command.span.end)
-    {
+    } else if command.done() && blocker.is_some_and(|session| index.secure(session, command.span.end)) {
         "a client was on the disk"
     } else if calm && blocker.is_none() && !command.done() && command.took_effect != Some(true) {
         "nothing stood in its way"

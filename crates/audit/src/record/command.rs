@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 
+use super::session::Session;
 use super::{Recorder, sleep_ms};
 use crate::history::{Command, Event, Id, Span};
 use crate::kelpie::COMMAND_TIMEOUT;
@@ -37,7 +38,10 @@ pub enum Verdict {
 
 impl Recorder {
     pub(super) fn command(&self, line: &str, evidence: Option<Evidence>, rng: &mut Rng) -> Verdict {
-        let mut command = self.begin(line, None);
+        self.repeat(self.begin(line, None), evidence, rng)
+    }
+
+    fn repeat(&self, mut command: Command, evidence: Option<Evidence>, rng: &mut Rng) -> Verdict {
         let verdict = loop {
             self.attempt(&mut command, rng);
             let last_refused = command.exits.last() == Some(&Some(1));
@@ -59,13 +63,27 @@ impl Recorder {
         verdict
     }
 
-    /// One try at a command that `session` should block. True if it was refused.
-    pub(super) fn command_despite(&self, line: &str, session: Id, rng: &mut Rng) -> bool {
-        let mut command = self.begin(line, Some(session));
+    /// Tries a command that `session` should block. Unless it is refused outright, it has happened or
+    /// may yet, so the session is closed and the command is seen through.
+    pub(super) fn command_despite(
+        &self,
+        line: &str,
+        evidence: Option<Evidence>,
+        session: &Session,
+        rng: &mut Rng,
+    ) -> Verdict {
+        let mut command = self.begin(line, Some(session.id));
         self.attempt(&mut command, rng);
-        let refused = command.refused();
+        let verdict = if command.refused() {
+            Verdict::Refused
+        } else if command.done() {
+            Verdict::Done(command.span)
+        } else {
+            session.close();
+            return self.repeat(command, evidence, rng);
+        };
         self.journal.log(Event::Command(command));
-        refused
+        verdict
     }
 
     fn begin(&self, line: &str, despite: Option<Id>) -> Command {

@@ -90,19 +90,9 @@ impl Lane {
         let Some(volume) = self.current() else { return };
         let snapshot = rng.choice(&estate.snapshots).filter(|_| rng.bool()).cloned();
         let line = snapshot.as_ref().map_or_else(|| delete_line(&volume), rollback_line);
-        if self.recorder.command_despite(&line, session.id, rng) {
-            return;
-        }
-        // It has happened, or may yet, so the disk is of no use until it is known to have.
-        session.close();
-        let evidence = || Evidence::disk(&volume.name, false).filter(|_| snapshot.is_none());
-        let verdict = loop {
-            match self.recorder.command(&line, evidence(), rng) {
-                Verdict::Refused => {}
-                verdict => break verdict,
-            }
-        };
-        match (verdict, snapshot) {
+        let evidence = Evidence::disk(&volume.name, false).filter(|_| snapshot.is_none());
+        match (self.recorder.command_despite(&line, evidence, session, rng), snapshot) {
+            (Verdict::Refused, _) => {}
             (Verdict::Done(_), Some(snapshot)) => {
                 self.begin_volume(volume.name, volume.writeback, Some(snapshot.id));
             }

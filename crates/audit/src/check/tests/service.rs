@@ -37,6 +37,10 @@ fn a_healthy_gateway_keeps_its_disk_only_while_it_has_a_client() {
     attempt(&story, span(5, 5), refused()).passes();
     attempt(&story, span(5, 5), Admission::Granted).breaks(Rule::Exclusive);
     attempt(&story, span(5, 5), Admission::Granted).fault(FaultKind::Pause, "n0", span(1, 9)).passes();
+    attempt(&story, span(5, 5), Admission::Granted)
+        .fault(FaultKind::Kill, "n2", span(1, 9))
+        .breaks(Rule::Exclusive);
+    attempt(&story, span(5, 5), Admission::Granted).fault(FaultKind::Bridge, "n2", span(1, 9)).passes();
     story.detach(session, 1, false);
     attempt(&story, span(5, 5), Admission::Granted).passes();
     attempt(&story, span(5, 5), refused()).breaks(Rule::Takeover);
