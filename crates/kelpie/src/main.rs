@@ -1,5 +1,6 @@
 //! The one binary: a node, a local cluster of them, and the commands that manage a cluster.
 
+mod bench;
 mod cli;
 mod error;
 mod local;
@@ -36,6 +37,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
         Command::Secret => output::write(format_args!("{}\n", kelpie_os::Secret::generate().reveal())),
         Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
         Command::Manage(command) => command.run(&target, output).await,
+        Command::Bench(bench) => bench.run(output),
         Command::Completions { shell } => cli::completions(shell),
         Command::Man { dir } => cli::man(dir),
         Command::Openapi => output::write(format_args!("{}\n", kelpie_api::openapi())),

@@ -1,0 +1,71 @@
+//! Loads any NBD disks, verifies every read, and reports what a guest would have waited.
+//!
+//! [`run()`] shares the disks out among threads. Each thread's `worker` takes start times from `arrivals`
+//! and hands them to a `disk`, which draws a request from its `mix`, sends it down its `link`, checks
+//! the answer against its `ledger`, and counts the wait in a `tally`. `docs/bench.md` defines the figures.
+
+mod arrivals;
+mod block;
+mod disk;
+mod handshake;
+mod ledger;
+mod link;
+mod mix;
+mod plan;
+mod plot;
+mod report;
+mod run;
+mod tally;
+mod text;
+mod uri;
+mod usage;
+mod waits;
+mod worker;
+
+use std::io;
+use std::time::Duration;
+
+pub use ledger::Wrong;
+pub use mix::{Mix, UnknownMix};
+pub use plan::{Action, Contents, Pace, Plan};
+pub use report::{Mark, Phase, Report, Tick};
+pub use run::run;
+pub use uri::{Uri, UriError};
+pub use usage::Process;
+pub use waits::Waits;
+
+/// Why a run could not start, or does not count.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Plan(&'static str),
+    #[error("{uri}: {fault}")]
+    Disk { uri: Uri, fault: Fault },
+    #[error("there is no process {0}")]
+    NoProcess(u32),
+    #[error("`{command}` failed: {why}")]
+    Command { command: String, why: String },
+    #[error("can't wait for sockets and timers: {0}")]
+    Poll(#[from] rustix::io::Errno),
+}
+
+/// What went wrong with one disk.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("wrong answer at byte {offset}: {wrong}")]
+    Wrong { offset: u64, wrong: Wrong },
+    #[error("a request failed with NBD error {0}")]
+    Failed(u32),
+    #[error("no answer for {0:?}")]
+    Silent(Duration),
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error("the disk, or the span of it in use, is under 1 MiB")]
+    TooSmall,
+    #[error("the server broke the protocol: {0}")]
+    Protocol(&'static str),
+    #[error("the server hung up")]
+    HungUp,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

@@ -1,0 +1,136 @@
+//! One connection's requests and replies as bytes. An idle link holds no buffer, and a write's data is
+//! made only when the socket is about to take it, so thousands of disks cost little memory.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+
+use crate::Fault;
+use crate::block::{BLOCK_SIZE, Stamp};
+
+const REQUEST_MAGIC: u32 = 0x2560_9513;
+const REPLY_MAGIC: u32 = 0x6744_6698;
+const REPLY_SIZE: usize = 16;
+/// Requests are gathered into one send until it is this large.
+const BATCH_SIZE: usize = 128 << 10;
+
+pub enum Command {
+    Read(Range<u64>),
+    Write(Range<u64>, Stamp),
+    Flush,
+    Disconnect,
+}
+
+pub struct Link {
+    socket: OwnedFd,
+    unsent: VecDeque<(usize, Command)>,
+    /// What the socket would not take, and how much of that it has taken since.
+    refused: Option<(Vec<u8>, usize)>,
+    /// The start of a reply or block whose end has yet to come.
+    partial: Vec<u8>,
+}
+
+impl Link {
+    pub fn new(socket: OwnedFd) -> Self {
+        Self { socket, unsent: VecDeque::new(), refused: None, partial: Vec::new() }
+    }
+
+    pub fn socket(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
+    pub fn queue(&mut self, cookie: usize, command: Command) {
+        self.unsent.push_back((cookie, command));
+    }
+
+    /// Whether the socket was last found full.
+    pub fn is_blocked(&self) -> bool {
+        self.refused.is_some()
+    }
+
+    /// Sends until nothing is queued or the socket is full. `scratch` is shared by a thread's links.
+    pub fn send(&mut self, scratch: &mut Vec<u8>) -> Result<(), Fault> {
+        if let Some((bytes, sent)) = &mut self.refused {
+            *sent += send_some(&self.socket, &bytes[*sent..])?;
+            if *sent < bytes.len() {
+                return Ok(());
+            }
+            self.refused = None;
+        }
+        while !self.unsent.is_empty() && !self.is_blocked() {
+            scratch.clear();
+            while scratch.len() < BATCH_SIZE
+                && let Some((cookie, command)) = self.unsent.pop_front()
+            {
+                encode(cookie, command, scratch);
+            }
+            let sent = send_some(&self.socket, scratch)?;
+            self.refused = (sent < scratch.len()).then(|| (scratch[sent..].to_vec(), 0));
+        }
+        Ok(())
+    }
+
+    pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Result<&'a [u8], Fault> {
+        match recv(&self.socket, &mut *buffer, RecvFlags::DONTWAIT) {
+            Ok((0, _)) => Err(Fault::HungUp),
+            Ok((length, _)) => Ok(&buffer[..length]),
+            Err(Errno::AGAIN | Errno::INTR) => Ok(&[]),
+            Err(errno) => Err(Fault::Io(errno.into())),
+        }
+    }
+
+    /// Takes the next `length` bytes of the stream, or keeps all of `input` if that isn't enough.
+    pub fn take<'a>(&mut self, input: &mut &'a [u8], length: usize) -> Option<Cow<'a, [u8]>> {
+        let (head, rest) = input.split_at(input.len().min(length - self.partial.len()));
+        *input = rest;
+        if head.len() == length {
+            return Some(head.into());
+        }
+        self.partial.extend_from_slice(head);
+        (self.partial.len() == length).then(|| std::mem::take(&mut self.partial).into())
+    }
+
+    /// Takes the header of a successful reply, and returns its cookie.
+    pub fn take_reply(&mut self, input: &mut &[u8]) -> Result<Option<usize>, Fault> {
+        let Some(header) = self.take(input, REPLY_SIZE) else { return Ok(None) };
+        let header = u128::from_be_bytes((*header).try_into().expect("a reply is 16 bytes"));
+        match ((header >> 96) as u32, (header >> 64) as u32) {
+            (REPLY_MAGIC, 0) => Ok(Some(header as u64 as usize)),
+            (REPLY_MAGIC, error) => Err(Fault::Failed(error)),
+            _ => Err(Fault::Protocol("a reply with the wrong magic number")),
+        }
+    }
+}
+
+fn send_some(socket: &OwnedFd, bytes: &[u8]) -> Result<usize, Fault> {
+    match send(socket, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
+        Err(Errno::AGAIN | Errno::INTR) => Ok(0),
+        outcome => outcome.map_err(|errno| Fault::Io(errno.into())),
+    }
+}
+
+fn encode(cookie: usize, command: Command, out: &mut Vec<u8>) {
+    let (code, blocks, stamp) = match command {
+        Command::Read(blocks) => (0u32, blocks, None),
+        Command::Write(blocks, stamp) => (1, blocks, Some(stamp)),
+        Command::Disconnect => (2, 0..0, None),
+        Command::Flush => (3, 0..0, None),
+    };
+    let length = (blocks.end - blocks.start) as usize * BLOCK_SIZE;
+    out.extend(REQUEST_MAGIC.to_be_bytes());
+    out.extend(code.to_be_bytes());
+    out.extend((cookie as u64).to_be_bytes());
+    out.extend((blocks.start * BLOCK_SIZE as u64).to_be_bytes());
+    out.extend((length as u32).to_be_bytes());
+    if let Some(stamp) = stamp {
+        let start = out.len();
+        out.resize(start + length, 0);
+        for (block, data) in blocks.zip(out[start..].as_chunks_mut().0) {
+            Stamp { block, ..stamp }.fill(data);
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The kinds of load, and the stream of requests that each makes of a disk.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+
+/// 1 MiB: the largest request, and so the smallest disk.
+pub const REQUEST_BLOCKS_MAX: u64 = 256;
+
+const WRITE_SHARE: f64 = 0.7;
+/// Sizes in blocks, with their shares in thousandths. Three quarters are 16 KiB or less, as in
+/// Alibaba's and Tencent's published traces, and the mean is 25 KiB.
+const MIXED_SIZES: [(u64, u32); 8] =
+    [(1, 510), (2, 120), (4, 150), (8, 80), (16, 80), (32, 35), (64, 20), (128, 5)];
+/// In those traces the median disk jumps for about two requests in five.
+const MIXED_JUMP_SHARE: f64 = 0.4;
+const DATABASE_PAGE_BLOCKS: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mix {
+    Small,
+    Mixed,
+    Commit,
+    WriteFlush,
+    Read,
+    SeqWrite,
+    SeqRead,
+}
+
+const NAMES: [(&str, Mix); 7] = [
+    ("4k", Mix::Small),
+    ("mixed", Mix::Mixed),
+    ("commit", Mix::Commit),
+    ("write-flush", Mix::WriteFlush),
+    ("read", Mix::Read),
+    ("seq-write", Mix::SeqWrite),
+    ("seq-read", Mix::SeqRead),
+];
+
+#[derive(Debug, thiserror::Error)]
+#[error("the mixes are {}", NAMES.map(|(name, _)| name).join(", "))]
+pub struct UnknownMix;
+
+impl FromStr for Mix {
+    type Err = UnknownMix;
+
+    fn from_str(text: &str) -> Result<Self, UnknownMix> {
+        NAMES.iter().find(|(name, _)| *name == text).map(|(_, mix)| *mix).ok_or(UnknownMix)
+    }
+}
+
+impl fmt::Display for Mix {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(NAMES.iter().find(|(_, mix)| mix == self).expect("every mix is named").0)
+    }
+}
+
+impl Mix {
+    pub(crate) fn reads(self) -> bool {
+        !matches!(self, Self::WriteFlush | Self::SeqWrite)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Read,
+    /// Its answer prompts a flush if it leaves this many writes answered and not yet flushed.
+    Write {
+        flush_at: usize,
+    },
+}
+
+pub struct Request {
+    pub kind: Kind,
+    pub blocks: Range<u64>,
+}
+
+pub struct Requests {
+    mix: Mix,
+    rng: SmallRng,
+    disk_blocks: u64,
+    ranks: Zipf<f64>,
+    /// Rank r is at block (r * stride + shift) modulo the size, which scatters the hot blocks.
+    stride: u64,
+    shift: u64,
+    /// Where the last sequential read, and the last sequential write, ended.
+    cursors: [u64; 2],
+}
+
+impl Requests {
+    pub fn new(mix: Mix, disk_blocks: u64, skew: f64, seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let golden_section = (disk_blocks as f64 * 0.618_033_988_749_895) as u64;
+        let stride = (golden_section..).find(|stride| gcd(*stride, disk_blocks) == 1);
+        Self {
+            mix,
+            disk_blocks,
+            ranks: Zipf::new(disk_blocks as f64, skew).expect("the size and the skew were checked"),
+            stride: stride.expect("the size plus one is coprime to it"),
+            shift: rng.random_range(0..disk_blocks),
+            cursors: [0; 2],
+            rng,
+        }
+    }
+
+    pub fn draw(&mut self) -> Request {
+        let write = |flush_at| Kind::Write { flush_at };
+        let usual = if self.rng.random_bool(WRITE_SHARE) { write(8) } else { Kind::Read };
+        let (kind, blocks) = match self.mix {
+            Mix::Small => (usual, self.skewed(1)),
+            Mix::Mixed => (usual, self.mixed(usual)),
+            Mix::Commit => match self.rng.random_range(0..4) {
+                0 => (Kind::Read, self.database_page()),
+                1 => (write(usize::MAX), self.database_page()),
+                _ => (write(1), self.database_log()),
+            },
+            Mix::WriteFlush => (write(1), self.uniform()),
+            Mix::Read => (Kind::Read, self.uniform()),
+            Mix::SeqWrite => (write(8), self.onward(write(8), REQUEST_BLOCKS_MAX, self.disk_blocks)),
+            Mix::SeqRead => (Kind::Read, self.onward(Kind::Read, REQUEST_BLOCKS_MAX, self.disk_blocks)),
+        };
+        Request { kind, blocks }
+    }
+
+    fn uniform(&mut self) -> Range<u64> {
+        let start = self.rng.random_range(0..self.disk_blocks);
+        start..start + 1
+    }
+
+    fn skewed(&mut self, length: u64) -> Range<u64> {
+        let rank = self.rng.sample(self.ranks) as u128;
+        let block = (rank * u128::from(self.stride) + u128::from(self.shift)) % u128::from(self.disk_blocks);
+        let start = (block as u64).min(self.disk_blocks - length);
+        start..start + length
+    }
+
+    /// Carries on from the last request of this kind, stopping short at `limit` and then starting over.
+    fn onward(&mut self, kind: Kind, length: u64, limit: u64) -> Range<u64> {
+        let cursor = &mut self.cursors[usize::from(kind != Kind::Read)];
+        let start = *cursor % limit;
+        *cursor = limit.min(start + length);
+        start..*cursor
+    }
+
+    fn mixed(&mut self, kind: Kind) -> Range<u64> {
+        let (draw, mut total) = (self.rng.random_range(0..1000), 0);
+        let size = MIXED_SIZES.iter().find(|(_, share)| {
+            total += share;
+            draw < total
+        });
+        let length = size.expect("the shares add up to 1000").0;
+        if self.rng.random_bool(MIXED_JUMP_SHARE) {
+            self.cursors[usize::from(kind != Kind::Read)] = self.skewed(length).start;
+        }
+        self.onward(kind, length, self.disk_blocks)
+    }
+
+    fn database_page(&mut self) -> Range<u64> {
+        let start = self.skewed(DATABASE_PAGE_BLOCKS).start / DATABASE_PAGE_BLOCKS * DATABASE_PAGE_BLOCKS;
+        start..start + DATABASE_PAGE_BLOCKS
+    }
+
+    /// The log goes round the first sixteenth of the disk.
+    fn database_log(&mut self) -> Range<u64> {
+        let length = self.rng.random_range(1..=4);
+        self.onward(Kind::Write { flush_at: 1 }, length, self.disk_blocks / 16)
+    }
+}
+
+fn gcd(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { gcd(b, a % b) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    const DRAWS: usize = 100_000;
+
+    fn sample(mix: Mix, disk_blocks: u64) -> Vec<Request> {
+        let mut requests = Requests::new(mix, disk_blocks, 1.1, 1);
+        (0..DRAWS).map(|_| requests.draw()).collect()
+    }
+
+    #[test]
+    fn requests_stay_on_the_disk() {
+        for (name, mix) in NAMES {
+            for size in [REQUEST_BLOCKS_MAX, 1001, 1 << 40] {
+                let fits = |request: &Request| !request.blocks.is_empty() && request.blocks.end <= size;
+                assert!(sample(mix, size).iter().all(fits), "{name} on {size}");
+            }
+            assert_eq!(sample(mix, 1001).iter().any(|request| request.kind == Kind::Read), mix.reads());
+        }
+    }
+
+    #[test]
+    fn the_mixed_load_has_its_advertised_shape() {
+        let requests = sample(Mix::Mixed, 1 << 18);
+        let kib: u64 = requests.iter().map(|request| 4 * (request.blocks.end - request.blocks.start)).sum();
+        assert!((24.0..26.5).contains(&(kib as f64 / DRAWS as f64)));
+        let reads = requests.iter().filter(|request| request.kind == Kind::Read).count();
+        assert!((29_000..31_000).contains(&reads));
+    }
+
+    #[test]
+    fn hot_blocks_are_hot_and_far_apart() {
+        let mut counts = BTreeMap::<u64, usize>::new();
+        for request in sample(Mix::Small, 1 << 18) {
+            *counts.entry(request.blocks.start).or_default() += 1;
+        }
+        // Zipf 1.1 over 2^18 gives the first rank 13%, and each of the first ten over 1%.
+        assert!((12_000..14_000).contains(counts.values().max().unwrap()));
+        let hot: Vec<u64> = counts.into_iter().filter(|(_, n)| *n > 900).map(|(block, _)| block).collect();
+        assert!(hot.len() >= 10 && hot.windows(2).all(|pair| pair[1] - pair[0] > 1024), "{hot:?}");
+    }
+}

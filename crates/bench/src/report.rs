@@ -1,0 +1,197 @@
+//! What a run found, and how the reports of runs on many machines add up.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Process, Waits};
+
+/// The step of the timeline.
+pub const TICK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// The load, in words.
+    pub load: String,
+    /// Why these figures don't count, if they don't.
+    pub void: Option<String>,
+    pub disks: u64,
+    pub attach_seconds: f64,
+    pub started_unix: f64,
+    pub marks: Vec<Mark>,
+    /// Up to the first mark, or the whole run if there is none.
+    pub before: Phase,
+    pub after: Option<Phase>,
+    pub processes: Vec<Process>,
+    /// How late the open loop itself was in starting requests. It is included in their waits.
+    pub lag: Waits,
+    /// What the benchmark itself used.
+    pub own_cpu_seconds: f64,
+    /// An entry for each tenth of a second.
+    pub timeline: Vec<Tick>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    pub unix: f64,
+    pub label: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Phase {
+    pub seconds: f64,
+    /// Reads and writes that were answered in the phase. Flushes are extra.
+    pub ios: u64,
+    pub bytes: u64,
+    /// Used by the watched processes.
+    pub cpu_seconds: f64,
+    pub disks_over_1s: u64,
+    pub ios_per_second: f64,
+    pub mib_per_second: f64,
+    pub ios_per_cpu_second: Option<f64>,
+    pub share_of_disks_over_1s: f64,
+    /// A write's own wait plus that of the first flush sent after its answer.
+    pub durable_write: Waits,
+    pub read: Waits,
+    pub write: Waits,
+    pub flush: Waits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tick {
+    /// Reads and writes that were answered in this tick.
+    pub ios: u64,
+    pub bytes: u64,
+    /// Reads, writes and flushes that fell due in this tick, and their waits.
+    pub due: u64,
+    pub wait_total_us: u64,
+    pub wait_max_us: u64,
+}
+
+impl Report {
+    /// Adds up runs that loaded different disks at the same time. They must be at least one, must overlap,
+    /// and must all have a mark or all have none.
+    pub fn merge(mut reports: Vec<Self>) -> Option<Self> {
+        reports.sort_by(|a, b| a.started_unix.total_cmp(&b.started_unix));
+        let (count, mut reports) = (reports.len(), reports.into_iter());
+        let mut all = reports.next()?;
+        if count > 1 {
+            all.load = format!("{count} runs, the first being {}", all.load);
+        }
+        for report in reports {
+            let late = report.started_unix - all.started_unix;
+            if report.after.is_some() != all.after.is_some() || late > all.seconds() {
+                return None;
+            }
+            all.void = all.void.or(report.void);
+            all.disks += report.disks;
+            all.attach_seconds = all.attach_seconds.max(report.attach_seconds);
+            all.own_cpu_seconds += report.own_cpu_seconds;
+            all.processes.extend(report.processes);
+            for mark in report.marks {
+                let same = |known: &Mark| known.label == mark.label && (known.unix - mark.unix).abs() < 1.0;
+                if !all.marks.iter().any(same) {
+                    all.marks.push(mark);
+                }
+            }
+            let phases = [Some(&report.before), report.after.as_ref()];
+            let ticks_late = (late / TICK.as_secs_f64()).round() as usize;
+            all.add(phases.into_iter().flatten(), &report.lag, &report.timeline, ticks_late);
+        }
+        all.work_out_ratios();
+        Some(all)
+    }
+
+    pub(crate) fn seconds(&self) -> f64 {
+        self.before.seconds + self.after.as_ref().map_or(0.0, |after| after.seconds)
+    }
+
+    pub(crate) fn phases_mut(&mut self) -> impl Iterator<Item = &mut Phase> {
+        std::iter::once(&mut self.before).chain(&mut self.after)
+    }
+
+    pub(crate) fn add<'a>(
+        &mut self,
+        phases: impl IntoIterator<Item = &'a Phase>,
+        lag: &Waits,
+        timeline: &[Tick],
+        ticks_late: usize,
+    ) {
+        self.phases_mut().zip(phases).for_each(|(sum, phase)| sum.add(phase));
+        self.lag.merge(lag);
+        self.timeline.resize(self.timeline.len().max(ticks_late + timeline.len()), Tick::default());
+        for (sum, tick) in self.timeline[ticks_late..].iter_mut().zip(timeline) {
+            sum.ios += tick.ios;
+            sum.bytes += tick.bytes;
+            sum.due += tick.due;
+            sum.wait_total_us += tick.wait_total_us;
+            sum.wait_max_us = sum.wait_max_us.max(tick.wait_max_us);
+        }
+    }
+
+    pub(crate) fn work_out_ratios(&mut self) {
+        let disks = self.disks as f64;
+        for phase in self.phases_mut() {
+            phase.ios_per_cpu_second =
+                (phase.cpu_seconds > 0.0).then(|| phase.ios as f64 / phase.cpu_seconds);
+            phase.share_of_disks_over_1s = phase.disks_over_1s as f64 / disks;
+        }
+    }
+}
+
+impl Phase {
+    pub(crate) fn set_seconds(&mut self, seconds: f64) {
+        self.seconds = seconds;
+        if seconds > 0.0 {
+            self.ios_per_second = self.ios as f64 / seconds;
+            self.mib_per_second = self.bytes as f64 / f64::from(1 << 20) / seconds;
+        }
+    }
+
+    /// Rates are added, not worked out afresh, because the runs may have started at different times.
+    fn add(&mut self, other: &Self) {
+        self.seconds = self.seconds.max(other.seconds);
+        self.ios += other.ios;
+        self.bytes += other.bytes;
+        self.cpu_seconds += other.cpu_seconds;
+        self.disks_over_1s += other.disks_over_1s;
+        self.ios_per_second += other.ios_per_second;
+        self.mib_per_second += other.mib_per_second;
+        self.durable_write.merge(&other.durable_write);
+        self.read.merge(&other.read);
+        self.write.merge(&other.write);
+        self.flush.merge(&other.flush);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn through_json(started_unix: f64, waits_ms: std::ops::Range<u64>) -> Report {
+        let mut report = Report { started_unix, disks: 2, ..Report::default() };
+        report.before.ios = waits_ms.end - waits_ms.start;
+        report.before.disks_over_1s = u64::from(waits_ms.end > 1000);
+        report.timeline.push(Tick { ios: report.before.ios, ..Tick::default() });
+        waits_ms.for_each(|wait| report.before.read.record(Duration::from_millis(wait)));
+        report.before.set_seconds(10.0);
+        serde_json::from_str(&serde_json::to_string(&report).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn merged_runs_give_the_percentiles_of_all_their_waits() {
+        let merged = Report::merge(vec![through_json(5.2, 100..2000), through_json(5.0, 0..100)]).unwrap();
+        assert_eq!(merged.before.read, through_json(0.0, 0..2000).before.read);
+        assert_eq!((merged.before.ios_per_second, merged.before.share_of_disks_over_1s), (200.0, 0.25));
+        assert_eq!(merged.timeline.iter().map(|tick| tick.ios).collect::<Vec<_>>(), [100, 0, 1900]);
+    }
+
+    #[test]
+    fn one_void_run_voids_the_whole_and_unrelated_runs_are_refused() {
+        let plain = || through_json(0.0, 0..1);
+        let void = Report { void: Some("why".into()), ..plain() };
+        assert_eq!(Report::merge(vec![plain(), void]).unwrap().void.as_deref(), Some("why"));
+        assert!(Report::merge(vec![plain(), through_json(60.0, 0..1)]).is_none());
+        assert!(Report::merge(vec![plain(), Report { after: Some(Phase::default()), ..plain() }]).is_none());
+    }
+}

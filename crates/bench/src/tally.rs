@@ -1,0 +1,115 @@
+//! One thread's counts.
+//!
+//! A wait belongs to the phase in which it ended. A request that the fault caught in flight therefore
+//! counts against the time after the fault, and so does one that outlasts the run.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use crate::report::{Phase, TICK, Tick};
+use crate::waits::Waits;
+
+const STALL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct Window {
+    pub start: Instant,
+    /// The first fault, if there is one.
+    pub mark: Option<Instant>,
+    pub end: Instant,
+}
+
+#[derive(Clone, Copy)]
+pub enum Measure {
+    /// With its size in bytes.
+    Read(u64),
+    Write(u64),
+    Flush,
+    DurableWrite,
+}
+
+pub struct Tally {
+    window: Window,
+    /// Before the mark, and after.
+    pub phases: [Phase; 2],
+    stalled: [BTreeSet<usize>; 2],
+    pub timeline: Vec<Tick>,
+    pub lag: Waits,
+}
+
+impl Tally {
+    pub fn new(window: Window) -> Self {
+        let (phases, stalled, timeline, lag) = Default::default();
+        Self { window, phases, stalled, timeline, lag }
+    }
+
+    pub fn count(&mut self, disk: usize, measure: Measure, wait: Duration, now: Instant) {
+        if now < self.window.start {
+            return;
+        }
+        let side = usize::from(self.window.mark.is_some_and(|mark| now >= mark));
+        let phase = &mut self.phases[side];
+        let (waits, bytes) = match measure {
+            Measure::Read(bytes) => (&mut phase.read, Some(bytes)),
+            Measure::Write(bytes) => (&mut phase.write, Some(bytes)),
+            Measure::Flush => (&mut phase.flush, None),
+            Measure::DurableWrite => (&mut phase.durable_write, None),
+        };
+        waits.record(wait);
+        if wait > STALL && self.stalled[side].insert(disk) {
+            phase.disks_over_1s += 1;
+        }
+        let elapsed = now - self.window.start;
+        if let Some(bytes) = bytes
+            && now < self.window.end
+        {
+            phase.ios += 1;
+            phase.bytes += bytes;
+            let tick = self.tick(elapsed);
+            tick.ios += 1;
+            tick.bytes += bytes;
+        }
+        // A durable write's wait is the sum of two, so it has no one place in time.
+        if !matches!(measure, Measure::DurableWrite) && now - wait < self.window.end {
+            let (tick, wait_us) = (self.tick(elapsed.saturating_sub(wait)), wait.as_micros() as u64);
+            tick.due += 1;
+            tick.wait_total_us += wait_us;
+            tick.wait_max_us = tick.wait_max_us.max(wait_us);
+        }
+    }
+
+    /// Notes how late this thread was in starting a request.
+    pub fn count_lag(&mut self, due: Instant, now: Instant) {
+        if due >= self.window.start {
+            self.lag.record(now - due);
+        }
+    }
+
+    fn tick(&mut self, elapsed: Duration) -> &mut Tick {
+        let index = elapsed.div_duration_f64(TICK) as usize;
+        if index >= self.timeline.len() {
+            self.timeline.resize(index + 1, Tick::default());
+        }
+        &mut self.timeline[index]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_counts_where_it_ended_and_is_drawn_where_it_began() {
+        let warm_up = Instant::now();
+        let at = |seconds| warm_up + Duration::from_secs(seconds);
+        let mut tally = Tally::new(Window { start: at(10), mark: Some(at(20)), end: at(30) });
+        for (disk, due, answered) in [(0, 1, 9), (0, 15, 15), (1, 19, 22), (1, 21, 23), (2, 29, 40)] {
+            tally.count(disk, Measure::Write(4096), at(answered) - at(due), at(answered));
+        }
+        let counts =
+            tally.phases.each_ref().map(|phase| (phase.write.count(), phase.ios, phase.disks_over_1s));
+        assert_eq!(counts, [(1, 1, 0), (3, 2, 2)]);
+        assert_eq!((tally.timeline[90].wait_max_us, tally.timeline[90].ios), (3_000_000, 0));
+        assert_eq!(tally.timeline[120].ios, 1);
+    }
+}

@@ -1,0 +1,117 @@
+//! Whole runs against Kelpie's NBD server over disks in memory, some of which misbehave.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_bench::{Action, Contents, Mix, Pace, Plan, Report};
+use kelpie_nbd::{Listener, Options, Server};
+use kelpie_ramdisk::{RamDisk, RamDisks};
+use tokio::task::{LocalSet, spawn_blocking};
+
+/// Not a whole number of the largest requests.
+const SIZE: u64 = (2 << 20) + 12288;
+const EVERYWHERE: std::ops::Range<u64> = 0..SIZE;
+const OPEN: Pace = Pace::Open { rate: 2000.0, disk_skew: 1.1, burst_max: 32 };
+
+/// Serves two disks, and hands `test` the first of them and a plan for loading both.
+async fn with_server(test: impl AsyncFnOnce(Rc<RamDisk>, Plan)) {
+    let folder = tempfile::tempdir().unwrap();
+    let socket = folder.path().join("nbd").display().to_string();
+    let disks = Rc::new(RamDisks::default());
+    let [first, _] = ["a", "b"].map(|name| disks.add(name, SIZE));
+    let plan = Plan {
+        uris: ["a", "b"].map(|name| format!("nbd+unix:///{name}?socket={socket}").parse().unwrap()).into(),
+        mix: Mix::Small,
+        pace: OPEN,
+        depth: 16,
+        skew: 1.1,
+        span: None,
+        contents: Contents::Sparse,
+        warm_up: Duration::ZERO,
+        duration: Duration::from_millis(300),
+        start_at: None,
+        actions: Vec::new(),
+        mark_at: None,
+        pids: vec![std::process::id()],
+        threads: 2,
+        seed: 1,
+        patience: Duration::from_secs(60),
+    };
+    let serve_and_test = async {
+        let listener = Listener::bind(&format!("unix:{socket}").parse().unwrap()).unwrap();
+        let server = Server::new(disks, Options::default());
+        tokio::task::spawn_local(server.serve(listener));
+        test(first, plan).await;
+    };
+    LocalSet::new().run_until(serve_and_test).await;
+}
+
+async fn run(plan: Plan) -> Report {
+    spawn_blocking(move || kelpie_bench::run(&plan)).await.unwrap().unwrap()
+}
+
+fn assert_void(report: &Report, why: &str) {
+    assert!(report.void.as_ref().is_some_and(|void| void.contains(why)), "{:?}", report.void);
+}
+
+#[tokio::test]
+async fn every_mix_passes_on_an_honest_server() {
+    with_server(async |_, plan| {
+        assert_eq!(run(Plan { contents: Contents::Prefill, ..plan.clone() }).await.void, None);
+        for name in ["4k", "mixed", "commit", "write-flush", "read", "seq-write", "seq-read"] {
+            let plan = Plan { mix: name.parse().unwrap(), contents: Contents::Prefilled, ..plan.clone() };
+            assert_eq!(run(Plan { pace: Pace::Closed, ..plan.clone() }).await.void, None, "{name}");
+            let report = run(plan).await;
+            assert_eq!(report.void, None, "{name}");
+            assert!(report.before.read.count() + report.before.write.count() > 300, "{name}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_flush_follows_every_eighth_write() {
+    with_server(async |_, plan| {
+        let phase = run(Plan { uris: plan.uris[..1].into(), ..plan }).await.before;
+        assert!(phase.flush.count() > 0);
+        assert_eq!(phase.flush.count(), phase.write.count() / 8);
+        assert_eq!(phase.durable_write.count(), phase.flush.count() * 8);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn requests_that_fall_due_during_a_stall_are_charged_for_it() {
+    with_server(async |disk, plan| {
+        disk.hold(EVERYWHERE);
+        let stall = async {
+            disk.until_calls(|calls| !calls.is_empty()).await;
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            disk.hold(0..0);
+        };
+        let (report, ()) = tokio::join!(run(Plan { uris: plan.uris[..1].into(), depth: 1, ..plan }), stall);
+        // Only one request was ever sent to the stalled disk, yet all of them waited.
+        assert!(report.before.durable_write.summary_ms()[0] > 1000.0);
+        assert_eq!(report.before.share_of_disks_over_1s, 1.0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn wrong_data_errors_silence_and_failed_commands_void_the_run() {
+    with_server(async |disk, plan| {
+        let actions = vec![Action { at: Duration::ZERO, command: "exit 7".into() }];
+        assert_void(&run(Plan { actions, ..plan.clone() }).await, "exit status: 7");
+        let reads = Plan { mix: Mix::SeqRead, ..plan.clone() };
+        assert_void(&run(Plan { contents: Contents::Prefilled, ..reads.clone() }).await, "zeros");
+        disk.store(8200, b"?");
+        assert_void(&run(reads).await, "wrong answer at byte 8192");
+
+        let writes = Plan { mix: Mix::WriteFlush, ..plan };
+        disk.fail(EVERYWHERE, kelpie_front::IoError::Fenced);
+        assert_void(&run(writes.clone()).await, "NBD error");
+        disk.hold(EVERYWHERE);
+        assert_void(&run(Plan { patience: Duration::from_millis(200), ..writes }).await, "no answer");
+    })
+    .await;
+}

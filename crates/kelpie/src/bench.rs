@@ -1,0 +1,193 @@
+//! `kelpie bench`: the flags of the load generator, and where its report goes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use humantime::Duration;
+use kelpie_bench::{Action, Contents, Mix, Pace, Plan, Report, Uri};
+
+use crate::error::{Context, Error, Result};
+use crate::output::Output;
+use crate::units::Size;
+
+/// As deep as a guest's virtio queue commonly is.
+const OPEN_LOOP_DEPTH: usize = 128;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Bench {
+    #[command(subcommand)]
+    merge: Option<Merge>,
+    /// nbd://HOST:PORT/NAME or nbd+unix:///NAME?socket=PATH. Their data is overwritten!
+    #[arg(value_name = "URI")]
+    uris: Vec<Uri>,
+    /// A file of more URIs, one a line
+    #[arg(long, value_name = "FILE")]
+    uris_from: Option<PathBuf>,
+    /// 4k, mixed, commit, write-flush, read, seq-write or seq-read
+    #[arg(long, default_value = "4k")]
+    mix: Mix,
+    /// Open loop: this many reads and writes a second over all disks [default: closed loop]
+    #[arg(long)]
+    rate: Option<f64>,
+    /// Requests in flight on each disk [default: 16; with --rate, at most 128]
+    #[arg(long)]
+    depth: Option<usize>,
+    /// How long to measure
+    #[arg(long, default_value = "30s")]
+    duration: Duration,
+    /// How long to load the disks before measuring
+    #[arg(long, default_value = "2s", value_name = "DURATION")]
+    warm_up: Duration,
+    /// The Zipf exponent within a disk; 0 is uniform
+    #[arg(long, default_value_t = 1.1)]
+    skew: f64,
+    /// The Zipf exponent between disks, the first being the busiest
+    #[arg(long, default_value_t = 1.1, requires = "rate")]
+    disk_skew: f64,
+    /// The most requests that fall due on a disk at once; 1 for no bursts
+    #[arg(long, default_value_t = 32, requires = "rate")]
+    burst: u32,
+    /// Use only this much of each disk
+    #[arg(long, value_name = "SIZE")]
+    span: Option<Size>,
+    /// First write every block. Needed unless the disks are new or hold only this benchmark's data
+    #[arg(long)]
+    prefill: bool,
+    /// An earlier run prefilled the disks, so zeros are a wrong answer
+    #[arg(long, conflicts_with = "prefill")]
+    prefilled: bool,
+    /// When to run the matching --run; the earliest divides the report into before and after
+    #[arg(long, value_name = "DURATION")]
+    at: Vec<Duration>,
+    /// A shell command, such as 'kill -STOP 1234'; may be repeated, each with its --at
+    #[arg(long, value_name = "COMMAND")]
+    run: Vec<String>,
+    /// Begin measuring at this time, to line up with other machines
+    #[arg(long, value_name = "UNIX_TIME", value_parser = unix_time)]
+    start_at: Option<SystemTime>,
+    /// Divide the report at this time, when something else will cause a fault
+    #[arg(long, value_name = "UNIX_TIME", value_parser = unix_time)]
+    mark_at: Option<SystemTime>,
+    /// Count the CPU and memory of these processes
+    #[arg(long, value_name = "PID,...", value_delimiter = ',')]
+    pids: Vec<u32>,
+    /// Each disk is served by one of them
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Decides the requests and their times [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Give up on a server that is silent for this long
+    #[arg(long, default_value = "60s", value_name = "DURATION")]
+    patience: Duration,
+    #[command(flatten)]
+    files: Files,
+}
+
+#[derive(clap::Subcommand)]
+enum Merge {
+    /// Add up the reports of runs made at the same time, or show or plot one again
+    Merge {
+        #[arg(required = true, value_name = "REPORT")]
+        reports: Vec<PathBuf>,
+        #[command(flatten)]
+        files: Files,
+    },
+}
+
+#[derive(clap::Args)]
+struct Files {
+    /// Also save the report as JSON
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Draw the timeline as SVG
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+    /// Begins the plot's heading
+    #[arg(long, requires = "plot")]
+    title: Option<String>,
+}
+
+fn unix_time(text: &str) -> std::result::Result<SystemTime, &'static str> {
+    let since = text.parse().ok().and_then(|seconds| std::time::Duration::try_from_secs_f64(seconds).ok());
+    since.and_then(|since| UNIX_EPOCH.checked_add(since)).ok_or("expected seconds since 1970")
+}
+
+impl Bench {
+    pub fn run(self, output: Output) -> Result {
+        if let Some(Merge::Merge { reports, files }) = &self.merge {
+            let reports = reports.iter().map(|path| load(path)).collect::<Result<_>>()?;
+            let unrelated = "the runs must overlap in time, and all have a mark or all have none";
+            return files.deliver(&Report::merge(reports).ok_or(Error::failed(unrelated))?, output);
+        }
+        match kelpie_bench::run(&self.plan()?) {
+            Ok(report) => self.files.deliver(&report, output),
+            Err(kelpie_bench::Error::Plan(why)) => Err(Error::Usage(why.into())),
+            Err(error) => Err(Error::failed(error)),
+        }
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        let mut uris = self.uris.clone();
+        if let Some(path) = &self.uris_from {
+            for line in fs::read_to_string(path).on("read", path)?.lines().map(str::trim) {
+                if !line.is_empty() {
+                    uris.push(line.parse().doing(format_args!("understand {line}"))?);
+                }
+            }
+        }
+        if self.at.len() != self.run.len() {
+            return Err(Error::Usage("give one --at for each --run".into()));
+        }
+        let actions =
+            self.at.iter().zip(&self.run).map(|(at, run)| Action { at: **at, command: run.clone() });
+        let (pace, depth) = match self.rate {
+            Some(rate) => {
+                (Pace::Open { rate, disk_skew: self.disk_skew, burst_max: self.burst }, OPEN_LOOP_DEPTH)
+            }
+            None => (Pace::Closed, 16),
+        };
+        Ok(Plan {
+            uris,
+            mix: self.mix,
+            pace,
+            depth: self.depth.unwrap_or(depth),
+            skew: self.skew,
+            span: self.span.map(|size| size.0),
+            contents: match (self.prefill, self.prefilled) {
+                (true, _) => Contents::Prefill,
+                (_, true) => Contents::Prefilled,
+                _ => Contents::Sparse,
+            },
+            warm_up: *self.warm_up,
+            duration: *self.duration,
+            start_at: self.start_at,
+            actions: actions.collect(),
+            mark_at: self.mark_at,
+            pids: self.pids.clone(),
+            threads: self.threads,
+            // Repeating the last run's addresses would find them all in a cache.
+            seed: self.seed.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64),
+            patience: *self.patience,
+        })
+    }
+}
+
+fn load(path: &Path) -> Result<Report> {
+    serde_json::from_slice(&fs::read(path).on("read", path)?).on("understand", path)
+}
+
+impl Files {
+    fn deliver(&self, report: &Report, output: Output) -> Result {
+        output.show(report, Report::to_string)?;
+        if let Some(path) = &self.out {
+            fs::write(path, serde_json::to_vec(report).on("write", path)?).on("write", path)?;
+        }
+        if let Some(path) = &self.plot {
+            fs::write(path, report.plot(self.title.as_deref())).on("write", path)?;
+        }
+        report.void.as_ref().map_or(Ok(()), |why| Err(Error::failed(format!("the run is void: {why}"))))
+    }
+}
