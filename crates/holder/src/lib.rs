@@ -11,6 +11,7 @@ mod serve;
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 pub use client::{Inspection, Objects, ReadError, StoreError};
 use kelpie_env::{Instant, Pacer, Signal};
@@ -39,6 +40,8 @@ pub struct Holder {
     /// This node has been away, and hasn't since been through its copies for ones that died meanwhile.
     may_hold_garbage: Cell<bool>,
     returned: Signal,
+    /// How many merges are under way, and when they last made progress.
+    merging: Cell<(u32, Instant)>,
     scrubbed_bytes: Cell<u64>,
 }
 
@@ -68,6 +71,7 @@ impl Holder {
             last_guest: Cell::default(),
             may_hold_garbage: Cell::new(true),
             returned: Signal::default(),
+            merging: Cell::default(),
             scrubbed_bytes: Cell::new(0),
             peers: peers.clone(),
             store,
@@ -105,6 +109,12 @@ impl Holder {
         if self.store.count(partition) > 0 {
             self.doubts.raise(partition);
         }
+    }
+
+    /// For how long write-back has been waiting for the drive with none getting through.
+    pub fn stall(&self) -> Duration {
+        let (count, since) = self.merging.get();
+        if count == 0 { Duration::ZERO } else { self.peers.rt().now() - since }
     }
 
     /// What recovery has brought to this node since it started.

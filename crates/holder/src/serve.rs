@@ -30,8 +30,11 @@ impl Holder {
         self.last_guest.set(self.peers.rt().now());
         let partitions: Vec<_> = merge.changes.iter().map(|change| change.object.partition()).collect();
         let changes = merge.changes.into_iter().map(Rc::unwrap_or_clone).collect();
+        let now = || self.peers.rt().now();
+        self.merging.update(|(count, since)| (count + 1, if count == 0 { now() } else { since }));
         let stored =
             self.store.merge(changes, if merge.use_reserve { Space::Reserve } else { Space::Normal }).await;
+        self.merging.update(|(count, _)| (count - 1, now()));
         // If the sender went by another epoch, some holder may have been left out, or this node be none.
         let view = self.peers.view();
         for partition in partitions {
@@ -53,7 +56,7 @@ impl Holder {
         match garbage {
             Garbage::Blocks { object, pins, .. } if pins.is_empty() => self.store.remove(object),
             Garbage::Blocks { object, as_of, pins } => {
-                // A copy that is behind is left for a later audit.
+                // The only failure is that there is no copy.
                 let _ = self.store.retain(object, as_of, &pins).await;
             }
             Garbage::Disk(disk) => loop {

@@ -19,6 +19,7 @@ const ADOPTION_PAUSE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a reservation may stand. Burying one early only makes its maker fail, so a timer will do.
 const RESERVATION_LIFE: Duration = Duration::from_secs(30);
+const DRIVE_STALL: Duration = Duration::from_secs(4);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Auditor for Node {
@@ -31,6 +32,7 @@ impl Node {
     pub(crate) fn start_upkeep(self: &Rc<Self>) {
         self.rt().spawn(self.clone().adopt_orphans());
         self.rt().spawn(self.clone().review_logs());
+        self.rt().spawn(self.clone().watch_drive());
         self.rt().spawn(self.clone().do_catalog_chores());
     }
 
@@ -96,6 +98,21 @@ impl Node {
             {
                 self.keeper.destroy(log);
             }
+        }
+    }
+
+    /// Gateways route around a slow drive by themselves. One that has all but stopped is better
+    /// marked down, so that they stop trying it and, in time, its data is copied elsewhere.
+    async fn watch_drive(self: Rc<Self>) {
+        let mut stalled_looks = 0;
+        loop {
+            self.rt().sleep(DRIVE_STALL).await;
+            // Twice in a row, because a node that was paused finds a stall that isn't the drive's.
+            stalled_looks = if self.holder.stall() >= DRIVE_STALL { stalled_looks + 1 } else { 0 };
+            if stalled_looks == 2 {
+                tracing::warn!("the drive has stalled; asking to be marked down until it answers");
+            }
+            self.membership.set_fit(stalled_looks < 2);
         }
     }
 

@@ -181,7 +181,7 @@ impl<'a> Batch<'a> {
         let difference = match &amend.amendment {
             Amendment::Retain { as_of, pins } => {
                 new.retained = new.retained.max(*as_of);
-                rules::retain(&map, old.coverage.version(), *as_of, pins)?
+                rules::retain(&map, old.coverage.version(), *as_of, pins)
             }
             Amendment::Condemn(bad) => rules::condemn(&map, bad),
         };

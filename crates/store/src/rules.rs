@@ -113,15 +113,7 @@ pub fn standing_for(map: &[Entry], index: u16, position: Position) -> Option<Ent
 }
 
 /// Discards what no pin sees, and folds discarded blocks into their successors.
-pub fn retain(
-    map: &[Entry],
-    version: Position,
-    as_of: Position,
-    pins: &[Pin],
-) -> Result<Difference, ReadError> {
-    if pins.iter().any(|pin| pin.version > version) {
-        return Err(ReadError::Behind);
-    }
+pub fn retain(map: &[Entry], version: Position, as_of: Position, pins: &[Pin]) -> Difference {
     let mut pins: Vec<&Pin> = pins.iter().collect();
     pins.sort_by_key(|pin| pin.version);
     let (mut difference, mut after) = (Difference::default(), Vec::<Entry>::new());
@@ -146,7 +138,7 @@ pub fn retain(
             difference.add(before, &after);
         }
     }
-    Ok(difference)
+    difference
 }
 
 /// Marks as damaged those of `bad` that the map still has in the same page.

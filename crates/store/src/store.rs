@@ -89,7 +89,7 @@ impl Store {
             self.remove(object);
             return Ok(rules::count_data(&map));
         }
-        if rules::retain(&map, info.coverage.version(), as_of, pins)?.edits.is_empty() {
+        if rules::retain(&map, info.coverage.version(), as_of, pins).edits.is_empty() {
             if as_of > info.retained {
                 self.shared.index.borrow_mut().raise_retained(object, as_of);
                 self.shared.unlogged.borrow_mut().insert(object);
@@ -108,7 +108,7 @@ impl Store {
         if pins.is_empty() && object.birth <= as_of {
             return Ok(rules::count_data(&map));
         }
-        Ok(rules::retain(&map, info.coverage.version(), as_of, pins)?.freed.len() as u64)
+        Ok(rules::retain(&map, info.coverage.version(), as_of, pins).freed.len() as u64)
     }
 
     /// Hides a copy at once, and frees it soon. A crash before then brings it back.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kelpie_env::{Instant, yield_now};
 use kelpie_holder::{Garbage, Space};
-use kelpie_inode::{Action, Census, Folded, Op, Step, Suspect, Unreadable, fold};
+use kelpie_inode::{Census, Folded, Op, Step, Suspect, Unreadable, fold};
 use kelpie_log::Deposed;
 use kelpie_types::{Content, Map, ObjectId, Position, codec};
 
@@ -56,7 +56,7 @@ impl Session {
         self.dirty_since.set(began);
         let steps: Vec<_> =
             self.tail.borrow().iter().take_while(|step| step.position <= through).cloned().collect();
-        let folded = self.store(gateway, &steps).await;
+        let Some(folded) = self.store(gateway, &steps, through).await else { return Ok(()) };
         self.refresh_cache(gateway, &folded).await;
         let Folded { meta, suspects, retired, .. } = folded;
         self.writer
@@ -73,6 +73,7 @@ impl Session {
         drop(tail);
         let bytes: u64 = steps.iter().map(weight).sum();
         self.share.give_back(bytes);
+        self.overdraft.set(0);
         if self.share.fullness() > 0.0 {
             self.drain_rate
                 .set(((bytes as f64 / (self.rt.now() - began).as_secs_f64()) as u64).max(256 << 10));
@@ -83,8 +84,8 @@ impl Session {
         Ok(())
     }
 
-    /// Folds the steps and gets the result onto three hosts, however long that takes.
-    async fn store(&self, gateway: &Gateway, steps: &[Step]) -> Folded {
+    /// Folds the steps and gets the result onto three hosts. Gives up only if they have no room.
+    async fn store(&self, gateway: &Gateway, steps: &[Step], through: Position) -> Option<Folded> {
         let base = self.base.borrow().clone();
         let folded = loop {
             match fold(&base.meta, steps, gateway).await {
@@ -93,53 +94,24 @@ impl Session {
             }
             self.rt.sleep(RETRY).await;
         };
+        folded.pages.iter().for_each(|(&id, page)| gateway.cache.keep_page(id, page.clone()));
+        folded.roots.iter().for_each(|(&id, root)| gateway.cache.keep_root(id, root.clone()));
         // The drives' reserves are for checkpoints that give back more than they take.
         let frees = !folded.retired.is_empty() || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
         let changes = [&folded.data[..], &folded.inode[..]].concat();
-        while gateway
-            .objects
-            .store(&changes, if frees { Space::Reserve } else { Space::Normal })
-            .await
-            .is_err()
-        {
-            if !self.out_of_space.replace(true) {
-                tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
-            }
-            self.free_early(gateway, &base).await;
-            self.rt.sleep(4 * RETRY).await;
+        if gateway.objects.store(&changes, if frees { Space::Reserve } else { Space::Normal }).await.is_ok() {
+            self.out_of_space.set(false);
+            return Some(folded);
         }
-        self.out_of_space.set(false);
-        folded
-    }
-
-    /// With no room for a checkpoint, frees deleted snapshots on the proof of the committed tail alone.
-    async fn free_early(&self, gateway: &Gateway, base: &Base) {
-        let mut meta = base.meta.clone();
-        let committed = self.writer.committed();
-        let mut later = meta.clone();
-        for step in self.tail.borrow().iter().take_while(|step| step.position <= committed) {
-            // A replay of this tail would need the snapshot that it rolls back to.
-            if matches!(step.op.action(), Some(Action::Rollback { .. })) {
-                return;
-            }
-            later.apply(step.position, &step.op);
+        if !self.out_of_space.replace(true) {
+            tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
+            gateway.budget.freed.notify();
         }
-        let is_deleted =
-            |position: Position| !later.snapshots.iter().any(|snapshot| snapshot.position == position);
-        let retired: Vec<_> = meta
-            .snapshots
-            .extract_if(.., |snapshot| is_deleted(snapshot.position))
-            .filter_map(|s| s.root)
-            .collect();
-        if let Ok(mut garbage) =
-            find_garbage(gateway, &Base { meta, through: base.through }, &[], &retired).await
-        {
-            // The inode pages stay, so that this and the sweep after the checkpoint can be repeated.
-            garbage.retain(
-                |garbage| matches!(garbage, Garbage::Blocks { object, .. } if !object.slot.is_inode()),
-            );
-            gateway.objects.free(garbage).await;
+        if frees {
+            free_early(gateway, folded, through).await;
         }
+        self.rt.sleep(4 * RETRY).await;
+        None
     }
 
     /// Brings the clean cache up to the new checkpoint. Until that replaces the old one, the dirty
@@ -165,8 +137,6 @@ impl Session {
                 yield_now().await;
             }
         }
-        folded.pages.iter().for_each(|(&id, page)| gateway.cache.keep_page(id, page.clone()));
-        folded.roots.iter().for_each(|(&id, root)| gateway.cache.keep_root(id, root.clone()));
     }
 
     /// Frees what checkpoints have given up, for as long as the session lasts. Whatever this misses,
@@ -200,7 +170,9 @@ impl Session {
     /// After a salvage: a checkpoint, and then a jump past every position that lost records may have had.
     pub async fn leap(&self, gateway: &Gateway) -> Result<(), Deposed> {
         if !self.head.borrow().is_dead() {
-            self.while_writer(self.checkpoint(gateway)).await??;
+            while !self.writer.is_trimmed() {
+                self.while_writer(self.checkpoint(gateway)).await??;
+            }
             self.writer.leap().await?;
         }
         Ok(())
@@ -225,4 +197,19 @@ async fn find_garbage(
         .into_iter()
         .map(|(object, pins)| Garbage::Blocks { object, as_of, pins })
         .collect())
+}
+
+/// With no room for a checkpoint, frees the data that it would have. The records are committed, and
+/// any successor folds them the same way, so they are proof enough. Inode pages stay, for that fold.
+async fn free_early(gateway: &Gateway, folded: Folded, through: Position) {
+    let Folded { meta, data, mut suspects, retired, .. } = folded;
+    // Trims within an object that lives on are among the changes that found no room.
+    let trimmed =
+        data.iter().filter(|change| change.blocks.iter().any(|block| block.content == Content::Discarded));
+    suspects.extend(trimmed.map(|change| Suspect::whole(change.object)));
+    if let Ok(mut garbage) = find_garbage(gateway, &Base { meta, through }, &suspects, &retired).await {
+        garbage
+            .retain(|garbage| matches!(garbage, Garbage::Blocks { object, .. } if !object.slot.is_inode()));
+        gateway.objects.free(garbage).await;
+    }
 }

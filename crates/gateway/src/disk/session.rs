@@ -22,6 +22,7 @@ const RECORD_OVERHEAD: u64 = 384;
 /// At this share of its allowance a disk starts a checkpoint, and at this its writes begin to slow.
 pub(super) const CHECKPOINT_AT: f64 = 0.4;
 const SLOW_AT: f64 = 0.8;
+const OVERDRAFT_MAX: u32 = 4096;
 
 /// A committed checkpoint.
 pub(super) struct Base {
@@ -64,6 +65,8 @@ pub(super) struct Session {
     pub drain_rate: Cell<u64>,
     brake: Pacer,
     pub out_of_space: Cell<bool>,
+    /// Trims let past the bound since the last checkpoint.
+    pub overdraft: Cell<u32>,
 
     pub suspects: RefCell<Vec<Suspect>>,
     pub retired: RefCell<Vec<ObjectId>>,
@@ -101,6 +104,7 @@ impl Session {
             drain_rate: Cell::new(u64::MAX),
             brake: Pacer::new(rt.clone(), Duration::from_millis(2)),
             out_of_space: Cell::new(false),
+            overdraft: Cell::new(0),
             suspects: RefCell::default(),
             retired: RefCell::default(),
             sweeping: Cell::new(false),
@@ -169,7 +173,15 @@ impl Session {
         let factor = (2.0 * (1.0 - fullness) / (1.0 - SLOW_AT)).max(0.5);
         let wait = async {
             self.brake.pay(bytes + RECORD_OVERHEAD, (self.drain_rate.get() as f64 * factor) as u64).await;
-            gateway.budget.freed.until(|| (self.share.fullness() < 1.0).then_some(())).await;
+            // When the cluster is full, a trim is the way out.
+            let may_overdraw =
+                || bytes == 0 && self.out_of_space.get() && self.overdraft.get() < OVERDRAFT_MAX;
+            gateway
+                .budget
+                .freed
+                .until(|| (self.share.fullness() < 1.0 || may_overdraw()).then_some(()))
+                .await;
+            self.overdraft.update(|count| count + u32::from(self.share.fullness() >= 1.0));
         };
         self.while_writer(wait).await
     }

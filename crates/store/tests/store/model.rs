@@ -71,9 +71,6 @@ impl Copy {
 
     pub fn retain(&mut self, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
         let version = self.coverage.version();
-        if pins.iter().any(|pin| pin.version > version) {
-            return Err(ReadError::Behind);
-        }
         let (keys, mut freed) = (self.blocks.keys().copied().collect::<Vec<_>>(), 0);
         for &key in keys.iter().filter(|key| key.1 <= as_of) {
             if !pins
