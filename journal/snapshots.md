@@ -33,3 +33,7 @@ refusal: a lowered floor was lost when its block was replaced, and recovery skip
 
 **Costs.** A block overwritten under many snapshots makes its object's map long. A half-written slot costs 128 bytes of mask
 in the inode. The times and sizes measured are in [docs/performance.md](../docs/performance.md).
+
+**Found later, by the outside audit.** A `writeback` gateway was cut off for 9 s, another node took a snapshot meanwhile, and the
+guest got errors when the link came back. The snapshot lacked writes that had been answered, so they had to stay lost, so the
+gateway fenced itself: no wrong answer, but a broken guest. Such a snapshot now waits up to 17 s for the absent gateway.

@@ -66,6 +66,7 @@ impl Gateway {
         });
         peers.serve(&gateway, Self::answer);
         peers.serve(&gateway, Self::give_way);
+        peers.serve(&gateway, Self::still_attached);
         gateway
     }
 

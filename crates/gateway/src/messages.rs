@@ -86,6 +86,18 @@ impl Call for Yield {
     type Reply = Yielded;
 }
 
+/// Asks a node whether it may yet come back for an attachment.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StillAttached {
+    pub disk: DiskId,
+    pub attachment: u64,
+}
+
+impl Call for StillAttached {
+    const KIND: Kind = Kind::StillAttached;
+    type Reply = bool;
+}
+
 impl Gateway {
     async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
         let changes = !matches!(command, Command::Describe { .. });

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, Limits, Refusal};
-use kelpie_types::{DiskId, Novelty, ObjectId, Position, Recent, Slot};
+use kelpie_types::{DiskId, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, Op};
@@ -52,6 +52,7 @@ pub struct Snapshot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attached {
     pub id: u64,
+    pub gateway: NodeId,
     /// The attachment's last change, and where it is.
     pub serial: u64,
     pub position: Position,
@@ -158,7 +159,9 @@ impl Meta {
                     (attached.serial, attached.position) = (*serial, position);
                 }
             }
-            Op::Attach { id } => self.attached = Some(Attached { id: *id, serial: 0, position }),
+            &Op::Attach { id, gateway } => {
+                self.attached = Some(Attached { id, gateway, serial: 0, position })
+            }
             Op::Act { ticket, action } => {
                 let listing = |meta: &Self| (meta.size, meta.inherits, meta.needs_parent(), meta.deleted);
                 let before = listing(self);

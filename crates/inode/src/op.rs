@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_front::Limits;
-use kelpie_types::{BLOCK_SIZE, DiskId, Position};
+use kelpie_types::{BLOCK_SIZE, DiskId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,7 @@ pub enum Op {
     /// A client has the disk. This ends any earlier attachment.
     Attach {
         id: u64,
+        gateway: NodeId,
     },
     /// A command, checked before it was appended.
     Act {

@@ -36,6 +36,7 @@ pub enum Kind {
     Catalog = 50,
     Disk = 51,
     Yield = 52,
+    StillAttached = 53,
 
     Report = 60,
     FindLeaks = 61,

@@ -4,19 +4,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_front::Refusal;
+use kelpie_front::{CacheMode, Refusal};
 use kelpie_inode::{Action, Op, Pages};
 use kelpie_log::Deposed;
+use kelpie_peers::CallError;
 use kelpie_types::{BLOCKS_PER_OBJECT, NodeId, Position};
 
 use super::Disk;
 use super::session::Session;
 use crate::Gateway;
-use crate::messages::{Command, Description, Reply, Request};
+use crate::messages::{Command, Description, Reply, Request, StillAttached};
 
 /// How long a command stays with this node before the caller is sent to look again.
 const PATIENCE: Duration = Duration::from_secs(5);
 const SETTLE_WAIT: Duration = Duration::from_secs(1);
+const ABSENT_GATEWAY_WAIT: Duration = Duration::from_secs(17);
 const FLATTEN_TIME: Duration = Duration::from_secs(1);
 const FLATTEN_BLOCKS: u64 = 256;
 
@@ -61,6 +63,9 @@ impl Disk {
         if needs_vacancy && is_due() == Ok(true) {
             self.is_vacated().await;
         }
+        if matches!(action, Action::Snapshot { .. }) && is_due() == Ok(true) {
+            session.while_writer(self.wait_for_absent_gateway(session)).await?;
+        }
         session.writer.lease().await?;
         let mut outcome = is_due();
         if outcome == Ok(true) && needs_vacancy && self.has_client() {
@@ -79,6 +84,29 @@ impl Disk {
         session.writer.commit(session.last_command.get()).await?;
         session.catalog_informed(unlisted).await?;
         Ok(outcome.map_or_else(Reply::Refused, |_| Reply::Done))
+    }
+
+    /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks.
+    /// A snapshot without them would end its attachment, so it is given time to come back and take
+    /// the log, and with it the command.
+    async fn wait_for_absent_gateway(&self, session: &Session) {
+        let (peers, rt) = (&self.gateway.peers, self.gateway.rt());
+        while rt.now() - session.began < ABSENT_GATEWAY_WAIT {
+            let at_risk = {
+                let head = session.head.borrow();
+                head.attached
+                    .filter(|attached| head.cache == CacheMode::Writeback && attached.gateway != peers.me())
+            };
+            let Some(attached) = at_risk else { return };
+            let question = StillAttached { disk: self.id, attachment: attached.id };
+            if let Ok(false) | Err(CallError::NoSuchNode) =
+                peers.call(attached.gateway, question, SETTLE_WAIT).await
+            {
+                return;
+            }
+            session.last_use.set(rt.now());
+            rt.sleep(SETTLE_WAIT / 4).await;
+        }
     }
 
     /// Rewrites some inherited blocks as the disk's own, through the log like any other write.

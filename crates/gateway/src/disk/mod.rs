@@ -25,7 +25,7 @@ use kelpie_log::TakeoverError;
 use kelpie_types::{DiskId, NodeId};
 use session::Session;
 
-use crate::messages::{Yield, Yielded};
+use crate::messages::{StillAttached, Yield, Yielded};
 use crate::order::Order;
 use crate::{Gateway, Unsaved};
 
@@ -212,7 +212,11 @@ impl Disk {
         }
         let attachment = self.attachment().unwrap_or_else(|| {
             let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
-            session.append(Op::Attach { id: attachment.id }, bytes::Bytes::new(), false);
+            session.append(
+                Op::Attach { id: attachment.id, gateway: self.gateway.peers.me() },
+                bytes::Bytes::new(),
+                false,
+            );
             self.attachment.replace(Some(attachment.clone()));
             attachment
         });
@@ -289,6 +293,10 @@ impl Gateway {
     /// Takes up a disk whose log has lost most of its keepers for good.
     pub async fn salvage(self: &Rc<Self>, disk: DiskId) -> bool {
         self.disk(disk).acquire(true).await.is_ok()
+    }
+
+    pub(crate) async fn still_attached(self: Rc<Self>, _: NodeId, request: StillAttached) -> bool {
+        self.disk(request.disk).attachment().is_some_and(|attachment| attachment.id == request.attachment)
     }
 
     pub(crate) async fn give_way(self: Rc<Self>, _: NodeId, request: Yield) -> Yielded {

@@ -52,6 +52,7 @@ pub(super) struct Session {
     pub dirty_since: Cell<Instant>,
     pub last_append: Cell<Instant>,
     pub last_use: Cell<Instant>,
+    pub began: Instant,
     /// Somebody is waiting for a checkpoint that covers this.
     pub wanted: Cell<Position>,
     pub checkpoint_due: Signal,
@@ -95,6 +96,7 @@ impl Session {
             dirty_since: Cell::new(now),
             last_append: Cell::new(now),
             last_use: Cell::new(now),
+            began: now,
             wanted: Cell::default(),
             checkpoint_due: Signal::default(),
             checkpointed: Signal::default(),
