@@ -1,6 +1,6 @@
 //! What happens on a keeper: faults, fences, appends and retirement.
 
-use super::state::{Answer, Folder, Generation, Node, Record, SIDES, Seat, Stamp, State};
+use super::state::{Answer, Briefed, Folder, Generation, Node, Record, SIDES, Seat, Stamp, State};
 use super::{Action, Log, Payload, Request, Rule};
 
 /// Each begins a new life. No rollback is ever detected, since that could only make writers more careful.
@@ -82,18 +82,24 @@ impl Log {
     pub fn send(&self, state: &mut State, generation: Generation, node: usize, payload: Payload) {
         let writer = *state.writer(generation);
         let node = &mut state.nodes[node];
-        let with_mark = payload == Payload::Mark || self.keeps(Rule::MarkRidesAlong);
+        let with_roster = payload == Payload::Brief;
+        let with_mark = payload == Payload::Mark || with_roster && self.keeps(Rule::MarkWithRoster);
 
         let folder = &mut node.folder;
         folder.promise = generation;
-        folder.roster = folder.roster.max(writer.roster);
+        if with_roster {
+            folder.roster = folder.roster.max(writer.roster);
+        }
         let mut position_bit = 0;
         if let Payload::Record(position) = payload {
             folder.records[usize::from(position)] = writer.log[usize::from(position)];
             position_bit = 1 << position;
         }
-        if with_mark {
-            folder.mark = folder.mark.max(writer.mark);
+        if with_mark && writer.mark > folder.mark {
+            folder.mark = writer.mark;
+            let author = state.history[usize::from(folder.mark)].author();
+            let superseded = folder.records.iter_mut().filter(|record| record.author() < author);
+            superseded.for_each(|record| *record = Record::HOLE);
         }
         folder.records[..=usize::from(folder.mark)].fill(Record::HOLE);
 
@@ -101,11 +107,13 @@ impl Log {
             if self.accepts(node, generation, node.seat_in(writer.quorum, side)) {
                 let acks = &mut node.view_mut(generation).acks[side as usize];
                 acks.records |= position_bit;
-                acks.roster = true;
                 acks.mark |= with_mark;
+                if with_roster {
+                    acks.roster = Briefed::Present;
+                }
             }
         }
-        node.view_mut(generation).awaited = false;
+        node.view_mut(generation).awaited &= !with_roster;
     }
 
     /// Being told to retire and finding out for oneself come to the same: both follow a majority's
@@ -129,6 +137,7 @@ impl Log {
         state.budget.retirements -= 1;
         let folder = &mut state.nodes[node].folder;
         let roster = if self.keeps(Rule::ForwardingPointer) { roster } else { Stamp::default() };
-        *folder = Folder { roster, lives: folder.lives, ..Folder::default() };
+        let Folder { lives, promise, installed, .. } = *folder;
+        *folder = Folder { roster, lives, promise, installed, ..Folder::default() };
     }
 }

@@ -9,7 +9,7 @@
 //! - **There is no network.** A keeper handles a request in one step, and the writer remembers the answer
 //!   for as long as it likes, so it acts on answers from lives that ended long ago. A lost request is a
 //!   step not taken. A lost answer only leaves a writer able to do less.
-//! - **Only a writer's present roster and mark travel.** A late append either meets a higher promise and
+//! - **Only a writer's present roster and mark travel.** A late message either meets a higher promise and
 //!   is refused, or could as well have come before the writer moved on. That isn't true of a late
 //!   retirement, which can arrive at any time.
 //! - **Faults wait to be noticed.** A restart only disables steps until the keeper is next fenced or
@@ -33,7 +33,7 @@ use crate::check::{Narrate, Report, Search, check};
 use keeper::Fault;
 pub use rules::Rule;
 use scenarios::Scenario;
-use state::{Generation, NODES, Phase, Side, Stamp, State};
+use state::{Generation, NODES, Phase, Stamp, State};
 
 /// Explores `scenario` under all the rules but `without`.
 pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
@@ -64,8 +64,12 @@ enum Step {
     StopFencing,
     ConfirmRoster,
     Mark,
-    AdoptJoint { leavers: u8 },
-    SendFinal(Side),
+    AdoptJoint {
+        leavers: u8,
+    },
+    /// Makes the old set the destination.
+    TurnBack,
+    SendFinal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,19 +80,16 @@ enum Request {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Payload {
-    Roster,
+    /// The roster, and the mark with it.
+    Brief,
+    /// Only when marks are made to travel by themselves.
     Mark,
     Record(u8),
 }
 
 impl Log {
     fn keeps(&self, rule: Rule) -> bool {
-        match self.without {
-            Some(Rule::RosterFirstOrCommitInNewSet) => {
-                !matches!(rule, Rule::StrongRosterFirst | Rule::CommitInNewSet)
-            }
-            without => without != Some(rule),
-        }
+        self.without != Some(rule)
     }
 
     fn auditing(&self, state: &State) -> bool {
@@ -108,9 +109,9 @@ impl Model for Log {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut state = State::new(self.scenario.spares, self.scenario.budget);
+        let mut state = State::new(&self.scenario);
         self.begin_act(&mut state);
-        state.serve_first_writer();
+        state.begin_first_writer();
         self.advance(&mut state, 1);
         state.normalise();
         vec![state]
@@ -148,7 +149,8 @@ impl Model for Log {
                     Step::ConfirmRoster => state.confirm_roster(generation),
                     Step::Mark => state.mark(generation),
                     Step::AdoptJoint { leavers } => self.adopt_joint(&mut state, generation, leavers),
-                    Step::SendFinal(side) => state.send_final(generation, side),
+                    Step::TurnBack => self.turn_back(&mut state, generation),
+                    Step::SendFinal => state.send_final(generation),
                 }
                 self.advance(&mut state, generation);
             }
@@ -187,7 +189,7 @@ impl Model for Log {
 
 impl Narrate for Log {
     fn setting(&self, _: &State) -> String {
-        "W1 is serving, on keepers A to E".to_owned()
+        format!("W1 has the log, on {}", &"ABCDE"[..self.scenario.keepers])
     }
 
     fn step(&self, before: &State, action: &Action) -> String {

@@ -1,8 +1,7 @@
-//! Moving: installing newcomers, the joint roster, and ending it in either set.
+//! Moving: installing newcomers, the joint roster, changing its destination, and ending it.
 
 use super::scenarios::Task;
-use super::state::{Acks, Generation, NODES, Phase, SIDES, Seat, Side, State};
-use super::takeover::MAJORITY;
+use super::state::{Acks, Briefed, COPIES, Generation, NODES, Phase, SIDES, Seat, Side, State};
 use super::{Action, Log, Request, Rule, Step};
 
 impl State {
@@ -14,43 +13,48 @@ impl State {
         (strangers, installed().count() - strangers)
     }
 
-    pub fn send_final(&mut self, generation: Generation, side: Side) {
+    pub fn send_final(&mut self, generation: Generation) {
         let joint = self.writer(generation).quorum;
-        let roster = self.next_roster(generation);
-        self.nodes.iter_mut().for_each(|node| node.set_seats(roster, [node.seat_in(joint, side); 2]));
-        self.writer_mut(generation).ending_in = Some(side);
+        let roster = self.next_roster(generation, Briefed::Earlier);
+        self.nodes.iter_mut().for_each(|node| node.set_seats(roster, [node.seat_in(joint, Side::New); 2]));
+        self.writer_mut(generation).ending = true;
     }
 
     /// Leaves the joint roster behind once the final one is stored, and lets those outside it retire.
     pub fn settle(&mut self, generation: Generation) {
         let roster = self.writer(generation).roster;
-        let side = self.writer(generation).ending_in.unwrap_or(Side::New);
-        if self.roster_is_stored(generation, side) && !self.is_joint(roster) {
+        if self.is_briefed(generation, Side::New, Briefed::Present)
+            && !self.is_joint(roster)
+            && !self.is_provisional(roster)
+        {
             self.settled |= roster.bit();
-            self.count_only(generation, side);
+            self.count_only_new(generation);
         }
     }
 
-    fn count_only(&mut self, generation: Generation, side: Side) {
+    fn count_only_new(&mut self, generation: Generation) {
         for node in &mut self.nodes {
             let acks = &mut node.view_mut(generation).acks;
-            *acks = [acks[side as usize]; 2];
+            *acks = [acks[Side::New as usize]; 2];
         }
         let writer = self.writer_mut(generation);
-        (writer.quorum, writer.ending_in) = (writer.roster, None);
+        (writer.quorum, writer.ending) = (writer.roster, false);
     }
 }
 
 impl Log {
     pub fn move_actions(&self, state: &State, generation: Generation, actions: &mut Vec<Action>) {
         let writer = state.writer(generation);
-        if writer.phase != Phase::Serving || writer.ending_in.is_some() {
+        if writer.phase < Phase::CommittingPrefix || writer.ending {
             return;
         }
         if state.is_joint(writer.roster) {
-            let sides = SIDES.into_iter().filter(|&side| self.may_end_in(state, generation, side));
-            actions.extend(sides.map(|side| Action::Write(generation, Step::SendFinal(side))));
-        } else if let Some(Task::Move { strangers, reseated }) = self.task(state, generation) {
+            actions.push(Action::Write(generation, Step::TurnBack));
+            if self.may_end(state, generation) {
+                actions.push(Action::Write(generation, Step::SendFinal));
+            }
+        }
+        if let Some(Task::Move { strangers, reseated, leavers }) = self.task(state, generation) {
             let installed = state.newcomers(generation);
             let is_member = |node: usize| state.nodes[node].seat_in(writer.roster, Side::Old) != Seat::NONE;
             let is_newcomer = |node: usize| state.nodes[node].view(generation).newcomer != Seat::NONE;
@@ -63,7 +67,7 @@ impl Log {
                 let may_leave: u8 =
                     (0..NODES).filter(|&n| is_member(n) && !is_newcomer(n)).map(|n| 1 << n).sum();
                 let choices = (0..=may_leave).filter(|set| set & !may_leave == 0);
-                let choices = choices.filter(|set| set.count_ones() as usize == strangers);
+                let choices = choices.filter(|set| set.count_ones() as usize == leavers);
                 actions
                     .extend(choices.map(|leavers| Action::Write(generation, Step::AdoptJoint { leavers })));
             }
@@ -87,36 +91,58 @@ impl Log {
         (node.seat() != node.seat_in(roster, Side::Old)).then_some(())
     }
 
+    /// The destination is the old set, less `leavers`, with those installed. It replaces any earlier one.
     pub fn adopt_joint(&self, state: &mut State, generation: Generation, leavers: u8) {
         let before = state.writer(generation).roster;
-        let joint = state.next_roster(generation);
-        for (index, node) in state.nodes.iter_mut().enumerate() {
-            let old = node.seat_in(before, Side::Old);
-            let view = node.view_mut(generation);
-            let newcomer = std::mem::take(&mut view.newcomer);
+        let destination = std::array::from_fn(|index| {
+            let node = &mut state.nodes[index];
+            let newcomer = std::mem::take(&mut node.view_mut(generation).newcomer);
             let stays = newcomer == Seat::NONE && leavers >> index & 1 == 0;
-            let new = if stays { old } else { newcomer };
-            if !stays {
-                view.acks[Side::New as usize] = Acks::default();
-            }
-            node.set_seats(joint, [if self.keeps(Rule::JointRoster) { old } else { new }, new]);
-        }
-        let writer = state.writer_mut(generation);
-        writer.quorum = joint;
-        writer.tasks_done += 1;
+            if stays { node.seat_in(before, Side::Old) } else { newcomer }
+        });
+        self.head_for(state, generation, destination);
+        state.writer_mut(generation).tasks_done += 1;
         if !self.keeps(Rule::JointRoster) {
-            state.count_only(generation, Side::New);
+            state.count_only_new(generation);
         }
     }
 
-    fn may_end_in(&self, state: &State, generation: Generation, side: Side) -> bool {
+    /// The result passes for a single set at once. The code goes on to end it like any other move, which
+    /// changes only the serial.
+    pub fn turn_back(&self, state: &mut State, generation: Generation) {
+        let roster = state.writer(generation).roster;
+        let old = state.nodes.each_ref().map(|node| node.seat_in(roster, Side::Old));
+        self.head_for(state, generation, old);
+    }
+
+    fn head_for(&self, state: &mut State, generation: Generation, destination: [Seat; NODES]) {
+        let before = state.writer(generation).roster;
+        let joint = state.next_roster(generation, Briefed::Earlier);
+        for (node, new) in state.nodes.iter_mut().zip(destination) {
+            let seats = node.seats_in(before);
+            let acks = &mut node.view_mut(generation).acks;
+            let same_seat = seats.iter().position(|&seat| seat == new && new != Seat::NONE);
+            acks[Side::New as usize] = same_seat.map_or(Acks::default(), |side| acks[side]);
+            let old = if self.keeps(Rule::JointRoster) { seats[Side::Old as usize] } else { new };
+            node.set_seats(joint, [old, new]);
+        }
+        if state.is_provisional(before) && self.keeps(Rule::JointStaysProvisional) {
+            state.provisional |= joint.bit();
+        }
+        state.writer_mut(generation).quorum = joint;
+    }
+
+    fn may_end(&self, state: &State, generation: Generation) -> bool {
         let writer = state.writer(generation);
-        let on_quorum = |has: &dyn Fn(&Acks) -> bool| state.count(generation, side, has) >= MAJORITY;
-        let joint_stored = SIDES.iter().all(|&side| state.roster_is_stored(generation, side));
+        let needed = state.majority(writer.quorum, Side::New).max(COPIES);
+        let on_quorum = |has: &dyn Fn(&Acks) -> bool| state.count(generation, Side::New, has) >= needed;
+        let started = writer.phase == Phase::Serving && !state.is_provisional(writer.roster);
+        let joint_stored = SIDES.iter().all(|&side| state.is_briefed(generation, side, Briefed::SameSets));
         let tail_copied =
             (writer.mark + 1..=writer.committed).all(|at| on_quorum(&|acks| acks.records >> at & 1 == 1));
-        (joint_stored || !self.keeps(Rule::JointStoredFirst))
+        (started || !self.keeps(Rule::EndAfterStart))
+            && (joint_stored || !self.keeps(Rule::JointStoredFirst))
             && (tail_copied || !self.keeps(Rule::CopyTail))
-            && (on_quorum(&|acks| acks.mark) || !self.keeps(Rule::MarkRidesAlong))
+            && (on_quorum(&|acks| acks.mark) || !self.keeps(Rule::MarkWithRoster))
     }
 }

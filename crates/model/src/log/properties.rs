@@ -4,8 +4,8 @@ use stateright::Property;
 
 use super::Log;
 use super::scenarios::{Scenario, Sight};
-use super::state::{Generation, NODES, Node, POSITIONS, Phase, Record, Seat, Side, State, Writer};
-use super::takeover::{Answers, MAJORITY};
+use super::state::{Generation, NODES, Node, POSITIONS, Phase, Record, SIDES, Seat, Side, State, Writer};
+use super::takeover::{Answers, Case};
 
 pub fn of(scenario: &Scenario) -> Vec<Property<Log>> {
     let mut properties = vec![
@@ -13,9 +13,12 @@ pub fn of(scenario: &Scenario) -> Vec<Property<Log>> {
         Property::always("a committed record follows what its author put it after", |_, state: &State| {
             state.history.windows(2).all(|pair| pair[1] == Record::HOLE || pair[1].follows(pair[0]))
         }),
-        Property::always("every further takeover recovers just what it should", |log: &Log, state| {
-            !log.auditing(state) || log.audit(state, 0, &mut [None; NODES], &Writer::default())
-        }),
+        Property::always(
+            "every further takeover recovers just what it should",
+            |log: &Log, state: &State| {
+                !log.auditing(state) || log.audit(state, 0, &mut [None; NODES], &Writer::default())
+            },
+        ),
     ];
     properties.extend(scenario.reaches.iter().map(|&sight| sometimes(sight)));
     properties
@@ -26,8 +29,7 @@ impl Log {
     /// whenever it may go on, those that answered would also let it commit START.
     fn audit(&self, state: &State, node: usize, answers: &mut Answers, heard: &Writer) -> bool {
         let Some(keeper) = state.nodes.get(node) else {
-            return answers.iter().flatten().count() < MAJORITY
-                || self.recovers_history(state, heard)
+            return self.recovers_history(state, heard)
                 || self.case(state, Generation::MAX, heard.roster, answers).is_none();
         };
         answers[node] = None;
@@ -37,7 +39,7 @@ impl Log {
         let mut heard = *heard;
         heard.merge(&keeper.folder);
         answers[node] = Some(keeper.answer());
-        keeper.tenures == 0 || self.audit(state, node + 1, answers, &heard)
+        !self.is_asked(keeper) || self.audit(state, node + 1, answers, &heard)
     }
 
     fn recovers_history(&self, state: &State, heard: &Writer) -> bool {
@@ -89,11 +91,24 @@ fn sometimes(sight: Sight) -> Property<Log> {
             })
         }
         Sight::MoveEnds => Property::sometimes("a move ends in its new set", |_, state| {
-            any_writer(state, |writer| writer.ending_in == Some(Side::New))
+            any_writer(state, |writer| writer.ending)
         }),
-        Sight::MoveTurnsBack => Property::sometimes("a move ends in its old set", |_, state| {
-            any_writer(state, |writer| writer.ending_in == Some(Side::Old))
+        Sight::MoveBeforeStart => Property::sometimes("a move begins before START", |_, state| {
+            any_writer(state, |writer| writer.phase < Phase::Serving && writer.tasks_done > 0)
         }),
+        Sight::ProvisionalMove => Property::sometimes("a move begins in a provisional roster", |_, state| {
+            any_writer(state, |writer| writer.tasks_done > 0 && state.is_provisional(writer.roster))
+        }),
+        Sight::OneSetWeak => {
+            Property::sometimes("one set is strong and one weak", |log: &Log, state: &State| {
+                state.generations().any(|generation| {
+                    let answers = state.nodes.each_ref().map(|node| node.view(generation).answer);
+                    let roster = state.writer(generation).roster;
+                    let cases = SIDES.map(|side| log.case_of_set(state, generation, roster, side, &answers));
+                    cases.contains(&Some(Case::Strong)) && cases.contains(&Some(Case::Weak))
+                })
+            })
+        }
         Sight::JointInherited => Property::sometimes("a takeover inherits a joint roster", |_, state| {
             any_writer(state, |writer| {
                 writer.phase == Phase::CommittingStart && state.is_joint(writer.roster)

@@ -22,21 +22,27 @@ pub enum Rule {
     RestampRoster,
     /// The recovered records are committed under the generation that they were found with.
     RestampRecords,
-    /// A strong takeover sends records before a majority has stored its roster.
+    /// A strong takeover sends records, and begins moves, before a majority has stored its roster.
     StrongRosterFirst,
+    /// A weak takeover goes on however few hosts have answered.
+    WeakHearsThree,
     /// Marks travel by themselves, and nothing waits for them.
-    MarkRidesAlong,
+    MarkWithRoster,
+    /// A seat is sent records before it has stored a roster of this generation.
+    BriefBeforeRecords,
+    /// A joint roster is an ordinary one even if it follows a provisional one.
+    JointStaysProvisional,
+    /// A move may end before START is committed.
+    EndAfterStart,
     /// A move goes straight to the new set.
     JointRoster,
     /// The final roster is sent without waiting for the joint one to be stored.
     JointStoredFirst,
     /// The old set alone commits during a move.
     CommitInNewSet,
-    /// Both `StrongRosterFirst` and `CommitInNewSet` are left out. Each makes up for the other.
-    RosterFirstOrCommitInNewSet,
     /// The new set alone commits from the start of a move.
     CommitInOldSet,
-    /// The chosen set alone commits as soon as the final roster is sent.
+    /// The new set alone commits as soon as the final roster is sent.
     BothSetsUntilFinalStored,
     /// The final roster is sent without waiting for the records to be copied.
     CopyTail,

@@ -4,9 +4,10 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use super::scenarios::Budget;
+use super::scenarios::{Budget, Scenario};
 
-pub const KEEPERS: usize = 5;
+/// How many hosts a commit needs. Every node here is a host of its own.
+pub const COPIES: usize = 3;
 pub const NODES: usize = 7;
 pub const POSITIONS: usize = 8;
 const WRITERS: usize = 3;
@@ -147,12 +148,23 @@ pub struct Answer {
     pub lives: u8,
 }
 
+/// The newest of a writer's rosters that a seat has acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Briefed {
+    #[default]
+    Never,
+    Earlier,
+    /// The present one, as it was while still provisional.
+    SameSets,
+    Present,
+}
+
 /// What one seat has acknowledged to one writer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Acks {
     /// A bit for each position.
     pub records: u8,
-    pub roster: bool,
+    pub roster: Briefed,
     pub mark: bool,
 }
 
@@ -169,7 +181,7 @@ pub struct View {
 impl Hash for View {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let [old, new] = self.acks;
-        let flags = [old.roster, old.mark, new.roster, new.mark, self.awaited, self.answer.is_some()];
+        let flags = [old.mark, new.mark, self.awaited, self.answer.is_some()];
         let flags = flags.iter().fold(0, |bits, &flag| bits << 1 | u8::from(flag));
         let (seat, lives) = self.answer.map_or((0, 0), |answer| (answer.seat.0, answer.lives));
         hasher.write_u64(u64::from_le_bytes([
@@ -179,8 +191,8 @@ impl Hash for View {
             seat,
             lives,
             self.newcomer.0,
-            0,
-            0,
+            old.roster as u8,
+            new.roster as u8,
         ]));
     }
 }
@@ -274,8 +286,8 @@ pub struct Writer {
     pub roster: Stamp,
     /// The roster that commits, which stays the joint one until the final one is stored.
     pub quorum: Stamp,
-    /// The set that it has sent as the final roster.
-    pub ending_in: Option<Side>,
+    /// It has sent the final roster, which a majority has yet to store.
+    pub ending: bool,
     pub proposed: u8,
     pub committed: u8,
     pub tasks_done: u8,
@@ -299,12 +311,12 @@ pub struct State {
 
 impl State {
     /// A new log, whose first START is at position zero and under the mark.
-    pub fn new(spares: usize, budget: Budget) -> State {
+    pub fn new(&Scenario { keepers, spares, budget, .. }: &Scenario) -> State {
         let nodes = std::array::from_fn(|index| {
-            let tenure = u8::from(index < KEEPERS);
-            let roster = if index < KEEPERS { Stamp::first(1) } else { Stamp::default() };
+            let tenure = u8::from(index < keepers);
+            let roster = if index < keepers { Stamp::first(1) } else { Stamp::default() };
             // A node beyond the spares has no folder at all, and never runs.
-            let lives = u8::from(index < KEEPERS + spares);
+            let lives = u8::from(index < keepers + spares);
             let folder = Folder { tenure, lives, roster, ..Folder::default() };
             let mut node = Node {
                 folder,
@@ -325,11 +337,14 @@ impl State {
         State { nodes, writers, act: 0, budget, provisional: 0, settled: 0, history, forked: false }
     }
 
-    pub fn serve_first_writer(&mut self) {
+    /// With too few keepers to commit anything, the first writer has yet to get its START in.
+    pub fn begin_first_writer(&mut self) {
         let roster = Stamp::first(1);
-        self.writers[0] = Writer { phase: Phase::Serving, roster, quorum: roster, ..Writer::default() };
+        let phase =
+            if self.size(roster, Side::Old) < COPIES { Phase::CommittingPrefix } else { Phase::Serving };
+        self.writers[0] = Writer { phase, roster, quorum: roster, ..Writer::default() };
         for node in self.nodes.iter_mut().filter(|node| node.tenures > 0) {
-            node.views[0].acks = [Acks { records: 0, roster: true, mark: true }; 2];
+            node.views[0].acks = [Acks { records: 0, roster: Briefed::Present, mark: true }; 2];
         }
     }
 
@@ -350,6 +365,14 @@ impl State {
     pub fn distinct_nodes(&self) -> impl Iterator<Item = usize> {
         let is_first = |node: usize| node == 0 || self.nodes[node] != self.nodes[node - 1];
         (0..NODES).filter(move |&node| self.nodes[node].folder.lives != 0 && is_first(node))
+    }
+
+    pub fn size(&self, roster: Stamp, side: Side) -> usize {
+        self.nodes.iter().filter(|node| node.seat_in(roster, side) != Seat::NONE).count()
+    }
+
+    pub fn majority(&self, roster: Stamp, side: Side) -> usize {
+        self.size(roster, side) / 2 + 1
     }
 
     pub fn is_joint(&self, roster: Stamp) -> bool {

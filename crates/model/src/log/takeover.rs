@@ -1,14 +1,10 @@
 //! Takeover: when a writer has heard enough, what it recovers, and what it does with the roster.
 
 use super::state::{
-    Answer, Folder, Generation, KEEPERS, NODES, Node, POSITIONS, Phase, Record, Records, SIDES, Seat, Side,
+    Answer, COPIES, Folder, Generation, NODES, Node, POSITIONS, Phase, Record, Records, SIDES, Seat, Side,
     Stamp, State, Writer,
 };
 use super::{Action, Log, Request, Rule, Step};
-
-pub const MAJORITY: usize = KEEPERS / 2 + 1;
-/// How many seats of a set may be silent, lost or rolled back when a weak takeover relies on it.
-const FAULTY_MAX: usize = KEEPERS - MAJORITY;
 
 pub type Answers = [Option<Answer>; NODES];
 
@@ -48,13 +44,16 @@ impl Writer {
 impl Log {
     pub fn takeover_actions(&self, state: &State, generation: Generation, actions: &mut Vec<Action>) {
         for node in state.distinct_nodes() {
-            if state.nodes[node].tenures > 0 && state.nodes[node].view(generation).answer.is_none() {
+            if self.is_asked(&state.nodes[node]) && state.nodes[node].view(generation).answer.is_none() {
                 state.ask(generation, node, Request::Fence, actions);
             }
         }
-        if state.nodes.iter().filter(|node| node.view(generation).answer.is_some()).count() >= MAJORITY {
-            actions.push(Action::Write(generation, Step::StopFencing));
-        }
+        actions.push(Action::Write(generation, Step::StopFencing));
+    }
+
+    /// A node that never had the log has nothing to tell, but counts among the hosts that were heard.
+    pub fn is_asked(&self, node: &Node) -> bool {
+        node.tenures > 0 || node.folder.lives != 0 && self.scenario.keepers <= COPIES
     }
 
     /// The case in which a writer with these answers goes on, if it may and the assumption allows it.
@@ -66,10 +65,11 @@ impl Log {
         answers: &Answers,
     ) -> Option<Case> {
         let [old, new] = SIDES.map(|side| self.case_of_set(state, generation, roster, side, answers));
-        old.min(new)
+        let heard_enough = answers.iter().flatten().count() >= COPIES || !self.keeps(Rule::WeakHearsThree);
+        old.min(new).filter(|&case| case == Case::Strong || heard_enough)
     }
 
-    fn case_of_set(
+    pub fn case_of_set(
         &self,
         state: &State,
         generation: Generation,
@@ -83,15 +83,18 @@ impl Log {
         };
         let trusted =
             if self.keeps(Rule::DistrustRestarted) { Standing::Trusted } else { Standing::Restarted };
-        if !state.is_provisional(roster) && at_least(trusted) >= MAJORITY {
+        let majority = state.majority(roster, side);
+        if !state.is_provisional(roster) && at_least(trusted) >= majority {
             return Some(Case::Strong);
         }
-        let enough = at_least(Standing::Suspect) == KEEPERS || at_least(Standing::Restarted) >= MAJORITY;
+        let enough = at_least(Standing::Suspect) == state.size(roster, side).max(1)
+            || at_least(Standing::Restarted) >= majority;
         (enough && self.within_budget(state, generation, roster, side, answers)).then_some(Case::Weak)
     }
 
     /// The assumption behind weak takeovers. A keeper that was rolled back or lost stops counting once a
-    /// later life of it has a seat in a roster that isn't provisional.
+    /// later life of it has a seat in a roster that isn't provisional. Nothing is assumed of a founder,
+    /// which is a set by itself.
     fn within_budget(
         &self,
         state: &State,
@@ -108,7 +111,8 @@ impl Log {
             let counts = node.seats_in(newest) != [Seat::NONE; 2] || self.keeps(Rule::BudgetCoversOldRosters);
             seat != Seat::NONE && counts && (node.harmed_in > vouched_for || answer.is_none() && !excused)
         };
-        state.nodes.iter().zip(answers).filter(|(node, answer)| is_faulty(node, answer)).count() <= FAULTY_MAX
+        let faulty = state.nodes.iter().zip(answers).filter(|(node, answer)| is_faulty(node, answer)).count();
+        faulty < state.majority(roster, side) || state.size(roster, side) == 1
     }
 
     /// The last position of the prefix that a writer takes from what it has heard.

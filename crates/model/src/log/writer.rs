@@ -1,8 +1,7 @@
 //! A writer after its fence: sending, counting acknowledgements, committing and working through its tasks.
 
 use super::scenarios::Task;
-use super::state::{Acks, Generation, Phase, Record, SIDES, Side, Stamp, State};
-use super::takeover::MAJORITY;
+use super::state::{Acks, Briefed, COPIES, Generation, Phase, Record, SIDES, Side, Stamp, State};
 use super::{Action, Log, Payload, Rule, Step};
 
 impl State {
@@ -11,13 +10,15 @@ impl State {
         self.nodes.iter().filter(|node| has(&node.view(generation).acks[side as usize])).count()
     }
 
-    pub fn roster_is_stored(&self, generation: Generation, side: Side) -> bool {
-        self.count(generation, side, |acks| acks.roster) >= MAJORITY
+    pub fn is_briefed(&self, generation: Generation, side: Side, on: Briefed) -> bool {
+        let majority = self.majority(self.writer(generation).quorum, side);
+        self.count(generation, side, |acks| acks.roster >= on) >= majority
     }
 
-    /// Begins sending the next roster, whose seats the caller fills in.
-    pub fn next_roster(&mut self, generation: Generation) -> Stamp {
-        self.update_acks(generation, |acks| acks.roster = false);
+    /// Begins sending the next roster, whose seats the caller fills in. What was acknowledged so far
+    /// counts for `at_most`.
+    pub fn next_roster(&mut self, generation: Generation, at_most: Briefed) -> Stamp {
+        self.update_acks(generation, |acks| acks.roster = acks.roster.min(at_most));
         let writer = self.writer_mut(generation);
         writer.roster = writer.roster.next(generation);
         writer.roster
@@ -25,7 +26,7 @@ impl State {
 
     pub fn confirm_roster(&mut self, generation: Generation) {
         let provisional = self.writer(generation).roster;
-        let confirmed = self.next_roster(generation);
+        let confirmed = self.next_roster(generation, Briefed::SameSets);
         self.nodes.iter_mut().for_each(|node| node.set_seats(confirmed, node.seats_in(provisional)));
         self.writer_mut(generation).quorum = confirmed;
     }
@@ -66,7 +67,10 @@ impl Log {
     pub fn task(&self, state: &State, generation: Generation) -> Option<Task> {
         let writer = state.writer(generation);
         let task = self.scenario.tasks(generation).get(usize::from(writer.tasks_done));
-        task.copied().filter(|_| writer.phase == Phase::Serving)
+        task.copied().filter(|task| match task {
+            Task::Append | Task::Mark => writer.phase == Phase::Serving,
+            Task::Move { .. } => writer.phase >= Phase::CommittingPrefix,
+        })
     }
 
     pub fn writer_actions(&self, state: &State, generation: Generation, actions: &mut Vec<Action>) {
@@ -79,11 +83,15 @@ impl Log {
             let Some(side) = SIDES.into_iter().find(accepts) else { continue };
             let acks = node.view(generation).acks[side as usize];
             let mut offer = |payload| actions.push(Action::Send(generation, index, payload));
-            if !acks.roster {
-                offer(Payload::Roster);
+            let with_mark = self.keeps(Rule::MarkWithRoster);
+            if acks.roster != Briefed::Present || !acks.mark && with_mark {
+                offer(Payload::Brief);
             }
-            if !acks.mark && (acks.roster || !self.keeps(Rule::MarkRidesAlong)) {
+            if !acks.mark && !with_mark {
                 offer(Payload::Mark);
+            }
+            if acks.roster == Briefed::Never && self.keeps(Rule::BriefBeforeRecords) {
+                continue;
             }
             let missing = (writer.mark + 1..=last).filter(|position| acks.records >> position & 1 == 0);
             missing.map(Payload::Record).for_each(offer);
@@ -98,15 +106,23 @@ impl Log {
 
     fn can_commit_next(&self, state: &State, generation: Generation) -> bool {
         let writer = state.writer(generation);
-        let sides: &[Side] = match &writer.ending_in {
-            Some(side) if !self.keeps(Rule::BothSetsUntilFinalStored) => std::slice::from_ref(side),
-            None if !self.keeps(Rule::CommitInNewSet) => &[Side::Old],
-            None if !self.keeps(Rule::CommitInOldSet) => &[Side::New],
+        let sides: &[Side] = match writer.ending {
+            true if !self.keeps(Rule::BothSetsUntilFinalStored) => &[Side::New],
+            false if !self.keeps(Rule::CommitInNewSet) => &[Side::Old],
+            false if !self.keeps(Rule::CommitInOldSet) => &[Side::New],
             _ => &SIDES,
         };
-        let needed = if self.keeps(Rule::CommitOnThree) { MAJORITY } else { 2 };
+        let slack = usize::from(!self.keeps(Rule::CommitOnThree));
         let has_record = |acks: &Acks| acks.records >> writer.committed >> 1 & 1 == 1;
-        sides.iter().all(|&side| state.count(generation, side, has_record) >= needed)
+        let hosts = if writer.ending {
+            state.count(generation, Side::New, has_record)
+        } else {
+            state.nodes.iter().filter(|node| node.view(generation).acks.iter().any(has_record)).count()
+        };
+        let has_majority = |&side: &Side| {
+            state.count(generation, side, has_record) + slack >= state.majority(writer.quorum, side)
+        };
+        hosts + slack >= COPIES && sides.iter().all(has_majority)
     }
 
     /// Takes every step that only adds to what the writer may do next. Putting one off would show nothing new.
@@ -116,7 +132,7 @@ impl Log {
             state.commit_next(generation);
         }
         if state.writer(generation).phase == Phase::StoringRoster
-            && SIDES.iter().all(|&side| state.roster_is_stored(generation, side))
+            && SIDES.iter().all(|&side| state.is_briefed(generation, side, Briefed::Present))
             && !state.nodes.iter().any(|node| node.view(generation).awaited)
         {
             state.writer_mut(generation).phase = Phase::CommittingPrefix;

@@ -1,0 +1,168 @@
+//! The bounds within which the log is explored. A scenario says only who runs beside whom, what each
+//! sets out to do, and how many faults there may be: the order of everything is left to the checker.
+
+mod fewer;
+mod five;
+
+use fewer::*;
+use five::*;
+
+use super::Rule;
+use super::state::Generation;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Task {
+    Append,
+    /// Trims up to whatever is committed at the time.
+    Mark,
+    /// Brings in other nodes, seats keepers anew that have restarted, and lets any others go.
+    /// If another move is under way, this becomes its destination.
+    Move {
+        strangers: usize,
+        reseated: usize,
+        leavers: usize,
+    },
+}
+
+/// How often each thing may still happen. Delay, loss of messages and silence are unlimited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub restarts: u8,
+    /// Rollbacks and losses.
+    pub harms: u8,
+    /// Copies of a folder to roll back to, besides the one from when the log was created.
+    pub backups: u8,
+    pub retirements: u8,
+}
+
+/// A situation that shows a scenario to be testing what it is meant to.
+#[derive(Clone, Copy, Debug)]
+pub enum Sight {
+    Hole,
+    StartFromMark,
+    WeakTakeoverServes,
+    HarmedKeeperSeated,
+    StaleWriterServes,
+    RivalTakeovers,
+    MoveEnds,
+    MoveBeforeStart,
+    ProvisionalMove,
+    JointInherited,
+    OneSetWeak,
+    Retired,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    /// The tasks of each writer of each act. Generations rise in this order, and the first has the log already.
+    pub acts: &'static [&'static [&'static [Task]]],
+    /// The size of the first roster.
+    pub keepers: usize,
+    /// Nodes besides those.
+    pub spares: usize,
+    pub budget: Budget,
+    pub reaches: &'static [Sight],
+}
+
+impl Scenario {
+    /// Each generation, and its act.
+    pub(super) fn writers(&self) -> impl Iterator<Item = (Generation, u8)> {
+        (1..).zip((0..).zip(self.acts).flat_map(|(act, writers)| std::iter::repeat_n(act, writers.len())))
+    }
+
+    pub(super) fn tasks(&self, generation: Generation) -> &'static [Task] {
+        let mut scripts = self.acts.iter().copied().flatten();
+        scripts.nth(usize::from(generation) - 1).expect("only the scenario's writers run")
+    }
+}
+
+const REPLACE_ONE: Task = Task::Move { strangers: 1, reseated: 0, leavers: 1 };
+const REPLACE_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 2 };
+const RESEAT_ONE: Task = Task::Move { strangers: 0, reseated: 1, leavers: 0 };
+const ADD_ONE: Task = Task::Move { strangers: 1, reseated: 0, leavers: 0 };
+const ADD_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 0 };
+const NO_FAULTS: Budget = Budget { restarts: 0, harms: 0, backups: 0, retirements: 0 };
+
+/// Checked by the tests.
+pub const QUICK: &[Scenario] = &[
+    HOLES,
+    THREE_WRITERS,
+    MARKS,
+    WEAK_TAKEOVER,
+    STALE_WRITER,
+    RIVALS,
+    MOVE,
+    TRIMMED_MOVE,
+    RESEAT,
+    RESEAT_RACE,
+    INHERITED_MOVE,
+    RETIREMENT,
+    FOUNDING,
+    FOUNDING_RACE,
+    THREE_RESEAT,
+    THREE_EARLY_MOVE,
+    THREE_REDIRECT,
+    THREE_CROSSED_MOVES,
+    THREE_MOVE_RACE,
+    THREE_TO_FOUR,
+    FOUR_WEAK_MOVE,
+    THREE_MOVE_BACK,
+];
+
+/// Checked by the `deep` example.
+pub const DEEP: &[Scenario] = &[
+    HOLES_TWICE,
+    MARKS_WITH_BACKUPS,
+    WEAK_TWICE,
+    WEAK_RIVALS,
+    TAIL_MOVE,
+    WIDE_TAIL_MOVE,
+    RETIREMENT_AND_TAKEOVER,
+    RETIREMENT_WITH_BACKUPS,
+    TAIL_RESEAT_RACE,
+    TAIL_MOVE_RACE,
+    TAIL_MOVE_RACE_WITH_ROLLBACK,
+    MOVE_AND_TWO_TAKEOVERS,
+    MOVE_RACE,
+    CROSSED_MOVES,
+    MOVE_BACK,
+    THREE_RIVAL_MOVES,
+    THREE_TRIMMED_RACE,
+    THREE_JOINT_RIVALS,
+    THREE_TAIL_REDIRECT,
+];
+
+/// Each rule, with a scenario that is safe with it and unsafe without.
+pub const NEEDED: &[(Rule, Scenario)] = &[
+    (Rule::CommitOnThree, HOLES),
+    (Rule::AppendsNameTheLife, STALE_WRITER),
+    (Rule::DistrustRestarted, WEAK_TAKEOVER),
+    (Rule::StrongTakeoverKeepsLabels, WEAK_TAKEOVER),
+    (Rule::WeakRosterOnAll, WEAK_RIVALS),
+    (Rule::ProvisionalRoster, WEAK_TAKEOVER),
+    (Rule::RefusalEndsTakeover, WEAK_RIVALS),
+    (Rule::AuthorOrder, HOLES),
+    (Rule::RestampRoster, INHERITED_MOVE),
+    (Rule::RestampRecords, THREE_WRITERS),
+    (Rule::MarkWithRoster, TRIMMED_MOVE),
+    (Rule::JointRoster, MOVE),
+    (Rule::JointStoredFirst, MOVE),
+    (Rule::StrongRosterFirst, INHERITED_MOVE),
+    (Rule::WeakHearsThree, FOUNDING),
+    (Rule::JointStaysProvisional, FOUR_WEAK_MOVE),
+    (Rule::EndAfterStart, THREE_EARLY_MOVE),
+    (Rule::CommitInOldSet, MOVE),
+    (Rule::CopyTail, MOVE),
+    (Rule::LateRetirementRefused, THREE_MOVE_BACK),
+    (Rule::ForwardingPointer, RETIREMENT),
+    (Rule::BudgetCoversOldRosters, RETIREMENT),
+];
+
+/// Rules whose removal has done no harm, with a scenario that gives it the chance.
+pub const HARMLESS: &[(Rule, Scenario)] = &[
+    (Rule::BriefBeforeRecords, THREE_MOVE_RACE),
+    (Rule::CommitInNewSet, INHERITED_MOVE),
+    (Rule::BothSetsUntilFinalStored, INHERITED_MOVE),
+    (Rule::InstallOutranksRetirement, THREE_MOVE_BACK),
+];
