@@ -222,7 +222,10 @@ impl Keeper {
     pub(super) async fn dismiss(self: Rc<Self>, _: NodeId, dismiss: Dismiss) {
         match dismiss {
             Dismiss::Release(log, generation) => {
-                if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
+                // A taker whose fence was refused releases too. That must not end the leases of the
+                // earlier generation, which is still the writer and counts on them.
+                let mut logs = self.logs.borrow_mut();
+                if let Some(kept) = logs.get_mut(&log).filter(|kept| generation <= kept.duty.promised) {
                     kept.released = kept.released.max(generation);
                     kept.grant.take_if(|grant| grant.generation == generation);
                 }
