@@ -43,11 +43,13 @@ impl Holder {
                 let at_home =
                     lasting.filter(|object| view.homes(object.partition()).contains(&self.peers.me()));
                 stubborn.extend(at_home);
-                wanted.extend(stubborn.iter().map(ObjectId::partition));
                 old_patches = patches.into_iter().collect();
                 // Nobody can complete a copy of something that has been freed.
                 stubborn.sort();
-                auditor.audit(stubborn).await;
+                auditor.audit(stubborn.clone()).await;
+                // Asking for one that was just dropped would only fetch it back from a home that has yet to.
+                stubborn.retain(|&object| self.store.info(object).is_some());
+                wanted.extend(stubborn.iter().map(ObjectId::partition));
             }
             if !wanted.is_empty() && self.ask_for(&wanted).await {
                 wanted.clear();
