@@ -96,6 +96,7 @@ pub enum ClusterCommand {
 ///
 /// A command that carries a ticket takes effect at most once, and not at all if a command on the same
 /// thing has taken effect since. That is what makes it safe to repeat one whose outcome is unknown.
+/// A refusal uses the ticket up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Ticket {
     /// Random, below 2^53 so that JSON carries it exactly.

@@ -150,6 +150,13 @@ impl Meta {
         if novelty == Novelty::Superseded { Err(Refusal::Superseded) } else { Ok(true) }
     }
 
+    /// Whether an earlier copy of the command was refused.
+    pub fn has_refused(&self, ticket: u64, seen: u64) -> bool {
+        Action::Refused
+            .subject()
+            .is_some_and(|subject| self.recent.judge(ticket, seen, &subject) == Novelty::Repeat)
+    }
+
     pub fn apply(&mut self, position: Position, op: &Op) {
         match op {
             Op::Write { serial, .. } | Op::Zero { serial, .. } => {
@@ -214,6 +221,7 @@ impl Meta {
                 self.inherits = false;
                 self.root.take_if(|root| root.disk != self.disk);
             }
+            Action::Refused => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }
         self.snapshots

@@ -62,6 +62,8 @@ pub enum Action {
     Flattened,
     /// The catalog knows of the change made at this position.
     Listed(Position),
+    /// The command with this ticket was refused, so no copy of it that is still on its way may take effect.
+    Refused,
 }
 
 /// One record, decoded.
@@ -106,6 +108,7 @@ impl Action {
             Self::SetLimits(_) => Some("limits".into()),
             Self::Resize { .. } => Some("size".into()),
             Self::Delete { .. } => Some("delete".into()),
+            Self::Refused => Some("refusal".into()),
             Self::Flattened | Self::Listed(_) => None,
         }
     }

@@ -72,6 +72,16 @@ impl Disk {
             outcome =
                 Err(Refusal::InUse { node: self.gateway.peers.view().name_of(self.gateway.peers.me()) });
         }
+        // The reason for a refusal may pass, and the network may deliver the same command again.
+        let was_refused = session.head.borrow().has_refused(ticket, seen);
+        match outcome {
+            Ok(true) if was_refused => outcome = Err(Refusal::Superseded),
+            Ok(_) | Err(Refusal::Superseded | Refusal::NoSuchDisk) => {}
+            Err(_) if was_refused => {}
+            Err(_) => {
+                session.append(Op::Act { ticket, action: Box::new(Action::Refused) }, Bytes::new(), false);
+            }
+        }
         let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
         if outcome == Ok(true) {
             let position = session.append(Op::Act { ticket, action: Box::new(action) }, Bytes::new(), false);

@@ -308,8 +308,9 @@ impl Tenant {
         match self.commands.run(command.clone()).await {
             Outcome::Done => {}
             Outcome::RefusedOnRepeat(Refusal::NoSuchDisk) if deletes => {}
-            Outcome::Refused(Refusal::InUse { .. })
-            | Outcome::RefusedOnRepeat(Refusal::InUse { .. })
+            // It is superseded if a copy of it was refused while the client was still there.
+            Outcome::Refused(Refusal::InUse { .. } | Refusal::Superseded)
+            | Outcome::RefusedOnRepeat(Refusal::InUse { .. } | Refusal::Superseded)
             | Outcome::Unavailable => return false,
             refused => panic!("wrong answer: {}: {command:?} gave {refused:?}", self.name),
         }
