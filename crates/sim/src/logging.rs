@@ -27,7 +27,11 @@ impl FormatTime for VirtualTime {
 /// Prints the logs of every simulation in this process from now on. It doesn't change what a seed does.
 pub fn print_logs(level: Level) {
     // Only the first call counts, so that several tests may ask.
-    let _ = tracing_subscriber::fmt().with_max_level(level).with_timer(VirtualTime).try_init();
+    let _ = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_timer(VirtualTime)
+        .log_internal_errors(false)
+        .try_init();
 }
 
 /// Says which world this thread's logs come from.

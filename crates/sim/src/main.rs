@@ -8,6 +8,10 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use tracing::Level;
 
+/// The system's allocator took a fifth of a seed's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A seed that takes this much real time is in a loop that lets no virtual time pass.
 const SEED_TIME_MAX: Duration = Duration::from_secs(120);
 

@@ -17,6 +17,7 @@ use crate::judge::{Era, History, Reader, SECTOR, Stamp, Write, ZEROS, fill, stam
 /// The promised 25 and 30 seconds, by a clock that may be a few percent off.
 const ERROR_AFTER: Duration = Duration::from_secs(24);
 const STALL_MAX: Duration = Duration::from_secs(30);
+const DEEP_WRITES: u64 = 300;
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -91,7 +92,10 @@ impl Client {
                     self.send(self.draw()).await;
                 }
             };
-            let burst = join_all((0..=stage.random().below(stage.plan.depth)).map(lane));
+            // Seeds must stay cheap, so deep queues get rarer as the work mounts up.
+            let is_deep = stage.random().below(1 + stage.work.borrow().writes) < DEEP_WRITES;
+            let depth = if is_deep { stage.plan.depth } else { 2 };
+            let burst = join_all((0..=stage.random().below(depth)).map(lane));
             // One request that is stuck must not keep all others away from a gateway in trouble.
             let latecomer = async {
                 rt.sleep(rt.jitter(Duration::from_secs(3))).await;

@@ -81,7 +81,9 @@ impl Commands {
         // Some commands have a first attempt that is held up until after the second.
         let held_up = if self.stage.random().chance(0.3) { Some(self.ticket().await) } else { None };
         let (ticket, mut in_doubt) = (self.ticket().await, false);
-        self.stage.stir_up().await;
+        if self.stage.random().chance(0.4) {
+            self.stage.stir_up().await;
+        }
         let outcome = loop {
             match self.attempt(&command, ticket).await {
                 Some(Ok(())) => break Outcome::Done,

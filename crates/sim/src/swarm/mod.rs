@@ -76,6 +76,7 @@ async fn until_enough_work(stage: &Stage) {
             return;
         }
         assert!(stage.cluster.rt().now() < deadline, "too little work: {work:?}");
+        stage.stir.notify();
         stage.cluster.sleep(Duration::from_millis(500)).await;
     }
 }

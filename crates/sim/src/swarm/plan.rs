@@ -60,7 +60,7 @@ impl Plan {
         let reach = *random.pick(&[16, 32, 64]);
         let around = |sector: u64| sector - reach..sector + reach;
         // The longest window holds writes that take more than one record.
-        let first = 0..*random.pick(&[reach, reach, reach, 640]);
+        let first = 0..*random.pick(&[reach, reach, reach, reach, reach, 640]);
         let mut windows = vec![first, around(SLOT), around(PAGE), around(2 * PAGE)];
         windows.extend((2..2 + random.below(4)).map(|slot| around(slot * SLOT)));
         windows.sort_by_key(|window| window.start);
@@ -69,7 +69,7 @@ impl Plan {
             layout,
             area: Area(windows),
             tenants: 1 + random.below(3) as usize,
-            depth: *random.pick(&[2, 8, 16, 32]),
+            depth: *random.pick(&[4, 8, 16, 32]),
             burst_gap: millis(&[700, 1500, 4000]),
             deed_gap: millis(&[300, 1000, 2500]),
             writeback_share: *random.pick(&[0.0, 0.5, 1.0]),
