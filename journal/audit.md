@@ -29,3 +29,23 @@ is judged in 2.1 s on one core.
 **How we know that it is sound.** A toy store that uses every freedom in the promises passes on 1,000 seeds, and
 each of five flaws put into it is caught by the expected rule. The hand-written histories found one bug in the checker: an attach
 that took no time was taken for its own predecessor.
+
+**Against broken builds.** Trials of 30 s, with each flaw switched on by `KELPIE_SABOTAGE`:
+
+| Flaw | Scenario | Rules that fired |
+|---|---|---|
+| `IgnoreOverlap` | `calm` | `Saved`, `Fresh`, `Settled`, `SnapshotPoint` |
+| `StaleInodeRange` | `calm` | those four and `Foreign` |
+| `IgnoreSnapshotFloor`, `IgnoreHolds` | `calm` | `Recovery` |
+| `CheckpointOnOneCopy` | `holders`, `join` | `Recovery` |
+| `CommitOnTwo` | `keepers`, `older` | `Saved`, `Settled`, `SnapshotPoint` and others |
+| `IgnoreVersion` | `kill` (missed by `older`) | `Saved`, `Settled`, `SnapshotPoint` |
+| `IgnoreLease` | `split`, `gateway` | `Fenced`, `Saved`, `Settled` |
+| `IgnoreFence` | `gateway`, `flap`, for 60 s (missed by `bridge`, and by `one-way` and `pause` in 30 s) | `Fenced`, `Saved`, `Atomic` and others |
+
+`SkipLogSync` and `SkipStoreSync` weren't tried: only a power cut can show them.
+
+**Wrong guesses.** Two rules were too lenient at first. A gateway was expected to keep its disk only when nothing at all was
+wrong, which let pass a delete that succeeded under a client while an unrelated node restarted. And any error after 25 s
+was excused, even with no fault, so `IgnoreHolds` showed only in the closing steps. The recorder also raised one false
+alarm, by repeating a delete that had succeeded as though it were a new command.

@@ -33,7 +33,7 @@ pub enum Rule {
     Exclusive,
     /// A disk that should have been handed over wasn't, in time.
     Takeover,
-    /// An error or a hang-up with no fence, before 25 s.
+    /// An error or a hang-up with no fence: before 25 s, or with no fault at all.
     EarlyError,
     /// A request waited more than 30 s.
     Stall,

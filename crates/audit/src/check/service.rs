@@ -49,7 +49,10 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             Reply::Done(_) if request.span.start > session.superseded => report.breach(Rule::Fenced, || {
                 format!("{}, though another node had the disk by {}", describe(), seconds(session.superseded))
             }),
-            Reply::Error(_) if request.span.length() < EARLIEST_ERROR && request.span.end < fenced => {
+            Reply::Error(_)
+                if request.span.end < fenced
+                    && (request.span.length() < EARLIEST_ERROR || index.calm(request.span)) =>
+            {
                 report.breach(Rule::EarlyError, describe);
             }
             _ => {}

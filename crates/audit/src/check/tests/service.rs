@@ -62,6 +62,7 @@ fn errors_come_only_after_25_seconds_or_a_fence() {
     let (mut story, session) = attached();
     story.request(session, Op::FLUSH, span(1, 26), Reply::Error(5));
     story.passes();
+    story.clone().know_faults().breaks(Rule::EarlyError);
     story.request(session, Op::FLUSH, span(30, 54), Reply::Error(5));
     story.breaks(Rule::EarlyError);
     attempt(&story, span(40, 40), refused()).breaks(Rule::EarlyError);
