@@ -89,14 +89,9 @@ impl Catalog {
         }
     }
 
-    async fn change(
-        &self,
-        disk: DiskId,
-        change: Change,
-        deadline: Instant,
-    ) -> Result<Result<(), Refusal>, Unanswered> {
+    async fn change(&self, disk: DiskId, change: Change, deadline: Instant) -> Result<(), Unanswered> {
         match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
-            Answer::Changed(outcome) => Ok(outcome),
+            Answer::Changed => Ok(()),
             _ => Err(MISMATCH),
         }
     }
@@ -140,34 +135,39 @@ impl Catalog {
         }
     }
 
-    /// Gives a reserved disk its name, if that is free and the reservation hasn't been given up.
+    /// Gives a reserved disk its name, if that is free. `false` means that the reservation has lapsed.
     pub async fn publish(
         &self,
         disk: DiskId,
+        name: &str,
         ticket: Ticket,
         deadline: Instant,
-    ) -> Result<Result<(), Refusal>, Unanswered> {
-        self.change(disk, Change::Publish { disk, ticket: ticket.id, seen: ticket.catalog_seen }, deadline)
-            .await
+    ) -> Result<Result<bool, Refusal>, Unanswered> {
+        let change =
+            Change::Publish { disk, name: name.into(), ticket: ticket.id, seen: ticket.catalog_seen };
+        match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+            Answer::Published(outcome) => Ok(outcome),
+            _ => Err(MISMATCH),
+        }
     }
 
     /// Gives up a reservation, unless it has been published.
     pub async fn abandon(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
-        self.change(disk, Change::Abandon(disk), deadline).await.map(drop)
+        self.change(disk, Change::Abandon(disk), deadline).await
     }
 
     /// Passes on a change that the disk's log has committed.
     pub async fn update(&self, disk: DiskId, listing: Listing, deadline: Instant) -> Result<(), Unanswered> {
-        self.change(disk, Change::Update(disk, listing), deadline).await.map(drop)
+        self.change(disk, Change::Update(disk, listing), deadline).await
     }
 
     /// Sets the tombstone of a disk whose log says that nothing of it is needed.
     pub async fn bury(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
-        self.change(disk, Change::Bury(disk), deadline).await.map(drop)
+        self.change(disk, Change::Bury(disk), deadline).await
     }
 
     /// Forgets a dead clone, whose parent has lifted its hold.
     pub async fn forget(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
-        self.change(disk, Change::Forget(disk), deadline).await.map(drop)
+        self.change(disk, Change::Forget(disk), deadline).await
     }
 }

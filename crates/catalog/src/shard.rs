@@ -22,7 +22,7 @@ pub(crate) enum Query {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Change {
     Reserve(DiskSummary),
-    Publish { disk: DiskId, ticket: u64, seen: u64 },
+    Publish { disk: DiskId, name: String, ticket: u64, seen: u64 },
     Abandon(DiskId),
     Update(DiskId, Listing),
     Bury(DiskId),
@@ -35,7 +35,8 @@ pub(crate) enum Answer {
     List(Vec<DiskSummary>),
     Fate(Fate),
     Reserved(DiskId),
-    Changed(Result<(), Refusal>),
+    Published(Result<bool, Refusal>),
+    Changed,
 }
 
 /// What the catalog shows of a disk's own state, as of a position in that disk's log.
@@ -145,8 +146,8 @@ impl Shard {
                 );
                 return Answer::Reserved(disk);
             }
-            &Change::Publish { disk, ticket, seen } => {
-                return Answer::Changed(self.publish(disk, ticket, seen));
+            Change::Publish { disk, name, ticket, seen } => {
+                return Answer::Published(self.publish(*disk, name, *ticket, *seen));
             }
             Change::Abandon(disk) if phase(disk) == Some(Phase::Creating) => self.bury(*disk),
             Change::Update(disk, listing) => self.update(*disk, *listing),
@@ -154,31 +155,29 @@ impl Shard {
             Change::Forget(disk) if phase(disk) == Some(Phase::Buried) => drop(self.entries.remove(disk)),
             Change::Abandon(_) | Change::Forget(_) => {}
         }
-        Answer::Changed(Ok(()))
+        Answer::Changed
     }
 
-    fn publish(&mut self, disk: DiskId, ticket: u64, seen: u64) -> Result<(), Refusal> {
-        let entry = self.entries.get(&disk).ok_or(Refusal::Superseded)?;
-        let name = entry.summary.name.clone();
-        match (entry.phase, self.names.get(&name).map(|other| self.entries[other].ticket)) {
-            _ if entry.ticket == Some(ticket) => Ok(()),
-            (Phase::Creating, None) if self.removals.judge(ticket, seen, &name) == Novelty::Fresh => {
-                self.entries
-                    .entry(disk)
-                    .and_modify(|entry| (entry.phase, entry.ticket) = (Phase::Listed, Some(ticket)));
-                self.names.insert(name, disk);
-                Ok(())
-            }
-            (_, taken_by) => {
-                self.apply(&Change::Abandon(disk));
-                match taken_by {
-                    // An earlier try of this very command got there first.
-                    Some(Some(other)) if other == ticket => Ok(()),
-                    Some(_) => Err(Refusal::NameTaken),
-                    None => Err(Refusal::Superseded),
+    /// The outcome rests on the name, not on the reservation, which a copy of this message may have ended.
+    fn publish(&mut self, disk: DiskId, name: &str, ticket: u64, seen: u64) -> Result<bool, Refusal> {
+        let is_ours = |disk| self.entries.get(disk).is_some_and(|entry: &Entry| entry.ticket == Some(ticket));
+        let outcome = match self.names.get(name) {
+            _ if is_ours(&disk) => Ok(true),
+            // Another try of this very command got there first.
+            Some(other) if is_ours(other) => Ok(true),
+            Some(_) => Err(Refusal::NameTaken),
+            None if self.removals.judge(ticket, seen, name) != Novelty::Fresh => Err(Refusal::Superseded),
+            None => match self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Creating) {
+                Some(entry) => {
+                    (entry.phase, entry.ticket) = (Phase::Listed, Some(ticket));
+                    self.names.insert(name.into(), disk);
+                    Ok(true)
                 }
-            }
-        }
+                None => Ok(false),
+            },
+        };
+        self.apply(&Change::Abandon(disk));
+        outcome
     }
 
     fn update(&mut self, disk: DiskId, listing: Listing) {

@@ -91,8 +91,12 @@ impl Node {
             self.logs.create(disk.into(), state).await.map_err(|_| Error::Unavailable)
         };
         let Err(error) = created.await else {
-            let published = self.catalog.publish(disk, ticket, deadline).await.map_err(|_| Error::Unknown)?;
-            return Ok(published.map(|()| true)?);
+            let published = self
+                .catalog
+                .publish(disk, &draft.name, ticket, deadline)
+                .await
+                .map_err(|_| Error::Unknown)?;
+            return Ok(published?);
         };
         let _ = self.catalog.abandon(disk, deadline).await;
         match error {
