@@ -116,7 +116,9 @@ impl Canvas {
 
     fn mark(&mut self, seconds: f64, index: usize, label: &str) {
         let x = self.x(seconds);
-        self.line(&[(x, WAITS.1), (x, RATE.0)], r##"stroke="#333" stroke-dasharray="4 3""##);
+        for (bottom, top) in [WAITS, RATE] {
+            self.line(&[(x, bottom), (x, top)], r##"stroke="#333" stroke-dasharray="4 3""##);
+        }
         let mut label: String = label.chars().take(LABEL_LENGTH_MAX + 1).collect();
         if label.chars().count() > LABEL_LENGTH_MAX {
             label.pop();
