@@ -16,8 +16,9 @@ has a timerfd. Requests started 0.03 to 0.11 ms late at the median in three runs
 with more runnable threads than cores, so every report gives its own lateness: a tail no larger than that says nothing.
 
 **What it can drive.** Four threads against four copies of the NBD crate's `null` example, over loopback, 2 s each, on that same
-overloaded machine: 1,249,000 4 KiB reads a second using 1.5 cores; 266,000 writes, each with a flush, using 0.4;
-2,860 MiB/s of 1 MiB reads (of zeros) using 1.4; 780 MiB/s of 1 MiB writes using 0.4. 8,000 disks at two writes a second each took 29 MB.
+overloaded machine: 1,249,000 4 KiB reads a second using 1.5 cores; 266,000 writes, each with a flush, using 0.4.
+8,000 disks at two writes a second each took 28 MiB. With 1 MiB requests at depth 4, at a quieter moment, it wrote 7,100 MiB/s and
+read 11,000 (of zeros), using 3.8 cores; the first try, at depth 32 with a load average of 120, gave 780 and 2,860.
 
 **A wrong guess.** `scripts/compare --quick` first cut the data and the cache to an eighth but kept 3,300 I/Os a second. On the
 busy machine Kelpie served half of that, and the waits of 24 s "after the freeze" were only the backlog. The quick run now cuts
