@@ -97,6 +97,8 @@ pub struct Nemesis {
     ailing: BTreeSet<usize>,
     backups: BTreeMap<usize, DriveImage>,
     drained: Option<usize>,
+    /// Destroyed, and never to be started again.
+    gone: BTreeSet<usize>,
     /// The hosts that held data when health was last ok.
     hosts: BTreeSet<usize>,
     terminated: Vec<Process>,
@@ -115,6 +117,7 @@ impl Nemesis {
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
             drained: None,
+            gone: BTreeSet::new(),
             hosts: (0..stage.plan.layout.hosts).collect(),
             terminated: Vec::new(),
             tasks: Vec::new(),
@@ -163,15 +166,25 @@ impl Nemesis {
         let cluster = self.cluster.clone();
         cluster.world.set_conditions(Conditions::default());
         let restarter = async {
-            loop {
+            for second in 1.. {
                 cluster.sleep(Duration::from_secs(1)).await;
                 self.restart_the_dead();
+                if second % 30 == 0 && self.harmed.len() == 2 {
+                    accept_loss_if_stranded(&cluster).await;
+                }
             }
+            unreachable!("health comes first, or the time limit")
         };
         let status = kelpie_env::race(cluster.until_healthy(RECOVERY), restarter).await;
         tracing::info!("healthy in epoch {}", status.epoch);
-        let holds_data = |&index: &usize| Some(index) != self.drained;
-        self.hosts = self.nodes().filter(holds_data).map(|index| cluster.member(index).host).collect();
+        self.hosts = self.hosts_without(None);
+    }
+
+    /// The hosts that will be left to hold data.
+    fn hosts_without(&self, node: Option<usize>) -> BTreeSet<usize> {
+        let stays =
+            |index: &usize| ![self.drained, node].contains(&Some(*index)) && !self.gone.contains(index);
+        self.nodes().filter(stays).map(|index| self.cluster.member(index).host).collect()
     }
 
     fn note_health(&mut self) {
@@ -288,6 +301,11 @@ impl Nemesis {
                     if self.may_harm(index) {
                         tracing::info!("n{index} is destroyed");
                         self.destroy(index);
+                        let is_replaced = stage.plan.layout.repair_after < RECOVERY / 2;
+                        if is_replaced && self.hosts_without(Some(index)).len() >= 3 && random.chance(0.4) {
+                            tracing::info!("n{index} won't be back");
+                            self.gone.insert(index);
+                        }
                     }
                 }
             }
@@ -344,9 +362,11 @@ impl Nemesis {
             }
             FailingDrive => {
                 self.ailing.insert(index);
-                match random.chance(0.7) {
-                    true => machine.drive().fail_syncs(0.1),
-                    false => machine.drive().fail_writes(0.1),
+                match random.below(4) {
+                    0 => machine.drive().fail_writes(0.1),
+                    // What can't be read is given up as damaged.
+                    1 if self.may_harm(index) => machine.drive().fail_reads(0.1),
+                    _ => machine.drive().fail_syncs(0.1),
                 }
             }
             FullDrives => {
@@ -362,6 +382,9 @@ impl Nemesis {
 
     /// A node may have exited by itself only because of its drive.
     fn start(&mut self, index: usize) {
+        if self.gone.contains(&index) {
+            return;
+        }
         if let Some(reason) = self.cluster.member(index).exit_reason() {
             tracing::info!("n{index} had exited: {reason}");
             if self.rotten.contains(&index) && reason.contains("empty the folder") {
@@ -395,7 +418,9 @@ impl Nemesis {
     fn drain(&mut self, index: usize) {
         let host = self.cluster.member(index).host;
         let harmed = (&self.harmed | &self.rotten).len();
-        if self.drained.is_some() || self.hosts.len() < if harmed > 1 { 6 } else { 4 } {
+        let is_spare =
+            self.hosts.len() >= if harmed > 1 { 6 } else { 4 } && self.hosts_without(Some(index)).len() >= 3;
+        if self.drained.is_some() || !is_spare {
             return;
         }
         self.drained = Some(index);
@@ -421,6 +446,7 @@ impl Nemesis {
             drive.set_capacity(1 << 40);
             drive.fail_syncs(0.0);
             drive.fail_writes(0.0);
+            drive.fail_reads(0.0);
             machine.process().inspect(|process| process.resume());
         }
         self.restart_the_dead();
@@ -432,5 +458,17 @@ impl Nemesis {
                 self.start(index);
             }
         }
+    }
+}
+
+/// A log that had fewer than five keepers loses its majority with two of them, and waits for the operator.
+/// No saved write may be lost by that, so the checks stay as strict as ever.
+async fn accept_loss_if_stranded(cluster: &Cluster) {
+    let server = cluster.any_server().await;
+    if let Some(status) = server.status().await.filter(|status| !status.stranded.is_empty()) {
+        let lost = status.nodes.into_iter().filter(|node| !node.reporting).map(|node| node.name).collect();
+        let command = ClusterCommand::AcceptLoss { lost };
+        let outcome = server.call(async |node| node.administer(command).await).await;
+        tracing::info!("accepting the loss: {outcome:?}");
     }
 }

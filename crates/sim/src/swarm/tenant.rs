@@ -253,7 +253,12 @@ impl Tenant {
             Ok(Some(Err(Error::Refused(refusal)))) if !matches!(refusal, Refusal::InUse { .. }) => {
                 panic!("wrong answer: {}: attaching gave {refusal:?}", self.name)
             }
-            failure => return tracing::info!("{}: {:?}", self.name, failure.map(|it| it.map(Result::err))),
+            failure => {
+                let failure = failure.map(|it| it.map(Result::err));
+                let is_free = self.departed.as_ref().is_some_and(|(_, era, _)| stage.is_calm_since(*era));
+                assert!(!is_free, "needless error: {}: attaching gave {failure:?}", self.name);
+                return tracing::info!("{}: {failure:?}", self.name);
+            }
         };
         let size = self.disk().size;
         assert_eq!(handles[0].info().size, size, "wrong answer: the size of {}", self.name);

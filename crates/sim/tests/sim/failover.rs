@@ -1,0 +1,131 @@
+//! What guests notice when a node goes quiet.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, IoError};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mishap {
+    Dead,
+    Paused,
+    CutOff,
+    /// It can send, but hears nothing.
+    Deaf,
+}
+
+/// Node 0 has the disk, and node 1 wants it.
+pub fn take_over_from(mishap: Mishap, seed: u64) {
+    Cluster::simulate(seed, Layout::of(7), async |cluster| {
+        let old = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        write_slots(&old, 4, 1).await;
+        old.flush().await.unwrap();
+        cluster.sleep(cluster.rt().jitter(secs(2))).await;
+        let (gateway, began) = (cluster.machine(0), cluster.rt().now());
+        match mishap {
+            Mishap::Dead => gateway.kill(),
+            Mishap::Paused => cluster.server(0).process.pause(),
+            Mishap::CutOff => gateway.set_isolated(true),
+            Mishap::Deaf => {
+                (1..7).for_each(|other| cluster.world.cut_one_way(&cluster.machine(other), &gateway))
+            }
+        }
+        let new = cluster.server(1).open("disk").await.unwrap();
+        expect_slots(&new, 4, 1).await;
+        write_slots(&new, 4, 2).await;
+        new.flush().await.unwrap();
+        let took = cluster.rt().now() - began;
+        assert!(took < secs(5), "taking over from a gateway that is {mishap:?} took {took:?}");
+
+        if let Some(process) = gateway.process() {
+            process.resume();
+            cluster.world.heal();
+            let (read, write, flush) =
+                futures::join!(old.read(0, BLOCK), old.write(0, block(3)), old.flush());
+            assert_eq!([read.map(drop), write, flush], [Err(IoError::Fenced); 3], "wrong answer");
+        }
+        drop(new);
+        expect_slots(&cluster.server(2).open("disk").await.unwrap(), 4, 2).await;
+    });
+}
+
+#[test]
+fn a_disk_is_taken_over_within_five_seconds_and_the_old_gateway_is_fenced() {
+    for mishap in [Mishap::Dead, Mishap::Paused, Mishap::CutOff, Mishap::Deaf] {
+        (0..10).for_each(|seed| take_over_from(mishap, seed));
+    }
+}
+
+#[test]
+fn one_frozen_node_makes_no_request_wait_100_ms() {
+    for frozen in 1..7 {
+        Cluster::simulate(frozen as u64, Layout::of(7), async |cluster| {
+            let (rt, random) = (cluster.rt(), cluster.random());
+            // Far more than the cache holds, so that reads go to holders and write-back never rests.
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            for slot in 0..32 {
+                guest.write(slot * SLOT, block(1).repeat(64)).await.unwrap();
+            }
+            let began = rt.now();
+            let lane = async |_| {
+                let mut longest = Duration::ZERO;
+                while rt.now() - began < secs(8) {
+                    let (offset, sent) =
+                        (random.below(32) * SLOT + random.below(64) * BLOCK as u64, rt.now());
+                    match random.chance(0.7) {
+                        true => guest.write(offset, block(1)).await.unwrap(),
+                        false => assert_eq!(read_number(&guest, offset).await, 1),
+                    }
+                    longest = longest.max(rt.now() - sent);
+                    rt.sleep(rt.jitter(Duration::from_millis(10))).await;
+                }
+                longest
+            };
+            let freeze = async {
+                rt.sleep(secs(2)).await;
+                cluster.server(frozen).process.pause();
+            };
+            let (longest, ()) = futures::join!(join_all((0..8).map(lane)), freeze);
+            let longest = longest.into_iter().max().unwrap();
+            assert!(
+                longest < Duration::from_millis(100),
+                "with n{frozen} frozen, a request took {longest:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_healthy_cluster_needs_no_agreement_on_epochs() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        cluster.halt_agreement(true);
+        let change = async |node: std::rc::Rc<kelpie_node::Node>| {
+            node.administer(ClusterCommand::ScrubRate { rate: Some(1) }).await
+        };
+        assert!(cluster.server(0).call(change).await.unwrap().is_err(), "agreement goes on");
+
+        let began = cluster.rt().now();
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 8, 1).await;
+        snapshot(&cluster, "disk", "s").await;
+        expect_slots(&cluster.server(1).open("disk").await.unwrap(), 8, 1).await;
+        expect_slots(&open(&cluster, "disk@s").await, 8, 1).await;
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
+        assert!(cluster.rt().now() - began < secs(1));
+    });
+}
+
+#[test]
+fn a_shutdown_saves_cached_writes_and_hands_the_disk_over_at_once() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        cluster.machine(0).set_extra_latency(Duration::from_millis(20));
+        write_slots(&guest, 50, 1).await;
+        assert_eq!(cluster.server(0).shut_down().await, Some(Ok(())));
+        let began = cluster.rt().now();
+        expect_slots(&cluster.server(1).open("disk").await.unwrap(), 50, 1).await;
+        assert!(cluster.rt().now() - began < secs(1));
+    });
+}

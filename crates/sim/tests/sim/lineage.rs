@@ -1,0 +1,114 @@
+//! Deleting in any order never harms a relative, and leaves nothing behind.
+
+use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const DELETE: DiskCommand = DiskCommand::Delete { with_snapshots: true };
+
+async fn clone(cluster: &Cluster, name: &str, parent: &str) {
+    execute(cluster, name, DiskCommand::Clone { parent: parent.into(), snapshot: "s".into(), cache: None })
+        .await;
+}
+
+fn take_any(cluster: &Cluster, left: &mut Vec<u64>) -> u64 {
+    left.swap_remove(cluster.random().below(left.len() as u64) as usize)
+}
+
+#[test]
+fn a_thousand_clones_of_one_snapshot() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        write_slots(&create(&cluster, "base", CacheMode::Writethrough, 0).await, 2, 5000).await;
+        snapshot(&cluster, "base", "s").await;
+        let mut left: Vec<u64> = (1..=1000).collect();
+        for &number in &left {
+            clone(&cluster, &format!("c{number}"), "base").await;
+            write_slots(&open(&cluster, &format!("c{number}")).await, 1, number).await;
+        }
+        while !left.is_empty() {
+            if left.len() == 700 {
+                execute(&cluster, "base", DELETE).await;
+            }
+            if left.len().is_multiple_of(250) {
+                cluster.sleep(QUIET).await;
+                cluster.start(0);
+                cluster.until_healthy(RECOVERY).await;
+            }
+            let number = take_any(&cluster, &mut left);
+            let guest = open(&cluster, &format!("c{number}")).await;
+            assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT).await), (number, 5000));
+            drop(guest);
+            execute(&cluster, &format!("c{number}"), DELETE).await;
+        }
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+#[test]
+fn a_thousand_snapshots_of_one_disk() {
+    // Write `n` goes to place `n % PLACES`, so neighbours share all blocks but one.
+    const PLACES: u64 = 5;
+    let offset = |place: u64| place / 2 * SLOT + place % 2 * BLOCK as u64;
+    Cluster::simulate(2, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let mut left: Vec<u64> = (1..=1000).collect();
+        for &number in &left {
+            guest.write(offset(number % PLACES), block(number)).await.unwrap();
+            snapshot(&cluster, "disk", &format!("s{number}")).await;
+        }
+        let check = async |guest, newest: u64| {
+            for number in (1..=newest).rev().take(PLACES as usize) {
+                assert_eq!(read_number(&guest, offset(number % PLACES)).await, number);
+            }
+        };
+        while !left.is_empty() {
+            let number = take_any(&cluster, &mut left);
+            check(open(&cluster, &format!("disk@s{number}")).await, number).await;
+            execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: format!("s{number}") }).await;
+        }
+        drop(guest);
+        check(cluster.server(1).open("disk").await.unwrap(), 1000).await;
+        execute(&cluster, "disk", DELETE).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+/// Each generation writes a block of its own, and overwrites the first.
+pub fn clones_fifty_deep() {
+    let offset = |depth: u64| depth % 3 * SLOT + depth * BLOCK as u64;
+    Cluster::simulate(3, Layout::of(5), async |cluster| {
+        drop(create(&cluster, "d0", CacheMode::Writethrough, 0).await);
+        for depth in 1..=50 {
+            let (name, parent) = (format!("d{depth}"), format!("d{}", depth - 1));
+            snapshot(&cluster, &parent, "s").await;
+            clone(&cluster, &name, &parent).await;
+            let guest = open(&cluster, &name).await;
+            guest.write(0, block(depth)).await.unwrap();
+            guest.write(offset(depth), block(depth)).await.unwrap();
+        }
+        let mut left: Vec<u64> = (0..=50).collect();
+        while let Some(&deepest) = left.iter().max() {
+            // Through a node that has just started, so that nothing comes from a cache.
+            cluster.start(0);
+            cluster.until_healthy(RECOVERY).await;
+            let guest = cluster.server(0).open(&format!("d{deepest}")).await.unwrap();
+            assert_eq!(read_number(&guest, 0).await, deepest, "wrong answer");
+            for depth in 1..=50 {
+                let expected = if depth <= deepest { depth } else { 0 };
+                assert_eq!(read_number(&guest, offset(depth)).await, expected, "wrong answer");
+            }
+            drop(guest);
+            for _ in 0..left.len().min(4) {
+                execute(&cluster, &format!("d{}", take_any(&cluster, &mut left)), DELETE).await;
+            }
+            cluster.sleep(QUIET).await;
+        }
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+#[test]
+fn clones_fifty_deep_outlive_their_ancestors() {
+    clones_fifty_deep();
+}

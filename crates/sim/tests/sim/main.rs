@@ -1,0 +1,11 @@
+//! Whole clusters in the fake world: scripted scenarios, and a sample of seeds. Times are virtual.
+
+mod failover;
+mod lineage;
+mod recovery;
+mod regressions;
+mod rig;
+#[cfg(feature = "sabotage")]
+mod sabotage;
+mod seeds;
+mod snapshots;

@@ -1,0 +1,163 @@
+//! Getting back to three copies, and carrying on when that can't be done.
+
+use std::time::Duration;
+
+use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health};
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+#[test]
+fn a_short_restart_copies_about_what_was_written_meanwhile() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        for slot in 0..40 {
+            guest.write(slot * SLOT, block(1).repeat(128)).await.unwrap();
+        }
+        cluster.sleep(QUIET).await;
+        cluster.machine(4).kill();
+        write_slots(&guest, 40, 2).await;
+        cluster.sleep(2 * QUIET).await;
+        cluster.start(4);
+        let status = cluster.until_healthy(RECOVERY).await;
+        let (node, written) = (&status.nodes[4], 40 * BLOCK as u64);
+        assert!(node.used_bytes > 20 * written && (1..=written).contains(&node.bytes_copied), "{node:?}");
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+/// Destroys each pair of a write's keepers or holders as soon as it is safe there, for good.
+fn destroy_any_two(after_checkpoint: bool) {
+    for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        Cluster::simulate(1, Layout { repair_after: secs(5), ..Layout::of(7) }, async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+            let (keepers, _) = locate(&cluster, "disk").await;
+            write_slots(&guest, 8, 1).await;
+            guest.flush().await.unwrap();
+            if after_checkpoint {
+                cluster.sleep(QUIET).await;
+            }
+            cluster.start(0);
+            cluster.destroy(keepers[first]);
+            cluster.destroy(keepers[second]);
+            expect_slots(&open(&cluster, "disk").await, 8, 1).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
+}
+
+#[test]
+fn a_flushed_write_survives_any_two_nodes_and_the_rest_reach_ok() {
+    destroy_any_two(false);
+    destroy_any_two(true);
+}
+
+#[test]
+fn accepting_the_loss_of_three_of_five_brings_the_disks_back() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 1, 1).await;
+        cluster.sleep(QUIET).await;
+        drop(guest);
+        // The fullest two survive, which leaves a copy of the block, its inode page and the root.
+        let mut nodes = cluster.until_healthy(RECOVERY).await.nodes;
+        nodes.sort_by_key(|node| node.objects);
+        let lost: Vec<_> = nodes[..3].iter().map(|node| cluster.index_of(&node.name)).collect();
+        lost.iter().for_each(|&index| cluster.destroy(index));
+        cluster.sleep(secs(10)).await;
+        let status = cluster.any_server().await.status().await.unwrap();
+        assert!(status.health == Health::Unavailable && status.stranded.len() == 17, "{status:?}");
+
+        let lost = lost.iter().map(|&index| cluster.member(index).name.clone()).collect();
+        // Nothing can commit on two hosts, and no node can join until the loss is accepted.
+        cluster.start(cluster.add(5));
+        administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+        cluster.until_healthy(RECOVERY).await;
+        let guest = open(&cluster, "disk").await;
+        expect_slots(&guest, 1, 1).await;
+        write_slots(&guest, 4, 2).await;
+        cluster.sleep(QUIET).await;
+        drop(guest);
+        expect_three_copies(&cluster, "disk").await;
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+pub fn blackout(after_checkpoint: bool) {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        // So that no more than the writes themselves is at stake.
+        cluster.sleep(secs(60)).await;
+        write_slots(&guest, 100, 1).await;
+        if after_checkpoint {
+            cluster.sleep(Duration::from_millis(2100)).await;
+        }
+        (0..5).for_each(|index| cluster.machine(index).power_cut());
+        (0..5).for_each(|index| cluster.start(index));
+        expect_slots(&open(&cluster, "disk").await, 100, 1).await;
+    });
+}
+
+#[test]
+fn a_cluster_comes_back_from_a_power_cut_with_every_saved_write() {
+    blackout(false);
+    blackout(true);
+}
+
+/// Writes through `gateway` in such a way that only the first three keepers get the records.
+async fn write_to_three(cluster: &Cluster, guest: &Guest, gateway: usize, keepers: &[usize]) {
+    keepers[3..]
+        .iter()
+        .for_each(|&other| cluster.world.cut(&cluster.machine(gateway), &cluster.machine(other)));
+    write_slots(guest, 20, 1).await;
+    cluster.world.heal();
+}
+
+/// The one that forgot and the two that never knew are a majority, and the quickest to answer.
+pub fn keeper_rolled_back() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        cluster.sleep(QUIET).await;
+        let backup = cluster.machine(2).drive().copy();
+        write_to_three(&cluster, &guest, 0, &[0, 1, 2, 3, 4]).await;
+        cluster.machine(2).kill();
+        cluster.machine(2).drive().restore(&backup, true);
+        (0..2).for_each(|index| cluster.machine(index).set_extra_latency(Duration::from_millis(200)));
+        cluster.start(0);
+        cluster.start(2);
+        expect_slots(&cluster.server(3).open("disk").await.unwrap(), 20, 1).await;
+    });
+}
+
+#[test]
+fn a_keeper_that_was_rolled_back_unawares_is_not_trusted() {
+    keeper_rolled_back();
+}
+
+/// One keeper of a record is moved away while the record can't be copied, and the other two are destroyed.
+pub fn two_lost_during_a_move() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let (keepers, _) = locate(&cluster, "disk").await;
+        let gateway = (0..7).find(|index| !keepers.contains(index)).unwrap();
+        write_to_three(&cluster, &cluster.server(gateway).open("disk").await.unwrap(), gateway, &keepers)
+            .await;
+        // Control messages don't queue, so all of the move but the copying can go ahead.
+        cluster.machine(gateway).set_bandwidth(Some(1000));
+        let node = cluster.member(keepers[0]).name.clone();
+        administer(&cluster, ClusterCommand::Drain { node, on: true }).await;
+        cluster.sleep(secs(1)).await;
+        cluster.machine(gateway).kill();
+        cluster.machine(gateway).set_bandwidth(None);
+        keepers[1..3].iter().for_each(|&index| cluster.destroy(index));
+        cluster.start(gateway);
+        expect_slots(&open(&cluster, "disk").await, 20, 1).await;
+    });
+}
+
+#[test]
+fn a_move_keeps_three_copies_of_the_tail() {
+    two_lost_during_a_move();
+}

@@ -1,0 +1,83 @@
+//! One script for each bug that a seed found. `journal/simulator.md` tells their stories.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_fake::Conditions;
+use kelpie_front::{CacheMode, Control, DiskCommand, Error, Refusal};
+use kelpie_node::Node;
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+#[test]
+fn the_loser_of_a_race_for_a_disk_does_not_end_the_winners_lease() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        for _ in 0..20 {
+            cluster.sleep(secs(6)).await;
+            let racers = join_all((0..4).map(async |index| cluster.server(index).open("disk").await)).await;
+            assert_eq!(racers.iter().flatten().count(), 1);
+            cluster.sleep(secs(3)).await;
+            let late = cluster.server(4).open("disk").await.err();
+            assert!(matches!(late, Some(Error::Refused(Refusal::InUse { .. }))), "{late:?}");
+        }
+    });
+}
+
+#[test]
+fn a_late_copy_of_a_refused_delete_does_nothing() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let server = cluster.server(1);
+        let ticket = server.call(async |node| node.ticket("disk").await).await.unwrap().unwrap();
+        let delete = async move |node: Rc<Node>| {
+            node.execute("disk", DiskCommand::Delete { with_snapshots: true }, ticket).await
+        };
+        assert_eq!(server.call(delete).await, Some(Err(Refusal::InUse { node: "n0".into() }.into())));
+        drop(guest);
+        assert_eq!(server.call(delete).await, Some(Err(Refusal::Superseded.into())));
+        expect_slots(&open(&cluster, "disk").await, 1, 0).await;
+    });
+}
+
+#[test]
+fn write_back_that_lands_after_its_object_was_freed_is_cleared_away() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 20, 1).await;
+        cluster.sleep(QUIET).await;
+        write_slots(&guest, 20, 2).await;
+        // The checkpoint starts two seconds after the last write.
+        cluster.sleep(Duration::from_millis(1990)).await;
+        cluster.machine(0).set_extra_latency(secs(15));
+        cluster.sleep(Duration::from_millis(20)).await;
+        cluster.machine(0).set_extra_latency(Duration::ZERO);
+        let landed = cluster.rt().now() + secs(16);
+        cluster.start(0);
+        cluster.server(1).open("disk").await.unwrap().zero(0, SIZE).await.unwrap();
+        cluster.rt().sleep_until(landed).await;
+        assert!(!cluster.server(1).status().await.unwrap().problems.is_empty(), "nothing landed late");
+        cluster.until_healthy(secs(30)).await;
+    });
+}
+
+#[test]
+fn every_try_of_a_create_that_happened_says_so() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let latency = Duration::ZERO..=Duration::from_millis(20);
+        cluster.world.set_conditions(Conditions { latency, duplication: 1.0, ..Conditions::default() });
+        for name in (0..20).map(|number| Rc::<str>::from(format!("disk{number}"))) {
+            let asked = name.clone();
+            let ticket =
+                cluster.server(0).call(async move |node| node.ticket(&asked).await).await.unwrap().unwrap();
+            let create = async move |node: Rc<Node>| {
+                node.execute(&name, DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }, ticket)
+                    .await
+            };
+            let tries = (0..5).map(async |index| cluster.server(index).call(create.clone()).await);
+            assert_eq!(join_all(tries).await, vec![Some(Ok(())); 5]);
+        }
+    });
+}

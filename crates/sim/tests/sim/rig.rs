@@ -1,0 +1,80 @@
+//! What the scripts have in common.
+
+use std::time::Duration;
+
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
+use kelpie_sim::{Cluster, Guest};
+
+pub const BLOCK: usize = 4096;
+pub const SLOT: u64 = 4 << 20;
+pub const SIZE: u64 = 1 << 30;
+/// Long enough after the last write for a checkpoint to have been made.
+pub const QUIET: Duration = secs(4);
+pub const RECOVERY: Duration = secs(120);
+
+pub const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub fn block(number: u64) -> Vec<u8> {
+    number.to_le_bytes().repeat(BLOCK / 8)
+}
+
+pub async fn read_number(guest: &Guest, offset: u64) -> u64 {
+    let bytes = guest.read(offset, BLOCK).await.expect("unreadable");
+    let number = u64::from_le_bytes(bytes.as_chunks().0[0]);
+    assert!(bytes == block(number), "wrong answer: garbage at {offset}");
+    number
+}
+
+/// Writes `number` to the first block of each of the first `slots` slots.
+pub async fn write_slots(guest: &Guest, slots: u64, number: u64) {
+    for slot in 0..slots {
+        guest.write(slot * SLOT, block(number)).await.unwrap();
+    }
+}
+
+pub async fn expect_slots(guest: &Guest, slots: u64, number: u64) {
+    for slot in 0..slots {
+        assert_eq!(read_number(guest, slot * SLOT).await, number, "wrong answer in slot {slot}");
+    }
+}
+
+/// Through any node.
+pub async fn execute(cluster: &Cluster, disk: &str, command: DiskCommand) {
+    let outcome = cluster.any_server().await.execute(disk, command.clone()).await;
+    assert_eq!(outcome, Ok(()), "{disk}: {command:?}");
+}
+
+pub async fn administer(cluster: &Cluster, command: ClusterCommand) {
+    let outcome = cluster.any_server().await.call(async |node| node.administer(command).await).await;
+    assert_eq!(outcome, Some(Ok(())));
+}
+
+/// Creates a disk and attaches it through the node `gateway`.
+pub async fn create(cluster: &Cluster, disk: &str, cache: CacheMode, gateway: usize) -> Guest {
+    execute(cluster, disk, DiskCommand::Create { size: SIZE, cache }).await;
+    cluster.server(gateway).open(disk).await.unwrap()
+}
+
+pub async fn snapshot(cluster: &Cluster, disk: &str, name: &str) {
+    execute(cluster, disk, DiskCommand::CreateSnapshot { snapshot: name.into() }).await;
+}
+
+pub async fn open(cluster: &Cluster, export: &str) -> Guest {
+    cluster.any_server().await.open(export).await.expect("unreadable")
+}
+
+/// The nodes that keep the disk's log, and those that hold its first slot.
+pub async fn locate(cluster: &Cluster, disk: &'static str) -> (Vec<usize>, Vec<usize>) {
+    let found = cluster.any_server().await.call(async |node| node.locate(disk, 0).await).await;
+    let found = found.unwrap().unwrap();
+    let indices = |names: &[String]| names.iter().map(|name| cluster.index_of(name)).collect();
+    (indices(&found.log_keepers), indices(&found.holders))
+}
+
+pub async fn expect_three_copies(cluster: &Cluster, disk: &'static str) {
+    let report = cluster.any_server().await.call(async |node| node.check_disk(disk, false).await).await;
+    let report = report.unwrap().unwrap();
+    assert!(report.objects > 0 && report.degraded + report.lost == 0, "missing copies: {report:?}");
+}

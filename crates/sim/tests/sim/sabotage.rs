@@ -1,0 +1,114 @@
+//! Each rule is broken on purpose, and the checks must notice. A check that can't fail proves nothing.
+
+use std::panic::{UnwindSafe, catch_unwind};
+
+use kelpie_env::sabotage::{self, Rule};
+use kelpie_sim::run_seed;
+
+use crate::failover::{Mishap, take_over_from};
+use crate::snapshots::{Look, first_failure, second_failure};
+use crate::{lineage, recovery};
+
+const WRONG: &str = "wrong answer";
+const UNREADABLE: &str = "unreadable";
+const MISSING: &str = "missing copies";
+/// The rarest of these rules is caught by about one seed in twenty.
+const SEEDS: u64 = 400;
+
+fn complaint(rule: Rule, scenario: impl FnOnce() + UnwindSafe) -> String {
+    sabotage::set(&[rule]);
+    let panic = catch_unwind(scenario).err();
+    sabotage::set(&[]);
+    panic.and_then(|panic| panic.downcast::<String>().ok()).map_or_else(String::new, |message| *message)
+}
+
+/// The scenario passes as a test of its own when no rule is broken.
+#[track_caller]
+fn script_catches(rule: Rule, expected: &str, scenario: impl FnOnce() + UnwindSafe) {
+    let complaint = complaint(rule, scenario);
+    assert!(complaint.contains(expected), "{rule:?} gave {complaint:?}");
+}
+
+#[track_caller]
+fn a_seed_catches(rule: Rule, expected: &str) {
+    let seed = (0..SEEDS).find(|&seed| complaint(rule, || _ = run_seed(seed)).contains(expected));
+    run_seed(seed.unwrap_or_else(|| panic!("no seed caught {rule:?}")));
+}
+
+#[test]
+fn commit_on_two() {
+    a_seed_catches(Rule::CommitOnTwo, WRONG);
+}
+
+#[test]
+fn skip_log_sync() {
+    script_catches(Rule::SkipLogSync, UNREADABLE, || recovery::blackout(false));
+}
+
+#[test]
+fn skip_store_sync() {
+    script_catches(Rule::SkipStoreSync, UNREADABLE, || recovery::blackout(true));
+}
+
+#[test]
+fn ignore_version() {
+    script_catches(Rule::IgnoreVersion, WRONG, || second_failure(Look::BeforeTheKill));
+    script_catches(Rule::IgnoreVersion, WRONG, || second_failure(Look::AfterTheKill));
+    a_seed_catches(Rule::IgnoreVersion, WRONG);
+}
+
+#[test]
+fn trust_restarted_keeper() {
+    script_catches(Rule::TrustRestartedKeeper, WRONG, recovery::keeper_rolled_back);
+}
+
+#[test]
+fn ignore_fence() {
+    a_seed_catches(Rule::IgnoreFence, WRONG);
+}
+
+#[test]
+fn ignore_lease() {
+    script_catches(Rule::IgnoreLease, WRONG, || take_over_from(Mishap::Paused, 1));
+}
+
+#[test]
+fn ignore_author_order() {
+    a_seed_catches(Rule::IgnoreAuthorOrder, WRONG);
+}
+
+#[test]
+fn move_without_tail() {
+    script_catches(Rule::MoveWithoutTail, WRONG, recovery::two_lost_during_a_move);
+}
+
+#[test]
+fn checkpoint_on_one_copy() {
+    a_seed_catches(Rule::CheckpointOnOneCopy, MISSING);
+}
+
+#[test]
+fn drop_surplus_unconfirmed() {
+    a_seed_catches(Rule::DropSurplusUnconfirmed, MISSING);
+}
+
+#[test]
+fn ignore_snapshot_floor() {
+    a_seed_catches(Rule::IgnoreSnapshotFloor, UNREADABLE);
+}
+
+#[test]
+fn ignore_holds() {
+    script_catches(Rule::IgnoreHolds, UNREADABLE, lineage::clones_fifty_deep);
+}
+
+#[test]
+fn stale_inode_range() {
+    script_catches(Rule::StaleInodeRange, WRONG, first_failure);
+    a_seed_catches(Rule::StaleInodeRange, WRONG);
+}
+
+#[test]
+fn ignore_overlap() {
+    a_seed_catches(Rule::IgnoreOverlap, WRONG);
+}

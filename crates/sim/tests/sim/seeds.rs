@@ -1,0 +1,18 @@
+//! A sample of seeds. `kelpie-sim --seeds` runs thousands.
+
+use kelpie_sim::run_seed;
+
+#[test]
+fn a_seed_replays_exactly() {
+    let runs: Vec<_> = (0..4).map(run_seed).collect();
+    // On another thread, with other addresses and other thread-local state.
+    let replays: Vec<_> = std::thread::spawn(|| (0..4).map(run_seed).collect()).join().unwrap();
+    assert_eq!(runs, replays);
+    assert_ne!(runs[0].trace, runs[1].trace);
+}
+
+#[test]
+fn seeds_keep_the_promises_and_probe_fenced_handles() {
+    let probes: u64 = (4..24).map(|seed| run_seed(seed).work.fenced_probes).sum();
+    assert!(probes > 0);
+}
