@@ -2,11 +2,11 @@
 
 `docs/log.md` and `docs/objects.md` were first written by reasoning alone, and nobody had checked holes,
 takeover, moves and rolled-back keepers together. `crates/model` does, with stateright. It checks the
-documents, not the code.
+documents, not the code. The log's model and document were later brought in line with `crates/log`, by reading it.
 
 ```
-cargo test -p kelpie-model                            # 64 s on 10 threads, 460 CPU-seconds, 160 MB
-cargo run --release -p kelpie-model --example deep    # about 8 minutes on 10 threads of a busy machine
+cargo test -p kelpie-model                            # the log's half: 81 s on 5 busy cores, 213 CPU-seconds
+cargo run --release -p kelpie-model --example deep    # the scenarios that are too big for the tests
 cargo run --release -p kelpie-model --example deep -- weak_takeover ProvisionalRoster    # a short trace
 ```
 
@@ -27,24 +27,44 @@ corrected in the documents. The names are the switches that bring them back.
 | Fetches skipped damaged blocks | They are at covered positions, so they were never repaired. | `FetchRepairsDamage` |
 | A surplus copy could grow after the homes were asked | Dropping it leaves a write on two hosts. | `DropRechecksCopy` |
 
-In all, the tests turn 36 switches off, one at a time, and require a counterexample for each.
+In all, the tests turn 39 switches off, one at a time, and require a counterexample for each.
+
+## Where the log's code went its own way
+
+The code begins moves before START, changes a move's destination instead of ending it in the old set, sends
+rosters apart from records, has sets of one, three and four, and lets one set of a joint roster pass strongly while
+the other passes weakly. The model now does all that, and finds it safe, given three rules that the code already
+had: a joint roster stays provisional (`JointStaysProvisional`), a move ends only after START (`EndAfterStart`),
+and even a strong takeover waits for its roster to be stored (`StrongRosterFirst`). The last used to be harmless.
+Without it, a writer can now turn back from an inherited move while the final roster is still the highest
+that the new set knows.
+
+Reading the code for this turned up two faults, both fixed. Neither was reproduced on the code itself.
+
+- **A founder that came back with its first folder could empty the catalog.** It was a whole set by itself, so it
+  took over weakly on its own word, and its restamped roster outranked the real one. Beginning a move before START
+  then let it install itself over the real keepers. A weak takeover must now hear three hosts, which costs
+  nothing, since it can't commit with fewer. The model loses a record without that (`founding`, `WeakHearsThree`).
+- **A keeper could retire on the strength of rosters that weren't synced yet**, because only fences waited for the
+  drive. That question now waits too. This one is only reasoned: the model's keepers sync at once.
 
 ## Rules that safety didn't need
 
 Each was removed alone, in the scenarios named.
 
-- Waiting for a strong takeover's roster to be stored before sending records, since it rides along with them
-  (`inherited_move`, `move_race`).
+- Briefing a seat before sending it records (`three_move_race`).
 - Needing the new set for commits before the final roster is sent, since the copying step waits for those
-  records anyway (the same two). **Removing both this and the last is unsafe**, and a test shows it.
-- Needing both sets between sending the final roster and its being stored (the same two).
+  records anyway (`inherited_move`).
+- Needing both sets between sending the final roster and its being stored (the same).
 - Leaving a copy alone in Retain when it is behind a pin: it only keeps too much (`one_copy`).
 
 ## Wrong guesses
 
 - I expected that Install had to leave a stamp to outrank late retirements. It does no harm to leave it out
-  (`move_back`): a keeper that has acknowledged anything also has the later roster, and refusing a lower one is
+  (`three_move_back`): a keeper that has acknowledged anything also has the later roster, and refusing a lower one is
   enough. The stamp only saves a newcomer from being wiped before the joint roster reaches it.
+  The code does need it, by reasoning: it may count a late answer to a brief from before the keeper left.
+- `three_tail_redirect` was required to show a weak takeover and can't: one rollback leaves two of three trusted.
 - My first switch for the assumption found nothing, because it made the takeover hear the newcomer. That is
   where the advice to ask the present placement comes from.
 - Putting faults off until the next fence hid the harm of `AppendsNameTheLife`. With that rule off, rollbacks
@@ -54,40 +74,55 @@ Each was removed alone, in the scenarios named.
 
 ## Bounds
 
-Five keepers, up to two newcomers, up to three writers, and then every takeover that a fourth could make.
-`crates/model/src/log/mod.rs` gives the reductions, and `scenarios.rs` in each model the exact bounds. Below, `/`
+Five keepers unless the name says otherwise, a few newcomers, up to three writers, and then every takeover that a fourth could make.
+`crates/model/src/log/mod.rs` gives the reductions, and `scenarios` in each model the exact bounds. Below, `/`
 parts writers that run one after another and `+` those that run together; *a* is an append, *m* a mark, *r* a
-re-seating, a digit a move of that many keepers, and a dash a takeover alone. A harm is a rollback or a loss.
+re-seating, a digit a move of that many keepers, *g* and *G* growing by one and by two, and a dash a takeover
+alone. A harm is a rollback or a loss.
 
 | Log scenario | Writers | Restarts, harms | States |
 |---|---|---|---|
 | holes | aa / - | 1, 1 | 870,074 |
 | three_writers | a / - / - | 0, 1 | 126,235 |
-| marks | ama / - | 1, 1 | 140,978 |
+| marks | ama / - | 1, 1 | 2,882,878 |
 | weak_takeover | a / - | 3, 2 | 152,882 |
 | stale_writer | a + - | 2, 1 | 234,532 |
 | rivals | - / - + - | 1, 1 | 3,184,949 |
-| move | a2a | 0, 1 | 2,978,884 |
-| trimmed_move | am2 | 0, 1 | 7,814 |
-| reseat | ar / - | 2, 1 | 2,661,295 |
-| reseat_race | r + - | 2, 1 | 1,174,364 |
-| move_race | 1 + - | 1, 1 | 8,664,610 |
-| inherited_move | 1 / a | 0, 0 | 199,186 |
-| crossed_moves | 1 / 1 | 0, 0 | 2,308,283 |
-| retirement | 1a | 0, 2 | 20,799 |
-| move_back | 11a | 0, 1 | 617,672 |
+| move | a2a | 0, 1 | 4,031,837 |
+| trimmed_move | am2 | 0, 1 | 8,155 |
+| reseat | ar / - | 2, 1 | 3,167,551 |
+| reseat_race | r + - | 2, 1 | 1,383,660 |
+| inherited_move | 1 / a | 0, 0 | 184,133 |
+| retirement | 1a | 0, 2 | 31,857 |
+| founding (one keeper) | Ga / G | 1, 1 | 416,957 |
+| founding_race (one keeper) | G + G | 0, 0 | 198,817 |
+| three_reseat | a / r | 2, 1 | 37,423 |
+| three_early_move | a / 2 | 0, 1 | 59,741 |
+| three_redirect | 2a1 | 0, 1 | 1,285,957 |
+| three_crossed_moves | 2 / 1 | 0, 0 | 305,590 |
+| three_move_race | 1 + - | 1, 1 | 198,390 |
+| three_to_four | ag / - | 1, 1 | 177,528 |
+| four_weak_move | a / g | 0, 2 | 476,359 |
+| three_move_back | 11a | 0, 1 | 213,184 |
 | *Deep, run once:* holes_twice | aa / a | 1, 1 | 17,261,963 |
 | marks_with_backups | am / m | 2, 2 | 12,902,388 |
 | weak_twice | a / - / - | 2, 1 | 27,795,182 |
-| weak_rivals | - / - + - | 2, 1 | 28,520,293 |
-| tail_move | a1 / - | 1, 1 | 24,930,301 |
-| wide_tail_move | a2 / - | 0, 1 | 17,183,873 |
-| retirement_and_takeover | 1 / a | 1, 1 | 14,798,525 |
-| retirement_with_backups | a1a | 0, 2 | 9,567,162 |
+| tail_move | a1 / - | 1, 1 | 34,847,782 |
+| wide_tail_move | a2 / - | 0, 1 | 19,401,040 |
+| retirement_and_takeover | 1 / a | 1, 1 | 18,360,523 |
+| retirement_with_backups | a1a | 0, 2 | 16,285,964 |
+| move_and_two_takeovers | 1 / - / - | 0, 1 | 4,090,380 |
+| move_race | 1 + - | 1, 1 | 10,993,560 |
+| crossed_moves | 1 / 1 | 0, 0 | 7,631,319 |
+| move_back | 11a | 0, 1 | 4,358,224 |
+| three_rival_moves | 1 + 1 | 0, 1 | 5,986,919 |
+| three_trimmed_race | 1am + - | 1, 1 | 10,136,888 |
+| three_joint_rivals | 1 / - + - | 1, 1 | 13,881,792 |
+| three_tail_redirect | a1 / 1 | 0, 1 | 5,791,005 |
+| *Run only before the model followed the code:* weak_rivals | - / - + - | 2, 1 | 28,520,293 |
 | tail_reseat_race | ar + - | 1, 1 | 91,990,454 |
 | tail_move_race | 1a + - | 0, 0 | 39,918,627 |
 | tail_move_race_with_rollback | 1a + - | 0, 1 | 50,194,306 |
-| move_and_two_takeovers | 1 / - / - | 0, 1 | 2,241,184 |
 
 One object of two blocks, on up to four holders.
 
@@ -109,14 +144,17 @@ One object of two blocks, on up to four holders.
 
 ## Not covered
 
-- No one scenario has everything: concurrent writers never meet marks or retirement. These were stopped
+- No one scenario has everything: concurrent writers meet marks and retirement only with three keepers. These were stopped
   unfinished after 30 s, with nothing found: `a / a` and `a + a` with three restarts and two harms, and
   `1 / - / -` with one of each. So were five holders over three epochs (10 s), and all logs of four with a crash
-  and a fetch (15 s).
+  and a fetch (15 s), and, after 120 s, `three_rival_moves` with a restart and `three_tail_redirect` with a backup.
+- A founder is rolled back only in a cluster of three, and only while no other writer runs. Otherwise the three
+  hosts heard may all be ignorant of the later roster, as the document says.
 - A rollback goes to the log's creation, except in the scenarios with backups, where one goes to any moment.
   A life is never resumed, as it would be from a copy of a machine's memory.
-- Leases, liveness, sets of fewer than five, keepers that share a host, damaged records on a keeper, and
-  the fetching of record bodies after a fence. What the documents say of those is only reasoned.
+- Leases, liveness, salvage, answers that arrive after their seat has left and come back, keepers that share a host,
+  damaged records on a keeper, and the fetching of record bodies after a fence.
+  What the documents say of those is only reasoned.
 - Inode pages, clones and holds, several objects at once, digests, and when a node doubts a partition. Recovery
   is shown to be possible from every state, not to happen.
 - The reductions are argued, not proved, and stateright tells states apart by 64-bit hashes.

@@ -141,5 +141,5 @@ pub const THREE_TAIL_REDIRECT: Scenario = Scenario {
     keepers: 3,
     spares: 2,
     budget: Budget { harms: 1, ..NO_FAULTS },
-    reaches: &[JointInherited, ProvisionalMove, MoveEnds],
+    reaches: &[JointInherited, MoveBeforeStart, MoveEnds],
 };
