@@ -76,7 +76,11 @@ impl Attachment {
             return false;
         }
         for step in lost.into_iter().rev() {
-            new.append(step.op.clone(), step.body.clone(), acknowledged(step.position));
+            // Some of these were never answered, so none may be shown before it commits.
+            let position = new.append(step.op.clone(), step.body.clone(), false);
+            if acknowledged(step.position) {
+                new.last_acknowledged.set(position);
+            }
         }
         true
     }
