@@ -6,6 +6,7 @@ mod nemesis;
 mod plan;
 mod stage;
 mod tenant;
+mod timing;
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -7,24 +7,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Signal, Task};
+use kelpie_env::Task;
 use kelpie_fake::{Conditions, DriveImage, Process};
 use kelpie_front::{ClusterCommand, Control};
 
 use super::RECOVERY;
 use super::stage::Stage;
+use super::timing::{after, ambush, churn, victim};
 use crate::Cluster;
 use crate::judge::NEVER;
 
 const NODES_MAX: usize = 11;
-const AMBUSH_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill,
     Restart,
-    /// Kills a node in the middle of a command.
-    Ambush,
+    /// One brief fault after another, each in the middle of something.
+    Churn,
     Terminate,
     PowerCut,
     Blackout,
@@ -57,7 +57,7 @@ impl Fault {
         [
             Kill,
             Restart,
-            Ambush,
+            Churn,
             Terminate,
             PowerCut,
             Blackout,
@@ -137,7 +137,7 @@ impl Nemesis {
         cluster.sleep(random.duration(&(Duration::ZERO..=Duration::from_secs(4)))).await;
         for _ in 0..plan.episodes {
             stage.calm_since.set(NEVER);
-            for nth in 0..=random.below(3) {
+            for nth in 0..=random.below(4) {
                 self.back_up();
                 self.strike(*random.pick(&plan.faults), nth == 0).await;
                 stage.dally(Duration::from_secs(6)).await;
@@ -204,13 +204,8 @@ impl Nemesis {
         self.cluster.random().below(self.cluster.size() as u64) as usize
     }
 
-    /// Gateways are the most interesting victims.
-    fn victim(&self) -> usize {
-        if self.cluster.random().chance(0.4) { self.stage.last_node.get() } else { self.any_node() }
-    }
-
     fn some_nodes(&self, share: f64) -> Vec<usize> {
-        let victim = self.victim();
+        let victim = victim(&self.stage);
         self.nodes().filter(|&index| index == victim || self.cluster.random().chance(share)).collect()
     }
 
@@ -231,31 +226,23 @@ impl Nemesis {
         allowed
     }
 
-    async fn after(&self, event: &Signal) {
-        self.stage.stir.notify();
-        let _ = self.cluster.rt().timeout(AMBUSH_WAIT, event.notified()).await;
-    }
-
     async fn strike(&mut self, fault: Fault, is_first: bool) {
         use Fault::*;
         let (stage, cluster) = (self.stage.clone(), self.cluster.clone());
         let (world, random) = (&cluster.world, cluster.random());
         match fault {
-            Ambush => {
-                self.after(&stage.commanded).await;
-                stage.dally(Duration::from_millis(30)).await;
-            }
-            Destroy | Blackout if random.chance(0.6) => self.after(&stage.saved).await,
-            Destroy => {}
-            _ => stage.stir_up().await,
+            // Without delay, since health may have been ok this very instant.
+            Destroy if random.chance(0.4) => {}
+            Destroy | Blackout if random.chance(0.7) => after(&stage, &stage.saved).await,
+            _ => ambush(&stage).await,
         }
-        let index = if fault == Ambush && random.chance(0.5) { stage.last_node.get() } else { self.victim() };
+        let index = victim(&stage);
         let machine = cluster.machine(index);
         let is_allowed = match fault {
             OlderVolume => is_first || self.unaware,
             _ if !self.unaware => true,
             Restart | Blackout | Destroy | OlderCopy | Rot => true,
-            Kill | Ambush | Terminate | Pause | Isolate => self.may_harm(index),
+            Kill | Terminate | Pause | Isolate => self.may_harm(index),
             _ => false,
         };
         if !is_allowed {
@@ -264,7 +251,8 @@ impl Nemesis {
         tracing::info!("{fault:?}, n{index}");
         stage.work.borrow_mut().faults += 1;
         match fault {
-            Kill | Ambush => machine.kill(),
+            Kill => machine.kill(),
+            Churn => self.tasks.push(cluster.rt().task(churn(stage))),
             Restart => self.start(index),
             Terminate => {
                 if let Some(server) = cluster.try_server(index) {

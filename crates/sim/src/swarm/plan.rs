@@ -37,11 +37,11 @@ pub struct Plan {
     pub drift_max: u64,
 }
 
-/// About half of `all`, each up to three times.
-fn some_of<T: Copy>(random: &Random, all: &[T]) -> Vec<T> {
+/// Leaves each item out with the chance `rarity`, and has the rest up to three times.
+fn some_of<T: Copy>(random: &Random, all: &[T], rarity: f64) -> Vec<T> {
     let mut chosen = vec![*random.pick(all)];
-    for &item in all {
-        chosen.extend(std::iter::repeat_n(item, *random.pick(&[0, 0, 0, 1, 1, 3])));
+    for &item in all.iter().filter(|_| !random.chance(rarity)) {
+        chosen.extend(std::iter::repeat_n(item, *random.pick(&[1, 1, 3])));
     }
     chosen
 }
@@ -64,6 +64,7 @@ impl Plan {
         let mut windows = vec![first, around(SLOT), around(PAGE), around(2 * PAGE)];
         windows.extend((2..2 + random.below(4)).map(|slot| around(slot * SLOT)));
         windows.sort_by_key(|window| window.start);
+        let rarity = *random.pick(&[0.5, 0.75, 0.9]);
         let millis = |choices: &[u64]| Duration::from_millis(*random.pick(choices));
         Self {
             layout,
@@ -74,8 +75,8 @@ impl Plan {
             deed_gap: millis(&[300, 1000, 2500]),
             writeback_share: *random.pick(&[0.0, 0.5, 1.0]),
             flush_share: *random.pick(&[0.01, 0.1, 0.2]),
-            deeds: [&Deed::USUAL[..], &some_of(&random, &Deed::ALL)].concat(),
-            faults: some_of(&random, &Fault::ALL),
+            deeds: [&Deed::USUAL[..], &some_of(&random, &Deed::ALL, 0.5)].concat(),
+            faults: some_of(&random, &Fault::ALL, rarity),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),
             drift_max: *random.pick(&[0, 100, 30_000]),

@@ -36,7 +36,7 @@ pub struct Stage {
     pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
     /// Something is about to happen, so clients should be busy.
     pub stir: Signal,
-    /// A write has just been saved, or a command has just been sent, through the node in `last_node`.
+    /// A write has just been saved, or a command or an attachment begun, through the node in `last_node`.
     pub saved: Signal,
     pub commanded: Signal,
     pub last_node: Cell<usize>,

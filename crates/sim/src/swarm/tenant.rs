@@ -240,6 +240,8 @@ impl Tenant {
             self.leave();
         }
         tracing::info!("{name}: attaching through n{}", server.index);
+        stage.last_node.set(server.index);
+        stage.commanded.notify();
         let connections = 1 + stage.random().below(2);
         let opening = server.call(async move |node| {
             let mut handles = Vec::new();
