@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::Error;
+use crate::{CacheMode, Error};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
@@ -44,6 +44,10 @@ pub struct Extent {
 /// Any number of requests may be under way. Each ends within about 25 s, and may be dropped early.
 pub trait Volume: 'static {
     fn info(&self) -> VolumeInfo;
+    /// Whether an answered write is saved already. The default promises nothing.
+    fn cache(&self) -> CacheMode {
+        CacheMode::Writeback
+    }
     /// The parts add up to `length`.
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError>;
     /// `data` is kept until write-back, so it should not be a slice of a much larger buffer.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Instant;
 use kelpie_front::{
-    Error, Extent, Histogram, IoError, REQUEST_SIZE_MAX, Refusal, Traffic, Volume, VolumeInfo,
+    CacheMode, Error, Extent, Histogram, IoError, REQUEST_SIZE_MAX, Refusal, Traffic, Volume, VolumeInfo,
 };
 use kelpie_inode::Snapshot;
 use kelpie_types::{BLOCK_SIZE, DiskId};
@@ -141,6 +141,10 @@ impl Volume for Handle {
             Target::Live(client) => VolumeInfo { size: client.size(), read_only: false },
             Target::Snapshot { snapshot, .. } => VolumeInfo { size: snapshot.size, read_only: true },
         }
+    }
+
+    fn cache(&self) -> CacheMode {
+        self.client().map_or(CacheMode::Writethrough, |client| client.cache)
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

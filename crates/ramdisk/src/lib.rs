@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_front::{Error, Exports, Extent, IoError, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo};
+use kelpie_front::{
+    CacheMode, Error, Exports, Extent, IoError, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+};
 use tokio::sync::watch;
 
 const BLOCK: u64 = 4096;
@@ -67,6 +69,7 @@ impl Exports for RamDisks {
 pub struct RamDisk {
     size: Cell<u64>,
     read_only: bool,
+    writeback: Cell<bool>,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
@@ -79,6 +82,11 @@ pub struct RamDisk {
 impl RamDisk {
     pub fn resize(&self, size: u64) {
         self.size.set(size);
+    }
+
+    /// Only what it says of itself changes: it never loses a write.
+    pub fn claim_writeback(&self) {
+        self.writeback.set(true);
     }
 
     /// Requests that start in `offsets` wait, until another call leaves them out. A flush starts at 0.
@@ -182,6 +190,10 @@ impl Drop for RamVolume {
 impl Volume for RamVolume {
     fn info(&self) -> VolumeInfo {
         self.0.info()
+    }
+
+    fn cache(&self) -> CacheMode {
+        if self.0.writeback.get() { CacheMode::Writeback } else { CacheMode::Writethrough }
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

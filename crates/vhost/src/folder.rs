@@ -14,12 +14,15 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use kelpie_front::{Exports, check_name};
 use rustix::fs::inotify;
 use tokio::io::Interest;
 use tokio::sync::oneshot;
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
+
+use crate::Stop;
 
 const SUFFIX: &str = ".sock";
 /// No disk's name starts with a dot.
@@ -65,13 +68,29 @@ impl Folder {
         Ok(Self { path: path.to_owned(), changes: watch().map_err(failed)?, _lock: lock })
     }
 
-    /// Runs inside a `LocalSet` until it is dropped, which hangs up on every guest.
-    pub async fn serve<E: Exports>(self, exports: Rc<E>) -> io::Result<()> {
-        let changes = crate::watch(self.changes.into())?;
+    /// Runs inside a `LocalSet`. After `stop` it saves every guest's writes, hangs up and returns.
+    /// Dropping it hangs up at once, which to a guest is the same as a crash.
+    pub async fn serve<E: Exports>(self, exports: Rc<E>, stop: impl Future) -> io::Result<()> {
+        let (running, stopping) = oneshot::channel();
+        let mut tasks = JoinSet::new();
+        tokio::select! {
+            failed = self.follow(exports, &mut tasks, stopping.shared()) => return failed,
+            _ = stop => drop(running),
+        }
+        tasks.join_all().await;
+        Ok(())
+    }
+
+    async fn follow<E: Exports>(
+        &self,
+        exports: Rc<E>,
+        tasks: &mut JoinSet<()>,
+        stop: Stop,
+    ) -> io::Result<()> {
+        let changes = crate::watch(self.changes.try_clone()?.into())?;
         let mut inodes = Inodes::new();
         // Dropping a sender retires its socket.
         let mut served = BTreeMap::<u64, oneshot::Sender<()>>::new();
-        let mut tasks = JoinSet::new();
         loop {
             let (path, known) = (self.path.clone(), inodes.clone());
             let scan = spawn_blocking(move || Scan::of(&path, &known)).await?;
@@ -82,7 +101,10 @@ impl Folder {
                 let (keep, retired) = oneshot::channel();
                 served.insert(inodes[&export], keep);
                 let (exports, listener) = (exports.clone(), tokio::net::UnixListener::from_std(listener)?);
-                tasks.spawn_local(async move { crate::serve(exports, &export, listener, retired).await });
+                let stop = stop.clone();
+                tasks.spawn_local(
+                    async move { crate::serve(exports, &export, listener, retired, stop).await },
+                );
             }
             while tasks.try_join_next().is_some() {}
 

@@ -12,6 +12,8 @@
 //! | `answering`           | an intent, and the same used index | run again               |
 //! | moving the used index | an intent, and another used index  | forgotten               |
 //! | `answered`            | no number                          | forgotten               |
+//!
+//! After the last queue's record comes one more word, the mark that `unsaved` keeps.
 
 use std::fs::File;
 use std::io;
@@ -28,7 +30,7 @@ use crate::{Hangup, memory};
 const INTENT: u64 = 1 << 32;
 
 fn size_for(shape: &VhostUserInflight) -> u64 {
-    u64::from(shape.num_queues) * (1 + u64::from(shape.queue_size)) * 8
+    (u64::from(shape.num_queues) * (1 + u64::from(shape.queue_size)) + 1) * 8
 }
 
 pub fn create(shape: &VhostUserInflight) -> io::Result<(VhostUserInflight, File)> {
@@ -51,12 +53,32 @@ impl Records {
         Ok(Self { region: Rc::new(memory::map(file, shape.mmap_offset, shape.mmap_size)?), shape })
     }
 
+    pub fn mark(&self) -> Mark {
+        Mark(self.region.clone())
+    }
+
     pub fn of_queue(&self, index: usize, size: u16) -> Result<Record, Hangup> {
         if index >= self.shape.num_queues.into() || size > self.shape.queue_size {
             return Err(Hangup::Protocol("a ring doesn't fit the in-flight records"));
         }
         let start = index * (1 + usize::from(self.shape.queue_size));
         Ok(Record { region: self.region.clone(), start, size, last_number: 0 })
+    }
+}
+
+pub struct Mark(Rc<MmapRegion>);
+
+impl Mark {
+    pub fn is_set(&self) -> bool {
+        self.word().load(Acquire) != 0
+    }
+
+    pub fn set(&self, on: bool) {
+        self.word().store(on.into(), Release);
+    }
+
+    fn word(&self) -> &AtomicU64 {
+        self.0.get_atomic_ref(self.0.size() - 8).expect("the region's size was checked")
     }
 }
 

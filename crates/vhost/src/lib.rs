@@ -2,7 +2,8 @@
 //!
 //! `folder` gives each wanted disk a socket. For each QEMU, a thread (`control`) decodes the set-up
 //! messages and hands them to a task (`session`), which takes requests from the `ring`s and runs them.
-//! `inflight` lets a restarted node pick up exactly the requests that its last life left unanswered.
+//! `inflight` lets a restarted node pick up exactly the requests that its last life left unanswered,
+//! and `unsaved` tells it whether that life may have lost writes that it did answer.
 
 mod attachment;
 mod chain;
@@ -14,22 +15,27 @@ mod memory;
 mod request;
 mod ring;
 mod session;
+mod unsaved;
 
 use std::fs::File;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{Fuse, FusedFuture};
+use futures::future::{Fuse, FusedFuture, Shared};
 use kelpie_front::Exports;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::UnixListener;
+use tokio::sync::oneshot;
 use tracing::{debug, warn};
 
 pub use folder::{Folder, FolderError, socket_path};
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
+
+/// Resolves when the node is stopping.
+type Stop = Shared<oneshot::Receiver<()>>;
 
 /// Why a session ended early.
 #[derive(Debug, thiserror::Error)]
@@ -46,9 +52,13 @@ enum Hangup {
 
 /// Serves one export to one QEMU at a time. After `retired` it accepts no more, and returns when the
 /// last has left.
-///
-/// Dropping the future hangs up at once. A QEMU that reconnects loses no request by that.
-pub async fn serve<E: Exports>(exports: Rc<E>, export: &str, listener: UnixListener, retired: impl Future) {
+async fn serve<E: Exports>(
+    exports: Rc<E>,
+    export: &str,
+    listener: UnixListener,
+    retired: impl Future,
+    stop: Stop,
+) {
     let mut retired = std::pin::pin!(retired);
     let mut current = std::pin::pin!(Fuse::terminated());
     loop {
@@ -57,7 +67,7 @@ pub async fn serve<E: Exports>(exports: Rc<E>, export: &str, listener: UnixListe
             () = &mut current => {}
             accepted = listener.accept() => match accepted {
                 Ok((stream, _)) if current.is_terminated() => {
-                    current.set(session::run(exports.clone(), export, stream).map(|end| report(export, end)).fuse());
+                    current.set(session::run(exports.clone(), export, stream, stop.clone()).map(|end| report(export, end)).fuse());
                 }
                 Ok(_) => warn!(export, "refused a second vhost-user client"),
                 Err(error) => {

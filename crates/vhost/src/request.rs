@@ -12,6 +12,7 @@ use crate::Hangup;
 use crate::chain::{Chain, Malformed};
 use crate::config::ZERO_RANGES_MAX;
 use crate::memory::Memory;
+use crate::unsaved::Unsaved;
 
 /// Longer reads and writes go a piece at a time, so the guest can't choose how much memory they take.
 pub const PIECE_SIZE_MAX: u64 = 1 << 20;
@@ -37,6 +38,7 @@ pub struct Request<V> {
     /// Borrowed only between waits, since QEMU may change it at any time.
     pub memory: Rc<RefCell<Memory>>,
     pub export: Rc<str>,
+    pub unsaved: Rc<Unsaved>,
     /// For a guest that doesn't know about flushing.
     pub fua: bool,
 }
@@ -85,10 +87,11 @@ impl<V: Volume> Request<V> {
                 {
                     let data = readable.read_vec(&self.memory.borrow(), length)?;
                     volume.write(offset, data.into(), self.fua).await?;
+                    self.unsaved.note_change(volume, self.fua);
                 }
             }
             VIRTIO_BLK_T_IN | VIRTIO_BLK_T_OUT => return Err(Malformed::BadLength.into()),
-            VIRTIO_BLK_T_FLUSH => volume.flush().await?,
+            VIRTIO_BLK_T_FLUSH => self.unsaved.flush(volume).await?,
             VIRTIO_BLK_T_GET_ID => {
                 let mut id = self.export.as_bytes().to_vec();
                 id.resize(writable.length().min(VIRTIO_BLK_ID_BYTES.into()) as usize, 0);
@@ -109,6 +112,7 @@ impl<V: Volume> Request<V> {
                     zeroings.map(|(offset, length)| volume.zero(offset, length, self.fua)),
                 )
                 .await?;
+                self.unsaved.note_change(volume, self.fua);
             }
             _ => return Err(Failure::Unsupported),
         }

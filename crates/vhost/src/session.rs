@@ -7,13 +7,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::future::LocalBoxFuture;
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{Exports, Volume};
 use rustix::net::SendFlags;
 use tokio::net::UnixStream;
 use tokio::time::{Interval, MissedTickBehavior, interval};
-use tracing::warn;
+use tracing::{error, warn};
 use vhost::vhost_user::message::{BackendReq, VhostUserVirtioFeatures};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
@@ -27,7 +28,8 @@ use crate::inflight::Records;
 use crate::memory::Memory;
 use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::ring::Ring;
-use crate::{Hangup, yield_turn};
+use crate::unsaved::Unsaved;
+use crate::{Hangup, Stop, yield_turn};
 
 /// A guest's requests wait in its own memory once those under way cost this much.
 const COST_MAX: u64 = 8 << 20;
@@ -35,7 +37,7 @@ const COST_MAX: u64 = 8 << 20;
 const COST_PER_TURN: u64 = 1 << 20;
 /// Covers the longest chain, and so allows some 400 small requests at once.
 const COST_PER_REQUEST: u64 = 16 << 10;
-const SIZE_CHECK_PERIOD: Duration = Duration::from_secs(1);
+const CHORE_PERIOD: Duration = Duration::from_secs(1);
 
 struct Finished {
     ring: usize,
@@ -59,15 +61,25 @@ struct Session<E: Exports> {
     size: u64,
     /// Unset after a reconnection, when QEMU's idea of the size may be old.
     size_told: Option<u64>,
-    size_check: Interval,
+    chores: Interval,
+    unsaved: Rc<Unsaved>,
+    saving: Fuse<LocalBoxFuture<'static, ()>>,
     notices: Option<OwnedFd>,
 }
 
-pub async fn run<E: Exports>(exports: Rc<E>, export: &str, stream: UnixStream) -> Result<(), Hangup> {
-    let info = exports.describe(export).await?;
+pub async fn run<E: Exports>(
+    exports: Rc<E>,
+    export: &str,
+    stream: UnixStream,
+    stop: Stop,
+) -> Result<(), Hangup> {
+    let info = tokio::select! {
+        info = exports.describe(export) => info?,
+        _ = stop.clone() => return Ok(()),
+    };
     let mut control = Control::start(stream.into_std()?, info.read_only)?;
-    let mut size_check = interval(SIZE_CHECK_PERIOD);
-    size_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut chores = interval(CHORE_PERIOD);
+    chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut session = Session {
         exports,
         export: export.into(),
@@ -81,14 +93,28 @@ pub async fn run<E: Exports>(exports: Rc<E>, export: &str, stream: UnixStream) -
         cost: 0,
         size: info.size,
         size_told: None,
-        size_check,
+        chores,
+        unsaved: Rc::default(),
+        saving: Fuse::terminated(),
         notices: None,
     };
-    while let Some((command, reply)) = session.serve_until(|_, cx| control.messages.poll_recv(cx)).await? {
-        // If the thread has gone, the next message says so.
-        let _ = reply.send(session.obey(command).await?);
-    }
-    Ok(())
+    let serving = async {
+        while let Some((command, reply)) = session.serve_until(|_, cx| control.messages.poll_recv(cx)).await?
+        {
+            // If the thread has gone, the next message says so.
+            let _ = reply.send(session.obey(command).await?);
+        }
+        Ok(())
+    };
+    let end = tokio::select! {
+        end = serving => end,
+        _ = stop => Ok(()),
+    };
+    // Whatever is still unanswered is left to the next session.
+    session.running.clear();
+    session.saving = Fuse::terminated();
+    session.save().await;
+    end
 }
 
 impl<E: Exports> Session<E> {
@@ -105,9 +131,14 @@ impl<E: Exports> Session<E> {
     }
 
     fn turn(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
-        while self.size_check.poll_tick(cx).is_ready() {
+        while self.chores.poll_tick(cx).is_ready() {
             self.announce_size();
+            // So that a guest that has gone quiet without a flush can outlive the node.
+            if self.unsaved.any() && self.saving.is_terminated() {
+                self.saving = self.save().fuse();
+            }
         }
+        let _ = self.saving.poll_unpin(cx);
         if !self.attachment.poll_settled(cx) {
             return Ok(());
         }
@@ -122,6 +153,28 @@ impl<E: Exports> Session<E> {
             yield_turn(cx);
         }
         Ok(())
+    }
+
+    /// Flushes, if the guest has unsaved writes. On failure they simply stay marked.
+    fn save(&self) -> LocalBoxFuture<'static, ()> {
+        let (unsaved, volume) = (self.unsaved.clone(), self.attachment.volume().cloned());
+        Box::pin(async move {
+            if let Some(volume) = volume.filter(|_| unsaved.any()) {
+                let _ = unsaved.flush(&*volume).await;
+            }
+        })
+    }
+
+    fn attach(&mut self) {
+        if self.unsaved.inherited() {
+            error!(
+                export = &*self.export,
+                "a guest's unflushed writes may have been lost, so its requests will fail until it reboots"
+            );
+            self.attachment = Attachment::Refused;
+        } else {
+            self.attachment.open(&self.exports, &self.export);
+        }
     }
 
     /// Returns whether it took all that there were.
@@ -152,6 +205,7 @@ impl<E: Exports> Session<E> {
             volume: self.attachment.volume().cloned(),
             memory: self.memory.clone(),
             export: self.export.clone(),
+            unsaved: self.unsaved.clone(),
             fua: !self.agreed(VIRTIO_BLK_F_FLUSH),
         };
         self.running
@@ -182,7 +236,9 @@ impl<E: Exports> Session<E> {
             }
             Command::MemoryTable(table) => self.memory.borrow_mut().set_table(table)?,
             Command::Log(log, file) => self.memory.borrow_mut().set_log(log, file)?,
-            Command::Inflight(shape, file) => self.records = Some(Records::map(shape, file)?),
+            Command::Inflight(shape, file) => {
+                self.unsaved.keep_in(self.records.insert(Records::map(shape, file)?).mark());
+            }
             Command::Notices(socket) => self.notices = Some(socket),
             Command::GetSize => return Ok(*self.size_told.insert(self.size)),
             Command::Ring(index, command) => return self.obey_for_ring(index, command).await,
@@ -223,7 +279,7 @@ impl<E: Exports> Session<E> {
                     ring.start(&self.memory.borrow(), event_index, record.transpose()?)?;
                 }
                 if first {
-                    self.attachment.open(&self.exports, &self.export);
+                    self.attach();
                 }
             }
             RingCommand::Stop => return self.stop_ring(index).await.map(u64::from),
@@ -240,12 +296,13 @@ impl<E: Exports> Session<E> {
         // Stopping while pages are being logged is a migration's last step. The destination can't start
         // before this is answered, so there are never two writers. If it fails, the rings start again here.
         if self.memory.borrow().logging && !self.rings.iter().any(Ring::is_started) {
-            let attachment = std::mem::replace(&mut self.attachment, Attachment::Detached);
-            if let Some(volume) = attachment.volume()
-                && let Err(error) = volume.flush().await
+            self.saving = Fuse::terminated();
+            if let Some(volume) = self.attachment.volume()
+                && let Err(error) = self.unsaved.flush(&**volume).await
             {
                 warn!(export = &*self.export, %error, "cannot save a migrating guest's writes; keeping its disk");
-                self.attachment = attachment;
+            } else {
+                self.attachment = Attachment::Detached;
             }
         }
         Ok(base)

@@ -31,7 +31,7 @@ type Windows = (Instant, (u64, u64), (u64, u64));
 pub(crate) struct Client {
     pub(super) disk: Rc<Disk>,
     pub(super) attachment: Rc<Attachment>,
-    pub(super) cache: CacheMode,
+    pub cache: CacheMode,
     size: Cell<u64>,
 }
 

@@ -6,7 +6,7 @@ use std::io::IsTerminal;
 use std::net::TcpListener;
 use std::pin::pin;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join, try_join_all, try_maybe_done};
 use kelpie_env::{Env, Rt};
 use kelpie_node::{Config, Node};
 use kelpie_os::{DataFolder, HeartbeatSocket, PeerListener, PeerNetwork};
@@ -67,10 +67,12 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 
     rt.spawn(calls.serve(node.clone()));
     let nbd = kelpie_nbd::Server::new(node.clone(), nbd_options);
+    let (keep_guests, dismissal) = tokio::sync::oneshot::channel::<()>();
+    let mut guests =
+        pin!(try_maybe_done(try_join_all(vhost.map(|folder| folder.serve(node.clone(), dismissal)))));
     let serving = async {
         let clients = try_join_all(nbd_listeners.into_iter().map(|listener| nbd.serve(listener)));
-        let guests = try_join_all(vhost.map(|folder| folder.serve(node.clone())));
-        try_join(clients, guests).await.doing("serve disks")?;
+        try_join(clients, &mut guests).await.doing("serve disks")?;
         std::future::pending().await
     };
     tracing::info!(api = %settings.api, "serving");
@@ -81,13 +83,14 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     };
 
     tracing::info!("stopping");
-    nbd.stop().await;
+    drop(keep_guests);
+    let ((), dismissed) = tokio::join!(nbd.stop(), guests);
     let saved = node.shutdown().await.map_err(Error::failed);
     drop(api);
     if retiring {
         stop.await;
     }
-    saved
+    saved.and(dismissed.doing("dismiss the guests"))
 }
 
 fn config(settings: &Settings) -> Config {

@@ -121,6 +121,11 @@ impl Driver {
         .await;
     }
 
+    /// As when the guest reboots: QEMU forgets the records that it kept for the back end.
+    pub fn reset(&mut self) {
+        (self.frontend, self.inflight) = (None, None);
+    }
+
     pub async fn stop_ring(&self) -> u32 {
         self.control(|frontend| frontend.get_vring_base(0)).await
     }

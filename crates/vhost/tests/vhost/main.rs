@@ -15,6 +15,7 @@ use std::time::Duration;
 use kelpie_ramdisk::{RamDisk, RamDisks};
 use kelpie_vhost::{Folder, socket_path};
 use tempfile::TempDir;
+use tokio::sync::Notify;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 
 const MIB: u64 = 1 << 20;
@@ -25,13 +26,24 @@ struct Node {
     disks: Rc<RamDisks>,
     folder: TempDir,
     task: JoinHandle<std::io::Result<()>>,
+    stop: Rc<Notify>,
 }
 
 impl Node {
     fn start(disks: &Rc<RamDisks>) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let task = spawn_local(Folder::open(folder.path()).unwrap().serve(disks.clone()));
-        Self { disks: disks.clone(), folder, task }
+        let stop = Rc::new(Notify::new());
+        let task = Self::serve(Folder::open(folder.path()).unwrap(), disks.clone(), stop.clone());
+        Self { disks: disks.clone(), folder, task, stop }
+    }
+
+    fn serve(folder: Folder, disks: Rc<RamDisks>, stop: Rc<Notify>) -> JoinHandle<std::io::Result<()>> {
+        spawn_local(async move { folder.serve(disks, stop.notified()).await })
+    }
+
+    async fn stop(&mut self) {
+        self.stop.notify_one();
+        (&mut self.task).await.unwrap().unwrap();
     }
 
     async fn socket(&self, export: &str) -> PathBuf {
@@ -59,7 +71,7 @@ impl Node {
             folder.is_some()
         })
         .await;
-        self.task = spawn_local(folder.unwrap().serve(self.disks.clone()));
+        self.task = Self::serve(folder.unwrap(), self.disks.clone(), self.stop.clone());
         until(|| fs::metadata(socket).unwrap().ino() != fs::metadata(&old).unwrap().ino()).await;
         fs::remove_file(old).unwrap();
     }
