@@ -83,6 +83,7 @@ impl Manifest {
         let address =
             |index: usize, role: usize| format!("127.0.0.1:{}", usize::from(base_port) + 3 * index + role);
         let join: Vec<_> = (0..nodes.min(SEEDS_MAX)).map(|index| address(index, 0)).collect();
+        let vhost = up.vhost || old_flag("--vhost-dir").is_some();
         let entry = |index| {
             let name = format!("n{index}");
             let (data, log) = (dir.join(&name), dir.join(format!("{name}.log")));
@@ -94,6 +95,7 @@ impl Manifest {
                 ("--listen", Some(peer.clone())),
                 ("--api", Some(api.clone())),
                 ("--nbd", Some(nbd.clone())),
+                ("--vhost-dir", vhost.then(|| dir.join(format!("{name}.vhost")).display().to_string())),
                 ("--join", Some(join.join(","))),
                 ("--host", Some(name.clone())),
                 ("--cache-size", up.cache_size.clone().or_else(|| old_flag("--cache-size"))),

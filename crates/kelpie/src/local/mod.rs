@@ -40,6 +40,9 @@ pub struct Up {
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
+    /// Also serve vhost-user-blk: each node watches the folder NAME.vhost beside its data
+    #[arg(long)]
+    vhost: bool,
     /// Passed on to each node
     #[arg(long, value_name = "SIZE", value_parser = as_typed::<Size>)]
     cache_size: Option<String>,
