@@ -6,6 +6,7 @@ BUILD_PACKAGES=(build-essential perl)
 TEST_PACKAGES=(
     qemu-utils qemu-system-x86 libnbd-bin fio e2fsprogs # real clients and guests
     iproute2 nftables util-linux mount                  # the audit's networks and drives
+    libvirt0 libxml2-utils                              # libvirt's schema, for the documented XML
     chromium nodejs                                     # the dashboard
 )
 
@@ -48,6 +49,13 @@ install_packages() {
     as_root env DEBIAN_FRONTEND=noninteractive apt-get install "${options[@]}" "${missing[@]}"
 }
 
+# promtool and the test guest are downloaded, which takes package lists.
+fetch_package_lists() {
+    if command -v apt-get >/dev/null && [ -z "$(candidate_version linux-image-cloud-amd64)" ]; then
+        as_root apt-get update --quiet
+    fi
+}
+
 # Installing the package that has promtool would also start a Prometheus server, so it is only unpacked.
 unpack_promtool() {
     local tools=${CARGO_TARGET_DIR:-$PWD/target}/tools
@@ -68,9 +76,6 @@ prepare_to_build() {
 prepare_to_test() {
     prepare_to_build
     install_packages "${TEST_PACKAGES[@]}"
-    # promtool and the test guest are downloaded, which takes package lists.
-    if command -v apt-get >/dev/null && [ -z "$(candidate_version linux-image-cloud-amd64)" ]; then
-        as_root apt-get update --quiet
-    fi
+    fetch_package_lists
     unpack_promtool
 }

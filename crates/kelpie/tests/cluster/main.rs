@@ -9,6 +9,7 @@ mod damage;
 mod data_path;
 mod failures;
 mod gateways;
+mod guests;
 mod harness;
 mod lineage;
 mod membership;

@@ -20,7 +20,7 @@ pub const MIB: usize = 1 << 20;
 pub const OBJECT: usize = 4 * MIB;
 
 /// Far longer than anything takes, even on a loaded laptop.
-const GIVE_UP: Duration = Duration::from_secs(180);
+pub const GIVE_UP: Duration = Duration::from_secs(180);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Repeats `attempt` until it succeeds, and shows its last complaint if it never does.

@@ -1,0 +1,197 @@
+//! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
+
+mod files;
+mod vm;
+
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use self::vm::Vm;
+use crate::harness::*;
+
+const GATEWAY: usize = 0;
+
+#[derive(Clone, Copy)]
+enum FrontEnd {
+    Nbd,
+    Vhost,
+}
+
+/// Five nodes and the disk `vm`. The sockets' folder is apart from the cluster's, as their paths must be short.
+fn start(cache: &str) -> (Cluster, TempDir) {
+    let (mut cluster, sockets) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
+    for node in [0, 1] {
+        cluster.set_flag(node, "vhost-dir", sockets.path().join(node.to_string()).display());
+    }
+    let cluster = cluster.launch();
+    files::create_disk(&cluster, cache);
+    (cluster, sockets)
+}
+
+impl FrontEnd {
+    /// QEMU's arguments for the disk, through this node.
+    fn disk(self, cluster: &Cluster, node: usize) -> String {
+        match self {
+            Self::Nbd => {
+                let (host, port) = cluster.flag(node, "nbd").split_once(':').unwrap();
+                format!(
+                    "-blockdev driver=nbd,node-name=vm,export=vm,server.type=inet,server.host={host},\
+                     server.port={port},discard=unmap,reconnect-delay=600 -device virtio-blk-pci,drive=vm"
+                )
+            }
+            Self::Vhost => {
+                let path = Path::new(cluster.flag(node, "vhost-dir")).join("vm.sock");
+                if !path.exists() {
+                    std::fs::write(&path, "").unwrap();
+                }
+                until("a socket", || path.metadata().unwrap().file_type(), FileTypeExt::is_socket);
+                let path = path.display();
+                format!("-chardev socket,id=vm,path={path},reconnect=1 -device vhost-user-blk-pci,chardev=vm")
+            }
+        }
+    }
+}
+
+fn outlives_storage_nodes(front_end: FrontEnd, cache: &str) {
+    let (mut cluster, _sockets) = start(cache);
+    let vm = Vm::boot(&front_end.disk(&cluster, GATEWAY));
+    files::start_load(&vm);
+
+    let mut snapshots = Vec::new();
+    for round in 0..4 {
+        // A keeper of the disk's log, and then a holder of its superblock.
+        let candidates = if round < 2 { cluster.keepers("vm") } else { cluster.holders("vm", 0) };
+        let victim = [candidates.into_iter().rfind(|&node| node != GATEWAY).unwrap()];
+        let kill = round % 2 == 0;
+        if kill {
+            cluster.kill(&victim)
+        } else {
+            cluster.freeze(&victim)
+        }
+        files::await_progress(&vm);
+        snapshots.push((format!("vm@{round}"), files::synced(&vm)));
+        cluster.run(&format!("snapshot create vm@{round}"));
+        cluster.await_state(victim[0], "down");
+        files::await_progress(&vm);
+        if kill {
+            cluster.revive(&victim)
+        } else {
+            cluster.thaw(&victim)
+        }
+        cluster.await_ok();
+    }
+    files::finish(&cluster, vm);
+    snapshots.iter().for_each(|(snapshot, synced)| files::assert_sound(&cluster, snapshot, synced));
+    cluster.assert_heals(&[]);
+}
+
+#[test]
+fn ext4_over_nbd_outlives_storage_nodes() {
+    outlives_storage_nodes(FrontEnd::Nbd, "writeback");
+}
+
+#[test]
+fn ext4_over_vhost_outlives_storage_nodes() {
+    outlives_storage_nodes(FrontEnd::Vhost, "writethrough");
+}
+
+fn outlives_its_gateway(front_end: FrontEnd) {
+    let (mut cluster, _sockets) = start("writethrough");
+    let vm = Vm::boot(&front_end.disk(&cluster, GATEWAY));
+    files::start_load(&vm);
+    for round in 0..3 {
+        if round == 2 {
+            cluster.stop(GATEWAY)
+        } else {
+            cluster.kill(&[GATEWAY])
+        }
+        // Once it is back before the cluster has noticed, and once after.
+        if round == 1 {
+            cluster.await_state(GATEWAY, "down");
+        }
+        cluster.revive(&[GATEWAY]);
+        files::await_progress(&vm);
+    }
+    files::finish(&cluster, vm);
+}
+
+#[test]
+fn a_guest_over_nbd_only_pauses_when_its_gateway_dies() {
+    outlives_its_gateway(FrontEnd::Nbd);
+}
+
+#[test]
+fn a_guest_over_vhost_only_pauses_when_its_gateway_dies() {
+    outlives_its_gateway(FrontEnd::Vhost);
+}
+
+#[test]
+fn a_writeback_guest_outlives_a_restart_but_is_told_of_lost_writes() {
+    let (mut cluster, _sockets) = start("writeback");
+    let vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, GATEWAY));
+    files::start_load(&vm);
+    cluster.stop(GATEWAY);
+    cluster.revive(&[GATEWAY]);
+    files::await_progress(&vm);
+    vm.run("touch /tmp/stop; wait; umount /mnt");
+
+    // While its lease lasts, a gateway with frozen keepers answers writes that it can't save.
+    let written = || cluster.metric(GATEWAY, "guest_written_bytes_total");
+    let before = written();
+    vm.run("(while dd if=/dev/zero of=/dev/vda bs=4k count=9999 oflag=direct status=none; do :; done) &");
+    until("the guest to write", written, |&now| now > before + MIB);
+    let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != GATEWAY).collect();
+    cluster.freeze(&others);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.kill(&[GATEWAY]);
+    cluster.thaw(&others);
+    cluster.revive(&[GATEWAY]);
+    vm.run("wait; ! sync /dev/vda");
+    assert!(cluster.log(GATEWAY).contains("may have been lost"));
+}
+
+#[test]
+fn a_busy_guest_migrates_between_gateways() {
+    // On a writeback disk, the source also has to save what the guest hasn't flushed.
+    let (cluster, _sockets) = start("writeback");
+    let mut vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, 0));
+    files::start_load(&vm);
+    for (from, to) in [(0, 1), (1, 0)] {
+        let destination = Vm::await_migration(&FrontEnd::Vhost.disk(&cluster, to));
+        let assert_only_on = |gateway: usize| {
+            assert_eq!(cluster.run("disk show vm")["attached_to"], format!("n{gateway}"));
+            for node in [1 - gateway, 2] {
+                let complaint = cluster.try_connect(node, "vm").err().expect("two gateways have the disk");
+                assert!(complaint.contains(&format!("n{gateway}")), "{complaint}");
+            }
+        };
+        files::await_progress(&vm);
+        assert_only_on(from);
+        vm.migrate_to(&destination);
+        files::await_progress(&destination);
+        assert_only_on(to);
+        assert_eq!(vm.command("query-status", json!({}))["status"], "postmigrate");
+        vm = destination;
+    }
+    files::finish(&cluster, vm);
+}
+
+#[test]
+fn the_documented_xml_fits_libvirts_schema() {
+    let page = include_str!("../../../../../docs/guests.md");
+    let examples: Vec<_> =
+        page.split("```xml\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();
+    assert_eq!(examples.len(), 2);
+    let cluster = Cluster::plan(0, &[]);
+    let validate = |xml: &str| {
+        std::fs::write(cluster.path("domain.xml"), xml).unwrap();
+        cluster.try_shell("xmllint --noout --relaxng /usr/share/libvirt/schemas/domain.rng domain.xml")
+    };
+    for example in examples {
+        validate(example).exits(0);
+        validate(&example.replace("<source ", "<source misspelt='1' ")).exits(3);
+    }
+}

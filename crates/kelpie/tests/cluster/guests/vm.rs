@@ -1,0 +1,119 @@
+//! QEMU, running the guest that scripts/guest-image builds, with one disk.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, channel};
+
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::{GIVE_UP, eventually, until};
+
+/// Emulation works everywhere, which KVM doesn't.
+const MACHINE: &str = "-accel tcg -m 256 -nodefaults -display none -no-reboot -serial stdio \
+    -object memory-backend-memfd,id=ram,size=256M,share=on -machine q35,memory-backend=ram";
+
+pub struct Vm {
+    child: Child,
+    console: Receiver<String>,
+    folder: TempDir,
+}
+
+impl Vm {
+    pub fn boot(arguments: &str) -> Self {
+        let vm = Self::launch(arguments);
+        vm.read_until("<<ready>>");
+        vm
+    }
+
+    /// Starts a second QEMU, which waits for `migrate_to`.
+    pub fn await_migration(arguments: &str) -> Self {
+        let vm = Self::launch(&format!("{arguments} -incoming defer"));
+        vm.command("migrate-incoming", vm.migration_address());
+        vm
+    }
+
+    fn launch(arguments: &str) -> Self {
+        let built = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/guest-image")).output();
+        let built = built.unwrap();
+        assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+        let image = String::from_utf8(built.stdout).unwrap();
+        let (image, folder) = (image.trim(), tempfile::tempdir().unwrap());
+
+        let mut qemu = Command::new("qemu-system-x86_64");
+        qemu.args(MACHINE.split_whitespace().chain(arguments.split_whitespace()))
+            .args(["-kernel", &format!("{image}/vmlinuz"), "-initrd", &format!("{image}/initrd")])
+            .args(["-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check"])
+            .args(["-qmp", &format!("unix:{}/qmp,server=on,wait=off", folder.path().display())])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped());
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        unsafe { qemu.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let mut child = qemu.spawn().expect("qemu-system-x86 is installed");
+        let ((lines, console), output) = (channel(), BufReader::new(child.stdout.take().unwrap()));
+        std::thread::spawn(move || {
+            output.lines().map_while(Result::ok).try_for_each(|line| lines.send(line))
+        });
+        Self { child, console, folder }
+    }
+
+    /// Runs a shell command in the guest, which must succeed, and returns its output.
+    #[track_caller]
+    pub fn run(&self, command: &str) -> String {
+        writeln!(self.child.stdin.as_ref().unwrap(), "{command}").unwrap();
+        let output = self.read_until("<<done ");
+        let Some(output) = output.strip_suffix("<<done 0>>\n") else {
+            panic!("`{command}` failed: {output}")
+        };
+        output.trim().to_owned()
+    }
+
+    #[track_caller]
+    fn read_until(&self, marker: &str) -> String {
+        let mut output = String::new();
+        loop {
+            let line = self.console.recv_timeout(GIVE_UP);
+            let Ok(line) = line else { panic!("the guest has ended or is stuck: {output}") };
+            output += &format!("{line}\n");
+            if line.contains(marker) {
+                return output;
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn command(&self, name: &str, arguments: Value) -> Value {
+        let mut qmp = eventually("QEMU's monitor", || UnixStream::connect(self.folder.path().join("qmp")));
+        qmp.set_read_timeout(Some(GIVE_UP)).unwrap();
+        let request = json!({"execute": name, "arguments": arguments, "id": "ours"});
+        write!(qmp, "{}{request}", json!({"execute": "qmp_capabilities"})).unwrap();
+        let mut messages =
+            serde_json::Deserializer::from_reader(qmp).into_iter::<Value>().map(Result::unwrap);
+        let reply = messages.find(|message| message["id"] == "ours").expect("QEMU has ended");
+        reply.get("return").unwrap_or_else(|| panic!("{name}: {reply}")).clone()
+    }
+
+    fn migration_address(&self) -> Value {
+        json!({"uri": format!("unix:{}/migration", self.folder.path().display())})
+    }
+
+    #[track_caller]
+    pub fn migrate_to(&self, destination: &Self) {
+        // However slow this machine is, the guest mustn't be able to dirty its memory faster for ever.
+        self.command("migrate-set-parameters", json!({"downtime-limit": 5000}));
+        self.command("migrate", destination.migration_address());
+        let ended = |state: &Value| state["status"] == "completed" || state["status"] == "failed";
+        let state = until("the migration to end", || self.command("query-migrate", json!({})), ended);
+        assert_eq!(state["status"], "completed", "{state}");
+    }
+}
+
+/// Pulls the plug.
+impl Drop for Vm {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
