@@ -4,6 +4,8 @@ mod settings;
 
 use std::io::IsTerminal;
 use std::net::TcpListener;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::pin::pin;
 
 use futures::future::{try_join, try_join_all, try_maybe_done};
@@ -49,6 +51,9 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         version = env!("CARGO_PKG_VERSION"),
         "starting"
     );
+    if let Err(error) = tell_systemd() {
+        tracing::warn!(%error, "cannot tell systemd that the node has started");
+    }
 
     let env = Env { rt: rt.clone(), network: PeerNetwork::new(rt.clone(), &secret), folder };
     let joining = async {
@@ -91,6 +96,16 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         stop.await;
     }
     saved.and(dismissed.doing("dismiss the guests"))
+}
+
+/// So that `systemctl start` reports bad settings, and the command after it finds the API open.
+fn tell_systemd() -> std::io::Result<()> {
+    let Some(socket) = std::env::var_os("NOTIFY_SOCKET") else { return Ok(()) };
+    let address = match socket.as_encoded_bytes().strip_prefix(b"@") {
+        Some(name) => SocketAddr::from_abstract_name(name),
+        None => SocketAddr::from_pathname(&socket),
+    };
+    UnixDatagram::unbound()?.send_to_addr(b"READY=1", &address?).map(drop)
 }
 
 fn config(settings: &Settings) -> Config {
