@@ -57,7 +57,10 @@ async fn watch(work: Work, client: &Client, output: Output) -> Result {
         let progress = &status.recovery;
         let line = match work {
             _ if output.json => serde_json::to_string(progress).expect("reports have only string keys"),
-            Work::Recovery => format!("{:?}: {}", status.health, status::recovery(progress)),
+            Work::Recovery => match status.problems.first().filter(|_| progress.objects_left == 0) {
+                Some(problem) => format!("{:?}: {problem}", status.health),
+                None => format!("{:?}: {}", status.health, status::recovery(progress)),
+            },
             Work::Scrub => {
                 format!(
                     "{} scrubbed{}",

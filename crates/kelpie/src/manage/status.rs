@@ -30,8 +30,12 @@ pub fn describe(status: &Status) -> String {
         format!("Voters    {}", status.voters.join(", ")),
         format!("Space     {} used, counting every copy", Size(total(|node| node.used_bytes))),
         format!("Recovery  {}", recovery(&status.recovery)),
-        String::new(),
     ]);
+    lines.extend(status.recovery.scrub_rate_limit.map(|rate| match rate {
+        0 => "Scrub     paused".into(),
+        _ => format!("Scrub     limited to {}/s on each node", Size(rate)),
+    }));
+    lines.push(String::new());
     let unusual = |node: &&NodeStatus| standing(node) != "up";
     if nodes.len() <= LISTED_MAX {
         lines.push(node_table(status, nodes.iter()));
