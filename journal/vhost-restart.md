@@ -40,3 +40,13 @@ Without the log, the destination sees none of its 4,096 bytes.
 **Which disks get sockets.** Flags would need a restart for each new VM. An API call (thought about) would need its
 own durable list, and would let a remote caller choose paths. A watched folder is its own list, survives a
 restart, and is guarded by file permissions.
+
+**`writeback` disks.** At first the docs only said to leave `reconnect` off, since a guest that resumes would flush and
+believe lost writes saved. Now one more shared word marks that unflushed writes have been answered, and a life that finds
+it set fails every request until the guest resets the device. Refusing every reconnection to such a disk (thought about)
+is simpler, but would make each upgrade reboot those guests. So a clean stop flushes and clears the mark, and so does a
+flush every second. The mark errs on the safe side: the log has usually saved the writes already.
+
+**Migration over NBD** (thought about, not built). A special export name could attach at its first request. But the source
+QEMU keeps its connection until it exits, and a destination that lay in wait would snatch the disk if the source's gateway
+merely restarted. The docs say to use vhost-user.
