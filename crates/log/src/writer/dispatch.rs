@@ -189,13 +189,15 @@ impl Shared {
         self.rt().spawn(async move {
             let reply = call.await;
             let Some(this) = this.upgrade() else { return };
+            // Whoever restores copies waits for every answer about a committed record, whichever lane it took.
+            let was_committed = positions.first() <= Some(&this.state.borrow().tail.committed());
             this.answered(seat, &positions, reply == Ok(Ok(())));
             match (reply, positions.last()) {
                 (Ok(Err(Refusal::NoRoom)), Some(&last)) => this.state.borrow_mut().refused_for_room = last,
                 (Ok(Err(refusal)), _) => this.refused(seat, refusal),
                 _ => {}
             }
-            if background {
+            if was_committed {
                 this.seating.notify();
             }
         });
