@@ -100,6 +100,30 @@ impl Answers {
         if roster.sets().all(will_do) && self.hosts(view) >= COPIES { Verdict::Weak } else { Verdict::TooFew }
     }
 
+    /// Whether no takeover can succeed, though every keeper that is up has answered and is willing.
+    pub fn is_hopeless(&self, view: &View) -> bool {
+        let may_change = |seat: Seat| match self.trust(seat) {
+            Trust::Unwilling => true,
+            Trust::Silent => view.is_up(seat.node),
+            _ => false,
+        };
+        self.roster.as_ref().is_some_and(|roster| !roster.all_seats().any(may_change))
+            && self.hosts(view) >= COPIES
+            && self.verdict(view, |_| true) == Verdict::TooFew
+    }
+
+    /// A roster of one set that a majority of that set has stored, so that no earlier one can come back.
+    pub fn standing_roster(&self) -> Option<Roster> {
+        let roster = self.roster.as_ref().filter(|roster| roster.next.is_none() && !roster.provisional)?;
+        let has_it = |seat: Seat| {
+            let standing = self.by_node.get(&seat.node);
+            standing.is_some_and(|standing| {
+                standing.seat == Some(seat) && standing.roster.as_ref() == Some(roster)
+            })
+        };
+        roster.has_majority(has_it).then(|| roster.clone())
+    }
+
     /// How many hosts answered, whether or not they know the log.
     fn hosts(&self, view: &View) -> usize {
         let nodes = || self.by_node.keys().copied();
@@ -194,18 +218,5 @@ impl Logs {
         let silences = self.0.silences.borrow();
         let long_silent = |node| silences.get(&node).is_some_and(|&(first, last)| last - first >= WEAK_WAIT);
         answers.verdict(&self.peers().view(), long_silent)
-    }
-
-    /// A roster of one set that a majority of that set has stored, so that no earlier one can come back.
-    pub(crate) async fn standing_roster(&self, log: LogId) -> Option<Roster> {
-        let answers = self.poll(log, Purpose::Verify).await;
-        let roster = answers.roster.clone().filter(|roster| roster.next.is_none() && !roster.provisional)?;
-        let has_it = |seat: Seat| {
-            let standing = answers.by_node.get(&seat.node);
-            standing.is_some_and(|standing| {
-                standing.seat == Some(seat) && standing.roster.as_ref() == Some(&roster)
-            })
-        };
-        roster.has_majority(has_it).then(|| roster.clone())
     }
 }

@@ -56,6 +56,8 @@ pub(super) struct Kept {
     pub inherited: bool,
     /// Since when it has needed a writer and had none.
     pub orphaned_since: Option<Instant>,
+    /// While it had this roster, too many keepers were found to have forgotten or been rolled back.
+    pub hopeless_under: Option<Stamp>,
 }
 
 impl Kept {
@@ -69,6 +71,7 @@ impl Kept {
             released: Generation::default(),
             inherited: false,
             orphaned_since: None,
+            hopeless_under: None,
         }
     }
 

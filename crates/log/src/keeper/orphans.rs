@@ -10,6 +10,7 @@ use super::Keeper;
 use super::kept::Kept;
 use crate::Logs;
 use crate::messages::Lease;
+use crate::poll::Purpose;
 
 /// After a writer vanishes, its client gets this long to reconnect before a keeper steps in.
 const GRACE: Duration = Duration::from_secs(3);
@@ -111,15 +112,22 @@ impl Keeper {
     }
 
     /// Retires from a log that has moved on without this node, and says whether it now has no part in it.
+    /// The same look shows whether the log is stranded.
     pub async fn retire_if_left_out(&self, logs: &Logs, log: LogId) -> bool {
         let is_retired = || {
             let kept = self.logs.borrow();
             kept.get(&log).is_none_or(|kept| kept.duty.tenure.is_none() && kept.duty.roster.is_some())
         };
-        if !is_retired()
-            && let Some(roster) = logs.standing_roster(log).await
-        {
-            self.retire(log, roster);
+        if !is_retired() {
+            let answers = logs.poll(log, Purpose::Verify).await;
+            if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
+                let hopeless = answers.is_hopeless(&self.peers.view());
+                kept.hopeless_under =
+                    kept.duty.roster.as_ref().filter(|_| hopeless).map(|roster| roster.stamp);
+            }
+            if let Some(roster) = answers.standing_roster() {
+                self.retire(log, roster);
+            }
         }
         is_retired()
     }
@@ -144,7 +152,8 @@ impl Keeper {
         let is_stranded = |kept: &&Kept| {
             let roster = kept.duty.roster.as_ref().filter(|_| kept.duty.tenure.is_some());
             roster.is_some_and(|roster| {
-                !roster.has_majority(|seat| view.is_up(seat.node) && !absent.contains(&seat.node))
+                kept.hopeless_under == Some(roster.stamp)
+                    || !roster.has_majority(|seat| view.is_up(seat.node) && !absent.contains(&seat.node))
             })
         };
         self.logs.borrow().values().filter(is_stranded).map(|kept| kept.log).collect()

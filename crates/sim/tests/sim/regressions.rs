@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_fake::Conditions;
-use kelpie_front::{CacheMode, Control, DiskCommand, Error, Refusal};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -79,5 +79,26 @@ fn every_try_of_a_create_that_happened_says_so() {
             let tries = (0..5).map(async |index| cluster.server(index).call(create.clone()).await);
             assert_eq!(join_all(tries).await, vec![Some(Ok(())); 5]);
         }
+    });
+}
+
+#[test]
+fn a_log_whose_keepers_are_up_but_have_forgotten_it_is_listed_as_stranded() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let backups = [2, 3].map(|index| (index, cluster.machine(index).drive().copy()));
+        // So that the log gets four keepers, of which two are no majority.
+        cluster.machine(4).kill();
+        cluster.sleep(secs(8)).await;
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 8, 1).await;
+        for (index, backup) in &backups {
+            cluster.machine(*index).kill();
+            cluster.machine(*index).drive().restore(backup, false);
+        }
+        (2..5).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(30)).await;
+        let stranded = cluster.server(4).status().await.unwrap().stranded;
+        assert!(matches!(&stranded[..], [only] if only.starts_with("disk")), "{stranded:?}");
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        expect_slots(&open(&cluster, "disk").await, 8, 1).await;
     });
 }
