@@ -319,3 +319,21 @@ fn a_caller_that_never_reads_is_cut_off() {
         assert_eq!(pair.call(Lane::Guest, "hi").await.unwrap(), "hi");
     });
 }
+
+#[test]
+fn half_sent_requests_share_bounded_room_and_keep_nobody_out() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        // More than the kernel buffers, so a write ends only if the server has read it or hung up.
+        let most = [&frame::header(1, MESSAGE_SIZE_MAX as u32)[..], &vec![0; MESSAGE_SIZE_MAX - 1]].concat();
+        let hoard = async |_| {
+            let mut stream = pair.authenticated().await;
+            let _ = stream.write_all(&most).await;
+            stream
+        };
+        let hoarders = join_all((0..10).map(hoard)).await;
+        assert_eq!(pair.call(Lane::Guest, vec![1; MIB]).await.unwrap().len(), MIB);
+        let still_open = hoarders.into_iter().filter_map(|stream| closed(stream).now_or_never().xor(Some(0)));
+        assert!(still_open.count() <= 4);
+    });
+}

@@ -33,28 +33,42 @@ pub struct Decoder {
     body: Vec<u8>,
 }
 
+/// A frame of which only a part has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unfinished {
+    pub call: u64,
+    pub length: usize,
+    pub received: usize,
+}
+
 impl Decoder {
+    /// The frame in hand, once its header is whole.
+    pub fn unfinished(&self) -> Option<Unfinished> {
+        let [a, b, c, d, call @ ..] = self.header;
+        (self.header_filled == HEADER_SIZE).then(|| Unfinished {
+            call: u64::from_le_bytes(call),
+            length: u32::from_le_bytes([a, b, c, d]) as usize,
+            received: self.body.len(),
+        })
+    }
+
     /// Consumes `input` up to the end of the next frame, or all of it if no frame ends there.
     pub fn decode(&mut self, input: &mut &[u8]) -> Result<Option<Frame>, Oversized> {
         let piece = take(input, HEADER_SIZE - self.header_filled);
         self.header[self.header_filled..][..piece.len()].copy_from_slice(piece);
         self.header_filled += piece.len();
-        if self.header_filled < HEADER_SIZE {
-            return Ok(None);
-        }
-        let [a, b, c, d, call @ ..] = self.header;
-        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        let Some(Unfinished { call, length, received }) = self.unfinished() else { return Ok(None) };
         if length > MESSAGE_SIZE_MAX {
             return Err(Oversized(length));
         }
-        let missing = length - self.body.len();
+        let missing = length - received;
         self.body.reserve_exact(missing);
         self.body.extend_from_slice(take(input, missing));
         if self.body.len() < length {
             return Ok(None);
         }
         self.header_filled = 0;
-        Ok(Some(Frame { call: u64::from_le_bytes(call), body: std::mem::take(&mut self.body).into() }))
+        Ok(Some(Frame { call, body: std::mem::take(&mut self.body).into() }))
     }
 }
 

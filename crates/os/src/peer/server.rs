@@ -2,6 +2,7 @@
 //!
 //! Work is bounded by not reading, so the pressure reaches the caller's queue. Limits are checked
 //! between reads, and a connection can pass them by one read and the message that it ends.
+//! A request that is longer than one read must claim room before the rest of it is read.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -20,11 +21,11 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::frame::Frame;
+use super::frame::{Frame, Unfinished};
 use super::handshakes::Handshakes;
 use super::outbox::Outbox;
 use super::ticker::{Ticker, ticks};
-use super::wire::Wire;
+use super::wire::{STEP_SIZE, Wire};
 use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, protocol_name, tcp};
 use crate::{BindError, Secret};
 
@@ -37,6 +38,11 @@ const RUNNING_MAX: usize = 1024;
 const UNSENT_MAX: usize = 4 << 20;
 /// A caller that leaves that many bytes untouched for this long is frozen, and is cut off to free them.
 const STALLED_TICKS_MAX: u32 = ticks(Duration::from_secs(5));
+
+/// The bytes of long requests that may be on their way in, on each lane.
+const ARRIVING_MAX: usize = 64 << 20;
+/// A caller that stops partway through one for this long is cut off, if others are waiting for its room.
+const HOARDING_TICKS_MAX: u32 = ticks(Duration::from_secs(1));
 
 /// The bytes of running requests, from all peers, at which a lane's connections stop being read.
 fn work_limit(lane: Lane) -> usize {
@@ -84,6 +90,7 @@ impl PeerListener {
             acceptor: Arc::new(config).into(),
             handshakes: Handshakes::default(),
             lanes: LANES.map(|lane| Rc::new(Work { limit: work_limit(lane), ..Work::default() })),
+            arriving: LANES.map(|_| Rc::new(Work { limit: ARRIVING_MAX, ..Work::default() })),
             ticker: Rc::default(),
             bytes_sent: self.bytes_sent,
         };
@@ -97,11 +104,12 @@ struct Server {
     acceptor: TlsAcceptor,
     handshakes: Handshakes,
     lanes: [Rc<Work>; LANES.len()],
+    arriving: [Rc<Work>; LANES.len()],
     ticker: Rc<Ticker>,
     bytes_sent: Arc<AtomicU64>,
 }
 
-/// The requests running on one lane.
+/// The requests running on one lane, or those arriving on it.
 #[derive(Default)]
 struct Work {
     limit: usize,
@@ -125,6 +133,21 @@ struct Connection {
     caller: Rc<Caller>,
     tick: Option<u64>,
     stalled_ticks: u32,
+    arriving: Rc<Work>,
+    claim: Option<Claim>,
+}
+
+/// Room for the long request that a connection is receiving.
+struct Claim {
+    arriving: Rc<Work>,
+    request: Unfinished,
+    idle_ticks: u32,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.arriving.finish(self.request.length);
+    }
 }
 
 impl Server {
@@ -172,11 +195,13 @@ impl Server {
             caller: Rc::new(Caller { replies: RefCell::new(Some(Outbox::default())), ..Caller::default() }),
             tick: None,
             stalled_ticks: 0,
+            arriving: self.arriving[lane as usize].clone(),
+            claim: None,
         }))
     }
 
     fn step(&self, context: &mut Context, connection: &mut Connection) -> io::Result<()> {
-        let Connection { wire, work, caller, tick, stalled_ticks } = connection;
+        let Connection { wire, work, caller, tick, stalled_ticks, arriving, claim } = connection;
         let mut replies = caller.replies.borrow_mut();
         let replies = replies.as_mut().expect("only this task ends the connection");
         replies.set_writer(context.waker());
@@ -187,7 +212,8 @@ impl Server {
         if sent > 0 || !backed_up {
             *stalled_ticks = 0;
         }
-        if self.ticker.ticked(tick, context) {
+        let ticked = self.ticker.ticked(tick, context);
+        if ticked {
             wire.inspect()?;
             replies.shrink();
             *stalled_ticks += 1;
@@ -199,7 +225,20 @@ impl Server {
         if backed_up || caller.running.get() >= RUNNING_MAX || !work.has_room(caller, context) {
             return Ok(());
         }
-        wire.receive(context, |request| self.start(request, work.clone(), caller.clone()))
+        if let Some(request) =
+            wire.unfinished().filter(|request| request.length > STEP_SIZE && claim.is_none())
+        {
+            if !arriving.has_room(caller, context) {
+                return Ok(());
+            }
+            arriving.weight.update(|weight| weight + request.length);
+            *claim = Some(Claim { arriving: arriving.clone(), request, idle_ticks: 0 });
+        }
+        wire.receive(context, |request| {
+            claim.take();
+            self.start(request, work.clone(), caller.clone());
+        })?;
+        claim.as_mut().zip(wire.unfinished()).map_or(Ok(()), |(claim, request)| claim.follow(request, ticked))
     }
 
     fn start(&self, Frame { call, body }: Frame, work: Rc<Work>, caller: Rc<Caller>) {
@@ -216,6 +255,16 @@ impl Server {
                 replies.push(call, reply);
             }
         });
+    }
+}
+
+impl Claim {
+    /// Fails if the request has stalled, and stands in others' way.
+    fn follow(&mut self, request: Unfinished, ticked: bool) -> io::Result<()> {
+        let is_idle = std::mem::replace(&mut self.request, request) == request;
+        self.idle_ticks = if is_idle { self.idle_ticks + u32::from(ticked) } else { 0 };
+        let hoards = self.idle_ticks > HOARDING_TICKS_MAX && !self.arriving.held_up.borrow().is_empty();
+        if hoards { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 }
 

@@ -8,12 +8,12 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::frame::{Decoder, Frame};
+use super::frame::{Decoder, Frame, Unfinished};
 use super::outbox::Outbox;
 use super::tcp::{self, Delivery};
 
 /// The most that is read or written before other tasks get a turn: about 100 µs of work.
-const STEP_SIZE: usize = 256 << 10;
+pub const STEP_SIZE: usize = 256 << 10;
 
 thread_local! {
     /// Emptied before each step ends, so all connections share it and an idle one holds no buffer.
@@ -99,6 +99,10 @@ impl Wire {
             }
             reader.consume(length);
         }
+    }
+
+    pub fn unfinished(&self) -> Option<Unfinished> {
+        self.decoder.unfinished()
     }
 
     /// Fails if the path has died. To be called at every tick.
