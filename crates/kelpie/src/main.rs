@@ -7,6 +7,7 @@ mod local;
 mod manage;
 mod node;
 mod output;
+mod secret;
 mod signals;
 mod target;
 mod units;
@@ -34,7 +35,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
     match command {
         Command::Up(up) => local::up(up, output).await,
         Command::Down(folder) => local::down(folder, output).await,
-        Command::Secret => output::write(format_args!("{}\n", kelpie_os::Secret::generate().reveal())),
+        Command::Secret => secret::print(),
         Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
         Command::Manage(command) => command.run(&target, output).await,
         Command::Bench(bench) => bench.run(output),

@@ -20,6 +20,7 @@ pub use settings::Flags;
 
 use self::settings::{LogFormat, Settings};
 use crate::error::{Context, Error, Result};
+use crate::secret::warn_if_exposed;
 use crate::signals::stop_request;
 use crate::target::{api_key, read_secret};
 
@@ -32,6 +33,9 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 
     // All that can be refused is taken before anything is changed.
     let secret = read_secret(&settings.secret_file)?;
+    std::iter::once(&settings.secret_file)
+        .chain(&settings.nbd_tls_psk)
+        .for_each(|path| warn_if_exposed(path));
     let tls = settings.nbd_tls_psk.as_deref().map(kelpie_nbd::Tls::from_psk_file).transpose();
     let nbd_options = kelpie_nbd::Options { tls: tls.map_err(Error::failed)?, ..Default::default() };
     let folder = DataFolder::open(rt.clone(), &settings.data).map_err(Error::failed)?;

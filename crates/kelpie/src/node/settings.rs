@@ -148,7 +148,12 @@ impl Flags {
 
     fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).on("read", path)?;
-        toml::from_str(&text).map_err(|error| Error::Usage(format!("{}: {error}", path.display())))
+        // The library's own wording quotes the line, and this may be the secret file, named by mistake.
+        toml::from_str(&text).map_err(|error: toml::de::Error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|&byte| byte == b'\n').count();
+            Error::Usage(format!("{}, line {line}: {}", path.display(), error.message()))
+        })
     }
 }
 

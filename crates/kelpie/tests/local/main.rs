@@ -1,5 +1,7 @@
 //! `kelpie up`, `down` and `node`, with real processes.
 
+mod security;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream, UdpSocket};
