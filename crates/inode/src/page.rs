@@ -32,7 +32,18 @@ pub struct PageRef {
 
 /// The pages that aren't empty, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<PageRef>")]
 pub struct Root(pub(crate) Vec<PageRef>);
+
+impl TryFrom<Vec<PageRef>> for Root {
+    type Error = &'static str;
+
+    fn try_from(pages: Vec<PageRef>) -> Result<Self, Self::Error> {
+        let is_possible = pages.is_sorted_by(|one, next| one.id.slot < next.id.slot)
+            && pages.iter().all(|page| page.id.slot.is_inode() && page.own <= page.mapped);
+        if is_possible { Ok(Self(pages)) } else { Err("an impossible root") }
+    }
+}
 
 /// The number that the page which maps `slot` is stored under. For a page's own number, that number.
 pub(crate) fn page_of(slot: Slot) -> Slot {
@@ -128,5 +139,23 @@ pub mod stored {
     pub fn decode<T: DeserializeOwned>(blocks: &[BlockData]) -> Option<T> {
         let bytes = blocks.iter().map(|block| &block.bytes[..]).collect::<Vec<_>>().concat();
         codec::decode(bytes.get(4..)?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_root_that_would_mislead_look_ups_does_not_decode() {
+        let page =
+            |slot, own| PageRef { id: ObjectId { slot, ..ObjectId::default() }, length: 1, mapped: 1, own };
+        let decodes =
+            |pages: &[PageRef]| codec::decode::<Root>(&codec::encode(&Root(pages.to_vec()))).is_ok();
+        let good = page(Slot::FIRST_PAGE, 1);
+        assert!(decodes(&[good]) && !decodes(&[good, good]));
+        assert!(!decodes(&[page(Slot(0), 1)]) && !decodes(&[page(Slot::FIRST_PAGE, 2)]));
     }
 }

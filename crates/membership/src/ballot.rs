@@ -5,12 +5,14 @@
 //! That leaves an idle cluster silent, and keeps the library's unseeded timers out of play.
 
 use bytes::Bytes;
-use kelpie_types::Life;
+use kelpie_types::{Life, codec};
 use protobuf::Message as _;
 use raft::eraftpb::{Entry, HardState, Message, MessageType};
 use raft::storage::MemStorage;
 use raft::{RawNode, StateRole};
 use serde::{Deserialize, Serialize};
+
+use crate::ledger::{COUNT_MAX, Delta, Stamp};
 
 /// A voter's durable Raft state.
 ///
@@ -26,6 +28,14 @@ pub struct Ballot {
 }
 
 impl Ballot {
+    /// Whether a voter in epoch `stamp` could have stored it. Raft panics on one that it couldn't.
+    pub fn is_possible(&self, stamp: Stamp) -> bool {
+        let follows = |data: &Bytes| codec::decode::<Delta>(data).is_ok_and(|delta| delta.parent == stamp);
+        let terms = self.log.iter().map(|&(term, _)| term);
+        [1].into_iter().chain(terms).chain([self.term.max(1), COUNT_MAX]).is_sorted()
+            && self.log.iter().all(|(_, data)| data.is_empty() || follows(data))
+    }
+
     /// The proposal that this voter has accepted, which may have been decided.
     pub fn proposal(&self) -> Option<&Bytes> {
         self.log.iter().map(|(_, data)| data).find(|data| !data.is_empty())
@@ -119,5 +129,20 @@ impl Group {
         let raft = &self.0.raft;
         let log = raft.raft_log.all_entries().into_iter().map(|entry| (entry.term, entry.data)).collect();
         (Ballot { term: raft.term, vote: raft.vote, log }, messages)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ballot_must_have_rising_terms_and_a_proposal_for_its_own_epoch() {
+        let (stamp, other) = (Stamp { number: 3, hash: 1 }, Stamp { number: 3, hash: 2 });
+        let proposal = |parent| codec::encode(&Delta { parent, ..Delta::default() });
+        let is_possible = |term, entry| Ballot { term, vote: 1, log: vec![entry] }.is_possible(stamp);
+        assert!(Ballot::default().is_possible(stamp) && is_possible(2, (2, proposal(stamp))));
+        assert!(!is_possible(2, (2, proposal(other))) && !is_possible(2, (2, "junk".into())));
+        assert!(!is_possible(2, (3, Bytes::new())) && !is_possible(u64::MAX, (2, Bytes::new())));
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::StartError;
 use crate::ballot::Ballot;
-use crate::ledger::Ledger;
+use crate::ledger::{COUNT_MAX, Ledger};
 
 /// The version of everything in the data folder, not only of this record.
 const FORMAT: u32 = 1;
@@ -37,6 +37,12 @@ struct Stored {
     serial: u64,
     fingerprints: [u64; 2],
     record: Record,
+}
+
+impl Stored {
+    fn is_possible(&self) -> bool {
+        self.serial < COUNT_MAX && self.record.ballot.is_possible(self.record.ledger.stamp())
+    }
 }
 
 fn frame(format: u32, payload: &[u8]) -> Bytes {
@@ -79,7 +85,8 @@ impl Saver {
                         return Err(StartError::NewerFormat { found, known: FORMAT });
                     }
                     Some((_, payload)) => {
-                        copies.extend(codec::decode::<Stored>(payload).map(|it| (index, it)))
+                        let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
+                        copies.extend(stored.map(|it| (index, it)));
                     }
                     None => {}
                 },

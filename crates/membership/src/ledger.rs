@@ -9,6 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 const RECEIPTS_KEPT: usize = 16;
+/// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
+pub const COUNT_MAX: u64 = 1 << 62;
 
 /// Names an epoch. The hash covers its whole history. Number 0 means "none".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,7 +53,12 @@ fn store_view<S: Serializer>(view: &Rc<View>, serializer: S) -> Result<S::Ok, S:
 }
 
 fn load_view<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<View>, D::Error> {
-    Epoch::deserialize(deserializer).map(View::new)
+    let epoch = Epoch::deserialize(deserializer)?;
+    let is_possible = epoch.number < COUNT_MAX
+        && epoch.members.is_sorted_by(|one, next| one.id < next.id)
+        && epoch.voters.iter().all(|&voter| epoch.member(voter).is_some())
+        && (epoch.number == 0) == epoch.voters.is_empty();
+    if is_possible { Ok(View::new(epoch)) } else { Err(serde::de::Error::custom("an impossible epoch")) }
 }
 
 impl std::ops::Deref for Ledger {
@@ -157,5 +164,23 @@ impl Ledger {
         let mut draft = crate::draft::Draft::new(self);
         nodes.into_iter().for_each(|node| draft.set_state(NodeId(node), state));
         self.apply(&draft.finish(|_| false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epoch_that_breaks_its_own_rules_does_not_decode() {
+        let decodes = |spoil: fn(&mut Epoch)| {
+            let ledger = Ledger::sample(3, 1);
+            let mut epoch = Epoch::clone(&ledger);
+            spoil(&mut epoch);
+            codec::decode::<Ledger>(&codec::encode(&Ledger { view: View::new(epoch), ..ledger })).is_ok()
+        };
+        assert!(decodes(|_| {}));
+        assert!(!decodes(|epoch| epoch.voters.push(NodeId(9))) && !decodes(|epoch| epoch.voters.clear()));
+        assert!(!decodes(|epoch| epoch.members.reverse()) && !decodes(|epoch| epoch.number = u64::MAX));
     }
 }

@@ -10,6 +10,7 @@ use kelpie_env::{ALIGNMENT, File, FileError, Folder};
 use kelpie_types::crc32c;
 
 use crate::OpenError;
+use crate::pages::PAGES_MAX;
 
 /// Every format must keep the first 24 bytes' layout, so that older releases can tell it from damage.
 const FORMAT: u32 = 1;
@@ -50,5 +51,20 @@ fn decode(sector: &[u8]) -> Option<(u32, u64)> {
     let (format, rest) = sector.strip_prefix(MAGIC)?.split_first_chunk()?;
     let (start, rest) = rest.split_first_chunk()?;
     let intact = *rest.first_chunk()? == crc32c(&sector[..20]).to_le_bytes();
-    intact.then_some((u32::from_le_bytes(*format), u64::from_le_bytes(*start)))
+    let (format, start) = (u32::from_le_bytes(*format), u64::from_le_bytes(*start));
+    (intact && (format > FORMAT || start < PAGES_MAX)).then_some((format, start))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_that_would_overflow_is_damage() {
+        let sector = |start: u64| {
+            let fields = [&MAGIC[..], &FORMAT.to_le_bytes(), &start.to_le_bytes()].concat();
+            [&fields[..], &crc32c(&fields).to_le_bytes()].concat()
+        };
+        assert_eq!((decode(&sector(7)), decode(&sector(u64::MAX))), (Some((FORMAT, 7)), None));
+    }
 }

@@ -5,6 +5,8 @@
 
 use kelpie_types::Position;
 
+use crate::pages::PAGES_MAX;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     // Of two blocks with the same index and position, the later kind here wins.
@@ -127,7 +129,7 @@ pub fn decode_list<'a>(mut bytes: &'a [u8], out: &mut Vec<Entry>) -> Option<&'a 
         let kind = [Kind::Damaged, Kind::Data, Kind::Discarded, Kind::Dropped][usize::from(tag & 3)];
         let (mut page, mut checksum) = (0, 0);
         if kind == Kind::Data {
-            last_page = add(last_page, varint(&mut bytes)?);
+            last_page = Some(add(last_page, varint(&mut bytes)?)).filter(|&page| page < PAGES_MAX)?;
             let (word, rest) = bytes.split_first_chunk()?;
             (page, checksum, bytes) = (last_page, u32::from_le_bytes(*word), rest);
         }
@@ -157,4 +159,19 @@ pub fn decode(mut bytes: &[u8]) -> Option<Vec<Entry>> {
         bytes = decode_list(bytes, &mut edits)?;
     }
     Some(edits)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_number_that_would_overflow_is_damage() {
+        let survives = |page| {
+            let (edits, mut bytes) = (vec![Entry { kind: Kind::Data, page, ..Entry::ZERO }], Vec::new());
+            encode(&edits, &mut bytes);
+            decode(&bytes) == Some(edits)
+        };
+        assert!(survives(7) && !survives(u64::MAX));
+    }
 }

@@ -16,6 +16,8 @@ use crate::breath::Breath;
 pub const PAGE: u64 = BLOCK_SIZE as u64;
 /// Pages in a MiB.
 pub const MIB: u64 = (1 << 20) / PAGE;
+/// No page's number gets this far in decades of writing. A stored one that has is damage.
+pub const PAGES_MAX: u64 = 1 << 51;
 /// The largest single read or write. Longer ones would keep guests' reads waiting in the drive.
 const TRANSFER_MAX: u64 = MIB;
 /// Reading this many unwanted pages costs less than a second operation.

@@ -205,6 +205,11 @@ impl Allocator {
 
     /// Ends a commit with what it does to the data pages.
     pub async fn seal(&self, commit: &mut Vec<u8>, taken: &[Run], freed: &[Run]) {
+        if count(freed) > self.shared.gauge.used.get() + count(taken) {
+            let why =
+                "the store's totals disagree with its maps; empty the data folder and the node will rejoin";
+            self.shared.rt.halt(why).await
+        }
         append(commit, Record::Spare, self.grown.iter().chain(freed).copied()).await;
         append(commit, Record::Taken, self.punched.iter().chain(taken).copied()).await;
         Record::Totals(Totals { frontier: self.frontier, used: self.used_after(taken, freed) })

@@ -21,6 +21,11 @@ use crate::Key;
 /// Bodies are cut into parts, so that any body fits in small segments and can be moved bit by bit.
 pub const PART_SIZE_MAX: usize = 64 << 10;
 
+/// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
+pub const COUNT_MAX: u64 = 1 << 62;
+/// Enough for a body of 4 GiB.
+const PARTS_MAX: u32 = 1 << 16;
+
 /// Salt, serial, the lengths of frame and table, the table's checksum, and the stamp's own.
 const STAMP_SIZE: usize = 32;
 /// Both stamps, and both tables' counts of records.
@@ -72,6 +77,13 @@ impl Record {
         match self {
             Self::Part(part) => part.cost(),
             Self::Remove(..) => 2 * RECORD_SIZE_MAX,
+        }
+    }
+
+    fn is_possible(&self) -> bool {
+        match self {
+            Self::Part(part) => part.id.put < COUNT_MAX && part.id.index < PARTS_MAX,
+            Self::Remove(_, positions) => !positions.is_empty(),
         }
     }
 
@@ -146,7 +158,8 @@ impl Frame {
             records: codec::decode(table).ok()?,
         };
         let bodies_end = frame.bodies_offset + frame.records.iter().map(Record::body_length).sum::<u64>();
-        (bodies_end <= frame.extent.end).then_some(frame)
+        let is_possible = frame.serial < COUNT_MAX && frame.records.iter().all(Record::is_possible);
+        (is_possible && bodies_end <= frame.extent.end).then_some(frame)
     }
 
     /// Marks the parts that fail their checksums, and says whether all passed.
@@ -236,5 +249,20 @@ mod tests {
             assert!(matches!(frame.records[..], [Record::Remove(LogId(3), _)]));
             segment[at] ^= 0x55;
         }
+    }
+
+    #[test]
+    fn a_good_checksum_does_not_excuse_impossible_numbers() {
+        let remove = |from, to| Record::Remove(LogId(3), Position(from)..=Position(to));
+        let part = |put, index| {
+            Record::Part(Part { id: PartId { put, index }, length: 0, checksum: None, label: None })
+        };
+        let is_found = |serial, record| {
+            Frame::find(&Frame::encode(77, serial, 0, vec![(record, Bytes::new())]).1.concat(), 77, 0)
+                .is_some()
+        };
+        assert!(is_found(5, remove(1, 1)) && is_found(5, part(1, 1)));
+        assert!(!is_found(u64::MAX, remove(1, 1)) && !is_found(5, remove(2, 1)));
+        assert!(!is_found(5, part(u64::MAX, 1)) && !is_found(5, part(1, u32::MAX)));
     }
 }

@@ -92,7 +92,7 @@ impl Index {
     }
 
     pub fn heads(&self) -> impl Iterator<Item = (Key, Bytes)> {
-        self.entries.values().filter_map(|last| self.places[last].part.label.clone())
+        self.entries.values().filter_map(|last| self.places.get(last)?.part.label.clone())
     }
 
     /// Takes in a frame of the open segment. Gives the cost of the parts that it made dead.

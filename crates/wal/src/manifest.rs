@@ -11,6 +11,7 @@ use kelpie_types::{codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::OpenError;
+use crate::frame::COUNT_MAX;
 
 /// Every format starts with the magic, its number, a length and, after that many bytes, a checksum.
 const MAGIC: &[u8; 8] = b"KelpWal\n";
@@ -110,9 +111,14 @@ fn unwrap_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
     (rest.try_get_u32_le().ok()? == crc32c(covered)).then_some((format, payload))
 }
 
+fn is_possible((saves, manifest): &(u64, Manifest)) -> bool {
+    [*saves, manifest.first_serial, manifest.sealed_before].iter().all(|&count| count < COUNT_MAX)
+        && manifest.segments.iter().all(|listing| listing.size.is_multiple_of(ALIGNMENT as u64))
+}
+
 fn decode(bytes: &[u8]) -> Result<Option<(u64, Manifest)>, OpenError> {
     match unwrap_envelope(bytes) {
-        Some((FORMAT, payload)) => Ok(codec::decode(payload).ok()),
+        Some((FORMAT, payload)) => Ok(codec::decode(payload).ok().filter(is_possible)),
         Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, supported: FORMAT }),
         _ => Ok(None),
     }
@@ -137,5 +143,15 @@ mod tests {
         let listing = Listing { id: u64::MAX, size: u64::MAX, salt: u64::MAX };
         let manifest = Manifest { segments: vec![listing; SEGMENTS_MAX], ..Manifest::default() };
         assert!(envelop(FORMAT, &codec::encode(&(u64::MAX, manifest))).len() <= FILE_SIZE);
+    }
+
+    #[test]
+    fn a_good_checksum_does_not_excuse_impossible_numbers() {
+        let is_taken = |saves: u64, size| {
+            let manifest =
+                Manifest { segments: vec![Listing { id: 1, size, salt: 1 }], ..Manifest::default() };
+            decode(&envelop(FORMAT, &codec::encode(&(saves, manifest)))).unwrap().is_some()
+        };
+        assert!(is_taken(1, 4096) && !is_taken(1, 53) && !is_taken(u64::MAX, 4096));
     }
 }

@@ -24,7 +24,8 @@ const FLATTEN_BLOCKS: u64 = 256;
 
 impl Gateway {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Reply> {
-        let disk = self.disk(request.disk);
+        // The lowest ids are the catalog's logs, which must never be taken over as a disk.
+        let disk = self.disk(kelpie_types::LogId::from(request.disk).disk()?);
         let session = disk.acquire(false).await.ok()?;
         session.last_use.set(self.rt().now());
         let work = async {
