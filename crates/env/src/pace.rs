@@ -32,6 +32,11 @@ impl Pacer {
         self.paid_until.get()
     }
 
+    /// Forgets what is still owed, for when the rate that it was charged at no longer holds.
+    pub fn forgive(&self) {
+        self.paid_until.update(|paid_until| paid_until.min(self.rt.now()));
+    }
+
     /// Charges for `amount`, and waits until it is paid for.
     pub async fn pay(&self, amount: u64, per_second: u64) {
         let due = self.charge(amount, per_second);

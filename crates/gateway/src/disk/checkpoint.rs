@@ -74,6 +74,7 @@ impl Session {
         let bytes: u64 = steps.iter().map(weight).sum();
         self.share.give_back(bytes);
         self.overdraft.set(0);
+        self.brake.forgive();
         if self.share.fullness() > 0.0 {
             self.drain_rate
                 .set(((bytes as f64 / (self.rt.now() - began).as_secs_f64()) as u64).max(256 << 10));

@@ -64,7 +64,7 @@ pub(super) struct Session {
     pub buried: Cell<bool>,
     /// Bytes a second of the last checkpoint.
     pub drain_rate: Cell<u64>,
-    brake: Pacer,
+    pub brake: Pacer,
     pub out_of_space: Cell<bool>,
     /// Trims let past the bound since the last checkpoint.
     pub overdraft: Cell<u32>,
@@ -174,10 +174,14 @@ impl Session {
         self.checkpoint_due.notify();
         let factor = (2.0 * (1.0 - fullness) / (1.0 - SLOW_AT)).max(0.5);
         let wait = async {
-            self.brake.pay(bytes + RECORD_OVERHEAD, (self.drain_rate.get() as f64 * factor) as u64).await;
             // When the cluster is full, a trim is the way out.
             let may_overdraw =
                 || bytes == 0 && self.out_of_space.get() && self.overdraft.get() < OVERDRAFT_MAX;
+            if !may_overdraw() {
+                // The rate may be that of a tiny or a stalled checkpoint, so it holds only until the next.
+                let rate = (self.drain_rate.get() as f64 * factor) as u64;
+                race(self.brake.pay(bytes + RECORD_OVERHEAD, rate), self.checkpointed.notified()).await;
+            }
             gateway
                 .budget
                 .freed
