@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt};
 use kelpie_front::{CacheMode, DiskLoad, IoError};
-use kelpie_inode::Meta;
+use kelpie_inode::{Meta, Snapshot};
 
 use super::Disk;
 use super::session::Session;
@@ -61,7 +61,7 @@ impl Attachment {
     /// Carries on in a new session, re-appending the changes that didn't survive the old one, each
     /// exactly once and in order. Says no if the attachment has ended meanwhile.
     pub fn resume(&self, old: Option<&Session>, new: &Session) -> bool {
-        let (attached, floor) = (new.head.borrow().attached, new.head.borrow().floor());
+        let (attached, snapshot) = (new.head.borrow().attached, new.head.borrow().snapshots.last().cloned());
         let (Some(attached), Some(old)) = (attached.filter(|attached| attached.id == self.id), old) else {
             return false;
         };
@@ -70,9 +70,18 @@ impl Attachment {
         let own = tail.iter().rev().take_while(|step| !matches!(step.op, kelpie_inode::Op::Attach { .. }));
         let lost: Vec<_> = own.filter(|step| step.op.serial() > attached.serial).collect();
         let acknowledged = |position| position <= old.last_acknowledged.get();
+        // A snapshot that the old session had before any of them is rightly without them.
+        let came_first = |snapshot: &Snapshot| {
+            let is_same = |own: &Snapshot| (own.position, &own.name) == (snapshot.position, &snapshot.name);
+            snapshot.position <= old.writer.committed()
+                || (old.head.borrow().snapshots.iter().any(is_same)
+                    && lost.iter().all(|step| step.position > snapshot.position))
+        };
         // Another node has taken a snapshot without writes that were answered before it. They have
         // been shown to be lost, so they must stay lost, and the guest must be told.
-        if floor > attached.position && lost.iter().any(|step| acknowledged(step.position)) {
+        if snapshot.is_some_and(|snapshot| snapshot.position > attached.position && !came_first(&snapshot))
+            && lost.iter().any(|step| acknowledged(step.position))
+        {
             return false;
         }
         for step in lost.into_iter().rev() {
