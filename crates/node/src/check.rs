@@ -50,9 +50,9 @@ impl Node {
         repair: bool,
     ) -> Result<CheckReport, Error> {
         let mut report = CheckReport::default();
-        let named = match self.named(disk).await? {
-            Ok(named) => named,
-            Err(page) => Named::from([(page, page.birth)]),
+        let (named, is_whole) = match self.named(disk).await? {
+            Ok(named) => (named, true),
+            Err(page) => (Named::from([(page, page.birth)]), false),
         };
         report.objects = named.len() as u64;
         let mut faulty = self.inspect(named, &mut report).await;
@@ -72,6 +72,10 @@ impl Node {
                 .await;
             self.drop_unnamed(disk, &mut faulty).await?;
             stalls = if faulty.len() < before { 0 } else { stalls + 1 };
+        }
+        // The page is well by now, but nothing that it or the others name has been looked at.
+        if !is_whole && faulty.is_empty() {
+            return Err(Error::Unavailable);
         }
         report.repaired = (found - faulty.len()) as u64;
         let view = self.peers.view();
