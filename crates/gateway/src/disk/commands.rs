@@ -10,8 +10,8 @@ use kelpie_log::Deposed;
 use kelpie_peers::CallError;
 use kelpie_types::{BLOCKS_PER_OBJECT, NodeId, Position};
 
-use super::Disk;
 use super::session::Session;
+use super::{DEPARTURE_WAIT, Disk};
 use crate::Gateway;
 use crate::messages::{Command, Description, Reply, Request, StillAttached};
 
@@ -61,7 +61,9 @@ impl Disk {
     async fn act(&self, session: &Session, ticket: u64, seen: u64, action: Action) -> Result<Reply, Deposed> {
         let needs_vacancy = matches!(action, Action::Rollback { .. } | Action::Delete { .. });
         let is_due = || session.head.borrow().vet(ticket, seen, &action);
+        let mut user = None;
         if needs_vacancy && is_due() == Ok(true) {
+            user = self.returning_gateway(session).await;
             self.is_vacated().await;
         }
         if matches!(action, Action::Snapshot { .. }) && is_due() == Ok(true) {
@@ -69,9 +71,9 @@ impl Disk {
         }
         session.writer.lease().await?;
         let mut outcome = is_due();
-        if outcome == Ok(true) && needs_vacancy && self.has_client() {
-            outcome =
-                Err(Refusal::InUse { node: self.gateway.peers.view().name_of(self.gateway.peers.me()) });
+        let user = self.has_client().then(|| self.gateway.peers.me()).or(user);
+        if let Some(node) = user.filter(|_| outcome == Ok(true) && needs_vacancy) {
+            outcome = Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) });
         }
         // The reason for a refusal may pass, and the network may deliver the same command again.
         let was_refused = session.head.borrow().has_refused(ticket, seen);
@@ -95,6 +97,24 @@ impl Disk {
         session.writer.commit(session.last_command.get()).await?;
         session.catalog_informed(unlisted).await?;
         Ok(outcome.map_or_else(Reply::Refused, |_| Reply::Done))
+    }
+
+    /// The node that has a client on the disk, if it is only between two turns as the writer.
+    async fn returning_gateway(&self, session: &Session) -> Option<NodeId> {
+        let peers = &self.gateway.peers;
+        let attached = session.head.borrow().attached?;
+        if attached.gateway == peers.me() || !peers.view().is_up(attached.gateway) {
+            return None;
+        }
+        let question = || StillAttached { disk: self.id, attachment: attached.id };
+        let is_attached =
+            async || matches!(peers.call(attached.gateway, question(), SETTLE_WAIT).await, Ok(true));
+        if !is_attached().await {
+            return None;
+        }
+        // An attachment outlives its last client by a moment.
+        self.gateway.rt().sleep(DEPARTURE_WAIT).await;
+        is_attached().await.then_some(attached.gateway)
     }
 
     /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks.
