@@ -114,8 +114,9 @@ impl Logs {
         let start = self.rt().random() as usize % nodes.len().max(1);
         nodes.rotate_left(start);
         for node in nodes {
-            if let Ok(Some(mark)) = self.peers().call(node, ReadMark(log), PATIENCE).await {
-                return Ok(mark);
+            // The first answer counts, or one keeper that missed a deletion would speak for them all.
+            if let Ok(mark) = self.peers().call(node, ReadMark(log), PATIENCE).await {
+                return mark.ok_or(Unavailable);
             }
         }
         Err(Unavailable)

@@ -91,7 +91,7 @@ impl Node {
             let total = self.holder.bytes_copied();
             self.recovery_speed
                 .set((total - std::mem::replace(&mut copied, total)) / REVIEW_INTERVAL.as_secs());
-            let Some(log) = self.keeper.disk_log_after(previous) else { continue };
+            let Some(log) = self.keeper.disk_log_below(previous) else { continue };
             previous = log;
             if let Some(disk) = log.disk()
                 && self.catalog.fate(disk, self.rt().now() + PATIENCE).await == Ok(Fate::Dead)

@@ -104,11 +104,11 @@ impl Keeper {
         })
     }
 
-    /// The first disk's log after `previous`, in a circle.
-    pub fn disk_log_after(&self, previous: LogId) -> Option<LogId> {
+    /// The next disk's log in a circle. It goes downwards, so that new disks can't keep it from coming round.
+    pub fn disk_log_below(&self, previous: LogId) -> Option<LogId> {
         let logs = self.logs.borrow();
-        let later = logs.range(LogId(previous.0.saturating_add(1))..).map(|(log, _)| log);
-        later.chain(logs.keys()).copied().find(|log| log.disk().is_some())
+        let lower = logs.range(..previous).rev().map(|(log, _)| log);
+        lower.chain(logs.keys().rev()).copied().find(|log| log.disk().is_some())
     }
 
     /// Retires from a log that has moved on without this node, and says whether it now has no part in it.
