@@ -12,6 +12,7 @@ use kelpie_types::{Life, NodeId};
 
 use crate::draft::Draft;
 use crate::ledger::{Delta, Ledger};
+use crate::quorum::majority;
 use crate::verdict::{self, Accusations};
 use crate::wire::{Sender, Wish};
 
@@ -227,9 +228,16 @@ impl Agenda {
             due = true;
         }
 
+        // A voter that is down may be back, and be all that keeps a majority answering.
+        let is_needed = |node: NodeId| {
+            let others = || ledger.voters.iter().filter(|&&voter| voter != node);
+            let sound = others().filter(|&voter| !accusations.contains_key(voter)).count();
+            ledger.voters.contains(&node) && sound < majority(others().count())
+        };
         let overdue = self.down.iter().filter(|&(_, &since)| now - since >= self.repair_after);
         for &node in overdue.map(|(node, _)| node).filter(|node| !self.in_maintenance.contains(node)) {
-            if trusted && !ledger.mass_failure && !draft.has_touched(node) && draft.can_replace(node) {
+            let may_go = trusted && !ledger.mass_failure && !is_needed(node);
+            if may_go && !draft.has_touched(node) && draft.can_replace(node) {
                 draft.set_state(node, State::Out);
                 due = true;
             }
