@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kelpie_env::Task;
 use kelpie_fake::{Conditions, DriveImage, Process};
-use kelpie_front::{ClusterCommand, Control};
+use kelpie_front::{ClusterCommand, Control, NodeState};
 
 use super::RECOVERY;
 use super::stage::Stage;
@@ -454,7 +454,8 @@ impl Nemesis {
 async fn accept_loss_if_stranded(cluster: &Cluster) {
     let server = cluster.any_server().await;
     if let Some(status) = server.status().await.filter(|status| !status.stranded.is_empty()) {
-        let lost = status.nodes.into_iter().filter(|node| !node.reporting).map(|node| node.name).collect();
+        let silent = status.nodes.into_iter().filter(|node| !node.reporting && node.state != NodeState::Out);
+        let lost = silent.map(|node| node.name).collect();
         let command = ClusterCommand::AcceptLoss { lost };
         let outcome = server.call(async |node| node.administer(command).await).await;
         tracing::info!("accepting the loss: {outcome:?}");

@@ -102,3 +102,49 @@ fn a_log_whose_keepers_are_up_but_have_forgotten_it_is_listed_as_stranded() {
         expect_slots(&open(&cluster, "disk").await, 8, 1).await;
     });
 }
+
+#[test]
+fn a_keeper_that_missed_a_delete_finds_out_while_new_disks_keep_coming() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let replace = async || {
+            let server = cluster.server(0);
+            server.execute("disk", DiskCommand::Delete { with_snapshots: false }).await.unwrap();
+            server
+                .execute("disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback })
+                .await
+                .unwrap();
+            cluster.sleep(secs(2)).await;
+        };
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        cluster.sleep(secs(10)).await;
+        cluster.machine(4).set_isolated(true);
+        cluster.server(0).execute("disk", DiskCommand::Delete { with_snapshots: false }).await.unwrap();
+        cluster.sleep(Duration::from_millis(200)).await;
+        cluster.world.heal();
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let logs = async || {
+            let status = cluster.server(0).status().await.unwrap();
+            (status.nodes[0].logs, status.nodes[4].logs)
+        };
+        assert_eq!(logs().await, (17, 18));
+        for _ in 0..20 {
+            replace().await;
+        }
+        assert_eq!(logs().await, (17, 17));
+    });
+}
+
+#[test]
+fn a_voter_that_is_needed_for_a_majority_is_not_voted_out() {
+    for seed in 0..10 {
+        Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(5) }, async |cluster| {
+            cluster.machine(2).set_isolated(true);
+            cluster.sleep(secs(5)).await;
+            cluster.destroy(0);
+            cluster.destroy(4);
+            cluster.sleep(cluster.random().duration(&(secs(6)..=secs(9)))).await;
+            cluster.world.heal();
+            cluster.until_healthy(RECOVERY).await;
+        });
+    }
+}
