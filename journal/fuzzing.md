@@ -1,0 +1,30 @@
+# Fuzzing, and the room for half-received requests
+
+## Getting past checksums and ids
+
+Random bytes never make a good checksum, salt or node id. So most fuzzers make real files or messages as they start,
+and take their input as edits to those. For files, `fuzz/checksum` stands in for the CRC crate and can be made blind.
+Every finding in a file came in that mode; with checksums on, no harm gave a panic or a wrong byte. Only thought about:
+a `cfg(fuzzing)` switch in the code that ships, and resealing each format in the fuzzer, which would copy the formats.
+
+The whole-node fuzzers build a new cluster for every input, so that a failure repeats from its file alone. That
+holds them to about 100 executions a second.
+
+A wrong guess: the first crash of `peer_messages`, "a committed checkpoint decodes", looked like a lie that the fuzzer
+had stored and the node read back, which is out of scope. Ending each input at its first storing message didn't make
+it go away. It was a single request, naming a catalog shard's log as a disk.
+
+A cold build took 19 CPU-minutes, and 13 at `opt-level = 1` without debug information. OpenSSL, AWS-LC and protobuf were
+the slowest parts, so those are now built unoptimised and the rest as before.
+
+## Half-received requests
+
+Running requests had a limit for each lane, but each connection could also hold 16 MiB of one that was still arriving.
+Now a request longer than one read (256 KiB) claims its length from 64 MiB for its lane before the rest is read.
+
+A shared pool lets hosts that fall silent partway through a request block everybody else's long ones. So a claim that
+has made no progress for a second loses its connection, if anybody is waiting. Short requests claim nothing, so small
+writes never wait for this. Only thought about: cutting the largest holder at once when full, which would turn an honest
+burst into reconnections.
+
+Replies have no such pool: a node has at most one arriving on each connection, and asked for it.
