@@ -3,6 +3,7 @@
 
 #![no_main]
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -66,8 +67,8 @@ struct Guest {
 
 impl Guest {
     async fn volume(&mut self, node: &Node, disk: usize) -> Result<&Handle, Error> {
-        if !self.volumes.contains_key(&disk) {
-            self.volumes.insert(disk, node.open(NAMES[disk]).await?);
+        if let Entry::Vacant(vacant) = self.volumes.entry(disk) {
+            vacant.insert(node.open(NAMES[disk]).await?);
         }
         Ok(&self.volumes[&disk])
     }
