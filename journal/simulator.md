@@ -1,0 +1,69 @@
+# The simulator, and what it found
+
+`crates/sim` runs real nodes on `crates/fake`. One seed draws a cluster of 3 to 9 nodes, up to three tenants, a
+subset of the commands and faults, and a few episodes of trouble. Then the faults stop, and health, every block,
+`check`, leaks and finally an empty cluster are each owed within two virtual minutes.
+
+    cargo run --release -p kelpie-sim -- --seeds 0..10000    # lists the seeds that fail
+    cargo run --release -p kelpie-sim -- --seed 74           # one, with logs; --log trace shows every request
+    cargo test -p kelpie-sim --features sabotage             # scripts, and rules broken on purpose
+
+## Choices
+
+- **Judge as it happens**, from a list of writes for each sector. A wrong read stops the run at that instant, so the
+  end of the log is the scene. A search for a linearisation afterwards was only thought about: overlapping writes of
+  one attachment take effect in the order of their issue, so there is nothing to search.
+- **Snapshots are judged lazily.** Each starts as the set of what it may hold, and narrows when it, a clone of it or a
+  rollback to it is read. Reading each at once would force a checkpoint, and hide snapshots that are only in the log.
+- **Faults wait for something to happen.** Requests take milliseconds and a run takes minutes, so a fault at a random
+  time would hit an idle cluster. Instead it stirs up the clients, or waits for a command or a save, and strikes then.
+- **A process for each seed**, because a release build aborts on a panic.
+- **Cost.** The first version took 0.8 CPU-seconds a seed. A fifth was the system's allocator, and a few seeds with
+  fast tenants made 20,000 requests. With mimalloc, and deep queues made rarer as a seed's writes mount up, it is about 0.3.
+
+## Bugs
+
+Seeds are those of the day, and have shifted since. All but the fifth have a script in `tests/sim/regressions.rs`.
+
+| Seed | Seen | Cause, and fix |
+|---|---|---|
+| 74 | **A flush succeeded on a gateway that had been replaced.** | The loser of a race for a log released its higher generation, which the keepers had never promised. From then on they answered the winner's renewals with yes, and recorded no lease. A release now counts only for a generation that was promised. |
+| 16 | **A delete was refused, and then happened.** | A delayed copy of the request arrived after the client had left. Refusals now go in the log, and use the ticket up. |
+| 413 | A create was refused, though it had made the disk. | The second try's reservation was gone when its message was repeated. The answer now rests on who has the name. |
+| 41, 183 | Health never returned: patches for ever. | Write-back landed after its object was freed. Each home proved its patch dead, dropped it, and in the same breath asked the others for it. |
+| 5895 | Health never returned: a move that never ended. | It waited for an ordinary append to a late keeper, and only background appends woke it. No script: it needs a log that nothing touches afterwards. |
+| 3564 | A disk was stopped, and not listed as stranded, so nothing could be done. | Its keepers were all up, but two of four had been rolled back. Keepers now report what their last look found. |
+| 6486 | Agreement halted for good with three of five nodes alive. | A voter came back, and its own vote decided the epoch that put it out, leaving two live voters of four. |
+| 6978 | Health never returned: patches of a deleted disk. | One keeper missed the deletion, and its old checkpoint spoke for all. The round that should have told it went up by id, and never came round while new disks were being made. |
+
+Found by reading, while working out what the judge may assume: after a lost turn, a FUA write that had never been
+answered was re-appended as answered, so a read could have shown it and a crash then lost it.
+
+## What was not a bug
+
+- 24 of the first 120 seeds never got back to `ok`. Nearly all were the simulator's own fault: it went on losing
+  1% of all messages while it waited, and then health is right to complain.
+- A log made while a node is away has four keepers, and losing two of them strands it (seeds 85 and 441). The data is
+  there, and an automatic way out would be a new kind of takeover that no model has checked. So it is a stated limit:
+  the simulator runs `accept-loss` as an operator would, and still demands every saved write.
+
+## Would it notice?
+
+How many of 40 seeds failed with one rule broken, on an early version of the fault mix:
+
+| Rule | | Rule | | Rule | |
+|---|---|---|---|---|---|
+| StaleInodeRange | 40 | CommitOnTwo | 26 | IgnoreFence | 4 |
+| IgnoreOverlap | 34 | IgnoreHolds | 11 | IgnoreAuthorOrder | 2 |
+| IgnoreSnapshotFloor | 32 | DropSurplusUnconfirmed | 9 | IgnoreLease | 1 |
+| CheckpointOnOneCopy | 32 | SkipLogSync | 8 | SkipStoreSync | 1 |
+| TrustRestartedKeeper | 29 | IgnoreVersion | 6 | MoveWithoutTail | 0 |
+
+Seeds caught TrustRestartedKeeper for a poor reason (health never returned), and MoveWithoutTail not at all: its
+window is a few milliseconds. Both have scripts that lose a saved write. `tests/sim/sabotage.rs` covers all fifteen.
+
+## What it doesn't see
+
+Real time, threads, the kernel, TLS, NBD and vhost-user. Requests below 512-byte alignment appear only in one script.
+Disks are sparse and small, so nothing that needs gigabytes happens. Health under load is asked for only once the
+network is clean.
