@@ -56,8 +56,8 @@ pub(super) struct Kept {
     pub inherited: bool,
     /// Since when it has needed a writer and had none.
     pub orphaned_since: Option<Instant>,
-    /// While it had this roster, too many keepers were found to have forgotten or been rolled back.
-    pub hopeless_under: Option<Stamp>,
+    /// In this epoch and under this roster, too many keepers were found to have forgotten or been rolled back.
+    pub hopeless_under: Option<(u64, Stamp)>,
 }
 
 impl Kept {

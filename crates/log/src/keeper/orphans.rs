@@ -121,9 +121,9 @@ impl Keeper {
         if !is_retired() {
             let answers = logs.poll(log, Purpose::Verify).await;
             if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
-                let hopeless = answers.is_hopeless(&self.peers.view());
-                kept.hopeless_under =
-                    kept.duty.roster.as_ref().filter(|_| hopeless).map(|roster| roster.stamp);
+                let view = self.peers.view();
+                let roster = answers.roster.as_ref().filter(|_| answers.is_hopeless(&view));
+                kept.hopeless_under = roster.map(|roster| (view.number, roster.stamp));
             }
             if let Some(roster) = answers.standing_roster() {
                 self.retire(log, roster);
@@ -152,7 +152,7 @@ impl Keeper {
         let is_stranded = |kept: &&Kept| {
             let roster = kept.duty.roster.as_ref().filter(|_| kept.duty.tenure.is_some());
             roster.is_some_and(|roster| {
-                kept.hopeless_under == Some(roster.stamp)
+                kept.hopeless_under >= Some((view.number, roster.stamp))
                     || !roster.has_majority(|seat| view.is_up(seat.node) && !absent.contains(&seat.node))
             })
         };
