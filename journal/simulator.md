@@ -32,7 +32,7 @@ Seeds are those of the day, and have shifted since. All but the fifth have a scr
 | 413 | A create was refused, though it had made the disk. | The second try's reservation was gone when its message was repeated. The answer now rests on who has the name. |
 | 41, 183 | Health never returned: patches for ever. | Write-back landed after its object was freed. Each home proved its patch dead, dropped it, and in the same breath asked the others for it. |
 | 5895 | Health never returned: a move that never ended. | It waited for an ordinary append to a late keeper, and only background appends woke it. No script: it needs a log that nothing touches afterwards. |
-| 3564 | A disk was stopped, and not listed as stranded, so nothing could be done. | Its keepers were all up, but two of four had been rolled back. Keepers now report what their last look found. |
+| 3564 | A disk was stopped, and not listed as stranded, so nothing could be done. | Its keepers were all up, but two of four had been rolled back. Keepers now report what their last look found. (The first version of that fix remembered it for too long, as seed 10616 showed.) |
 | 6486 | Agreement halted for good with three of five nodes alive. | A voter came back, and its own vote decided the epoch that put it out, leaving two live voters of four. |
 | 6978 | Health never returned: patches of a deleted disk. | One keeper missed the deletion, and its old checkpoint spoke for all. The round that should have told it went up by id, and never came round while new disks were being made. |
 
