@@ -99,6 +99,11 @@ impl Gateway {
         (metrics.cached_bytes, metrics.cache_hits, metrics.cache_misses) = self.cache.figures();
     }
 
+    /// Whether some disk's writes are held up by full drives. That can be so while each has a little room.
+    pub fn lacks_space(&self) -> bool {
+        self.open_disks().iter().any(|disk| disk.lacks_space())
+    }
+
     /// The few disks with the most requests lately.
     pub fn busiest(&self, count: usize) -> Vec<DiskLoad> {
         let mut loads: Vec<_> = self.open_disks().iter().filter_map(|disk| disk.load()).collect();

@@ -40,6 +40,7 @@ pub(crate) struct NodeReport {
     pub holder: HolderReport,
     pub keeper: KeeperReport,
     problems: Vec<String>,
+    writes_lack_space: bool,
     recovery_speed: u64,
     attached_disks: u64,
     traffic: Traffic,
@@ -55,6 +56,7 @@ impl Node {
             holder: self.holder.report(),
             keeper: self.keeper.report(&request.absent),
             problems: self.membership.problems(),
+            writes_lack_space: self.gateway.lacks_space(),
             recovery_speed: self.recovery_speed.get(),
             attached_disks: metrics.attached_disks,
             traffic: metrics.traffic,
@@ -243,6 +245,11 @@ fn shortcomings(view: &View, reports: &[(&Member, &NodeReport)]) -> Vec<String> 
         }),
         those(&|r| r.holder.free_bytes < NEARLY_FULL)
             .map(|names| format!("out of space: {names}; delete data or add nodes")),
+        those(&|r| r.writes_lack_space).map(|names| {
+            format!(
+                "writes through {names} are held up by drives that are out of space; delete data or add nodes"
+            )
+        }),
     ];
     let own: BTreeSet<_> = reports.iter().flat_map(|(_, report)| &report.problems).collect();
     problems.into_iter().flatten().chain(own.into_iter().take(10).cloned()).collect()

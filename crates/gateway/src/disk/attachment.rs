@@ -139,11 +139,7 @@ impl Client {
     }
 
     pub fn lacks_space(&self) -> bool {
-        self.disk
-            .session
-            .borrow()
-            .as_ref()
-            .is_some_and(|session| session.out_of_space.get() || session.writer.lacks_room())
+        self.disk.lacks_space()
     }
 
     /// Counts a request, and holds it back as far as the disk's limits demand.

@@ -80,6 +80,11 @@ impl Disk {
         self.attachment.borrow().as_ref().is_some_and(|attachment| attachment.has_client())
     }
 
+    pub fn lacks_space(&self) -> bool {
+        let session = self.session.borrow();
+        session.as_ref().is_some_and(|session| session.out_of_space.get() || session.writer.lacks_room())
+    }
+
     pub fn load(&self) -> Option<DiskLoad> {
         let gateway = &self.gateway;
         self.attachment()?.load(gateway.rt().now(), gateway.peers.view().name_of(gateway.peers.me()))
