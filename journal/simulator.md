@@ -35,6 +35,7 @@ Seeds are those of the day, and have shifted since. All but the fifth have a scr
 | 3564 | A disk was stopped, and not listed as stranded, so nothing could be done. | Its keepers were all up, but two of four had been rolled back. Keepers now report what their last look found. (The first version of that fix remembered it for too long, as seed 10616 showed.) |
 | 6486 | Agreement halted for good with three of five nodes alive. | A voter came back, and its own vote decided the epoch that put it out, leaving two live voters of four. |
 | 6978 | Health never returned: patches of a deleted disk. | One keeper missed the deletion, and its old checkpoint spoke for all. The round that should have told it went up by id, and never came round while new disks were being made. |
+| 15825 | Logs were left long after everything was deleted. | Each repeat of a create makes a log and gives it up, and keepers dropped only one such log in five seconds. |
 
 Found by reading, while working out what the judge may assume: after a lost turn, a FUA write that had never been
 answered was re-appended as answered, so a read could have shown it and a crash then lost it.

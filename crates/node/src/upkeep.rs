@@ -91,11 +91,14 @@ impl Node {
             let total = self.holder.bytes_copied();
             self.recovery_speed
                 .set((total - std::mem::replace(&mut copied, total)) / REVIEW_INTERVAL.as_secs());
-            let Some(log) = self.keeper.disk_log_below(previous) else { continue };
-            previous = log;
-            if let Some(disk) = log.disk()
-                && self.catalog.fate(disk, self.rt().now() + PATIENCE).await == Ok(Fate::Dead)
+            // Only the living cost a wait, or dead logs could come faster than they go.
+            while let Some(log) = self.keeper.disk_log_below(previous)
+                && let Some(disk) = log.disk()
             {
+                previous = log;
+                if self.catalog.fate(disk, self.rt().now() + PATIENCE).await != Ok(Fate::Dead) {
+                    break;
+                }
                 self.keeper.destroy(log);
             }
         }

@@ -148,3 +148,20 @@ fn a_voter_that_is_needed_for_a_majority_is_not_voted_out() {
         });
     }
 }
+
+#[test]
+fn repeats_of_a_create_leave_no_logs_behind_for_long() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let server = cluster.server(0);
+        let ticket = server.call(async |node| node.ticket("disk").await).await.unwrap().unwrap();
+        let create = async move |node: Rc<Node>| {
+            node.execute("disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }, ticket)
+                .await
+        };
+        for _ in 0..50 {
+            assert_eq!(server.call(create).await, Some(Ok(())));
+        }
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(secs(20)).await;
+    });
+}
