@@ -35,6 +35,10 @@ pub enum Rule {
     StaleInodeRange,
     /// Overlapping requests don't wait for each other.
     IgnoreOverlap,
+    /// A pointer is logged when one holder has the staged blocks.
+    StageOnOneCopy,
+    /// A checkpoint declares every staged object dead, though pointers to some are still to come.
+    IgnoreStagingHorizon,
     /// Recovery runs flat out, on the same lane as guests.
     UnpacedRecovery,
     /// Heartbeats queue behind data.

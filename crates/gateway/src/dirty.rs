@@ -13,6 +13,8 @@ pub(crate) struct Run {
     pub position: Position,
     /// The guest has been told that it is done, so a read may show it before it commits.
     pub acknowledged: bool,
+    /// An earlier writer staged it, so its bytes can be read only after the next checkpoint.
+    pub absent: bool,
     /// Empty for zeros.
     pub bytes: Bytes,
 }
@@ -75,7 +77,7 @@ mod tests {
 
     fn run(blocks: Range<u64>, position: u64) -> Run {
         let bytes: Vec<u8> = blocks.clone().flat_map(|block| [block as u8; BLOCK_SIZE]).collect();
-        Run { blocks, position: Position(position), acknowledged: false, bytes: bytes.into() }
+        Run { blocks, position: Position(position), acknowledged: false, absent: false, bytes: bytes.into() }
     }
 
     #[test]

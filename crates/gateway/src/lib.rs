@@ -33,6 +33,15 @@ pub use volume::Handle;
 pub const PATIENCE: Duration = Duration::from_secs(25);
 const CACHE_SIZE_MIN: u64 = 1 << 20;
 
+fn tunable(name: &'static str, default: u64) -> u64 {
+    thread_local!(static SEEN: RefCell<BTreeMap<&'static str, u64>> = RefCell::default());
+    SEEN.with_borrow_mut(|seen| {
+        *seen
+            .entry(name)
+            .or_insert_with(|| std::env::var(format!("KT_{name}")).map_or(default, |v| v.parse().unwrap()))
+    })
+}
+
 pub struct Gateway {
     peers: Peers,
     logs: Logs,

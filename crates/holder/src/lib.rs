@@ -13,7 +13,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use client::{Inspection, Objects, ReadError, StoreError};
+pub use client::{Inspection, Objects, ReadError, Staging, Stagings, StoreError};
 use kelpie_env::{Instant, Pacer, Signal};
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
@@ -79,6 +79,7 @@ impl Holder {
         holder.store.partitions().into_iter().for_each(|partition| holder.doubt(partition));
         peers.serve(&holder, Self::read);
         peers.serve(&holder, Self::merge);
+        peers.serve(&holder, Self::stage);
         peers.serve(&holder, Self::free);
         peers.serve(&holder, Self::take_doubts);
         peers.serve(&holder, Self::inspect);

@@ -50,7 +50,17 @@ call!(Merge -> Result<(), NotStored>, Lane::Bulk);
 pub(crate) enum NotStored {
     Full,
     TryAgain,
+    /// It no longer has blocks that were sent by reference.
+    Unstaged,
 }
+
+/// A staged object, which a guest is waiting for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stage {
+    pub epoch: u64,
+    pub change: Rc<Change>,
+}
+call!(Stage -> Result<(), NotStored>, Lane::Guest);
 
 /// Something proved dead.
 #[derive(Clone, Debug, Serialize, Deserialize)]

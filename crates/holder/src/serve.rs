@@ -8,7 +8,7 @@ use kelpie_store::{CopyInfo, ReadError, Space, WriteError};
 use kelpie_types::{BlockData, NodeId, ObjectId, Position, Slot};
 
 use crate::Holder;
-use crate::messages::{Doubt, Free, Garbage, Inspect, Merge, NotStored, Read};
+use crate::messages::{Doubt, Free, Garbage, Inspect, Merge, NotStored, Read, Stage};
 
 /// For this long after a guest's request, background work holds back.
 const GUEST_MEMORY: Duration = Duration::from_secs(20);
@@ -42,9 +42,15 @@ impl Holder {
                 self.doubt(partition);
             }
         }
-        stored.map_err(
-            |error| if matches!(error, WriteError::Full) { NotStored::Full } else { NotStored::TryAgain },
-        )
+        stored.map_err(|error| match error {
+            WriteError::Full => NotStored::Full,
+            WriteError::Unstaged => NotStored::Unstaged,
+            WriteError::Interrupted | WriteError::Invalid => NotStored::TryAgain,
+        })
+    }
+
+    pub(crate) async fn stage(self: Rc<Self>, from: NodeId, stage: Stage) -> Result<(), NotStored> {
+        self.merge(from, Merge { epoch: stage.epoch, changes: vec![stage.change], use_reserve: false }).await
     }
 
     pub(crate) async fn free(self: Rc<Self>, _: NodeId, Free(garbage): Free) {

@@ -55,7 +55,11 @@ impl<P: Pages> Census<'_, P> {
     /// Objects born after the checkpoint are left out, since it can say nothing of them.
     pub async fn pins(&self, suspects: &[Suspect]) -> Result<BTreeMap<ObjectId, Vec<Pin>>, Unreadable> {
         let mut by_page: BTreeMap<Slot, Vec<&Suspect>> = BTreeMap::new();
-        let mut found = BTreeMap::new();
+        let is_spent = |object: &ObjectId| {
+            object.disk == self.meta.disk && object.is_staged() && object.birth < self.meta.staging_horizon
+        };
+        let spent = suspects.iter().map(|suspect| suspect.object).filter(is_spent);
+        let mut found: BTreeMap<_, _> = spent.map(|object| (object, Vec::new())).collect();
         for suspect in
             suspects.iter().filter(|s| s.object.disk == self.meta.disk && s.object.birth <= self.as_of)
         {

@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{
     BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Change, Content, Coverage, Map, ObjectId,
@@ -25,7 +26,7 @@ const BLOCKS_PER_TURN: u64 = 256;
 /// What must be stored before `meta` may be committed as a checkpoint, and what to look at afterwards.
 pub struct Folded {
     pub meta: Meta,
-    /// In log order for each object.
+    /// In log order for each object. Staged blocks whose bytes weren't to hand are references, to be loaded.
     pub data: Vec<Rc<Change>>,
     pub inode: Vec<Rc<Change>>,
     pub pages: Map<ObjectId, Rc<Page>>,
@@ -40,8 +41,17 @@ pub struct Folded {
 struct Pending {
     from: Position,
     to: Position,
-    /// Each index's position, floor and bytes; no bytes for a discard.
-    blocks: BTreeMap<u16, (Position, Position, Option<bytes::Bytes>)>,
+    /// Each index's position, floor and contents.
+    blocks: BTreeMap<u16, (Position, Position, Source)>,
+}
+
+/// What some blocks are to hold.
+#[derive(Clone)]
+enum Source {
+    Bytes(Bytes),
+    /// What the staged object with this birth does.
+    Staged(Position),
+    Zeros,
 }
 
 struct Folder<'a, P> {
@@ -112,12 +122,15 @@ impl<P: Pages> Folder<'_, P> {
 
     async fn change(&mut self, step: &Step, blocks: Range<u64>) -> Result<(), Unreadable> {
         self.load_root().await?;
-        if let Op::Write { .. } = step.op {
+        if !matches!(step.op, Op::Zero { .. }) {
             let mut body = step.body.clone();
             for (slot, indices) in slot_runs(blocks) {
                 self.load_page(page_of(slot)).await?;
-                let bytes = body.split_to(indices.len() * BLOCK_SIZE);
-                self.edit(step.position, slot, indices, Some(bytes));
+                let source = match step.op {
+                    Op::Staged { birth, .. } if body.is_empty() => Source::Staged(birth),
+                    _ => Source::Bytes(body.split_to(indices.len() * BLOCK_SIZE)),
+                };
+                self.edit(step.position, slot, indices, source);
             }
             return Ok(());
         }
@@ -136,18 +149,20 @@ impl<P: Pages> Folder<'_, P> {
             for slot in slots {
                 let start = u64::from(slot.0) * BLOCKS_PER_OBJECT as u64;
                 let within = blocks.start.max(start)..blocks.end.min(start + BLOCKS_PER_OBJECT as u64);
-                slot_runs(within).for_each(|(slot, indices)| self.edit(step.position, slot, indices, None));
+                slot_runs(within)
+                    .for_each(|(slot, indices)| self.edit(step.position, slot, indices, Source::Zeros));
             }
         }
         Ok(())
     }
 
-    /// Writes `bytes` to, or else trims, some blocks of one slot. The page is loaded.
-    fn edit(&mut self, position: Position, slot: Slot, indices: Range<u16>, bytes: Option<bytes::Bytes>) {
+    /// Writes or trims some blocks of one slot. The page is loaded.
+    fn edit(&mut self, position: Position, slot: Slot, indices: Range<u16>, source: Source) {
+        let writes = !matches!(source, Source::Zeros);
         let (meta, touched) = (&self.out.meta, BlockMask::of_range(indices.clone()));
         let (page, changed) = self.drafts.get_mut(&page_of(slot)).expect("the page was loaded");
         let mut span = page.span_of(slot);
-        if bytes.is_some() && !page.0[span.clone()].iter().any(|layer| meta.is_writable(layer.object)) {
+        if writes && !page.0[span.clone()].iter().any(|layer| meta.is_writable(layer.object)) {
             let object = ObjectId { disk: meta.disk, slot, birth: position };
             page.0.insert(span.end, Layer { object, version: Position::ZERO, blocks: BlockMask::default() });
             span.end += 1;
@@ -156,7 +171,7 @@ impl<P: Pages> Folder<'_, P> {
             let layer = &mut page.0[at];
             let is_own = meta.is_writable(layer.object);
             let mut affected = touched.clone();
-            if is_own && bytes.is_some() {
+            if is_own && writes {
                 layer.blocks.add(&touched);
             } else {
                 affected.intersect(&layer.blocks);
@@ -184,7 +199,10 @@ impl<P: Pages> Folder<'_, P> {
                 pending.to = position;
                 for index in affected.iter() {
                     let start = usize::from(index - indices.start) * BLOCK_SIZE;
-                    let block = bytes.as_ref().map(|bytes| bytes.slice(start..start + BLOCK_SIZE));
+                    let block = match &source {
+                        Source::Bytes(bytes) => Source::Bytes(bytes.slice(start..start + BLOCK_SIZE)),
+                        other => other.clone(),
+                    };
                     pending.blocks.insert(index, (position, meta.floor(), block));
                 }
             }
@@ -223,9 +241,12 @@ impl<P: Pages> Folder<'_, P> {
         let mut work = 0;
         for (object, Pending { from, to, blocks }) in std::mem::take(&mut self.pending) {
             work += blocks.len() as u64;
-            let blocks = blocks.into_iter().map(|(index, (position, floor, bytes))| {
-                let content = bytes
-                    .map_or(Content::Discarded, |bytes| Content::Data(BlockData::new(object, index, bytes)));
+            let blocks = blocks.into_iter().map(|(index, (position, floor, source))| {
+                let content = match source {
+                    Source::Bytes(bytes) => Content::Data(BlockData::new(object, index, bytes)),
+                    Source::Staged(birth) => Content::Staged { birth, checksum: 0 },
+                    Source::Zeros => Content::Discarded,
+                };
                 Block { index, position, floor, content }
             });
             self.out.data.push(Rc::new(Change {

@@ -33,6 +33,8 @@ pub struct Meta {
     pub written: bool,
     /// The latest change that the catalog may not know of.
     pub unlisted: Option<Position>,
+    /// No later record points to a staged object born before this. The writer sets it at each checkpoint.
+    pub staging_horizon: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +77,7 @@ impl Meta {
             deleted: false,
             written: false,
             unlisted: None,
+            staging_horizon: Position::ZERO,
         }
     }
 
@@ -159,7 +162,7 @@ impl Meta {
 
     pub fn apply(&mut self, position: Position, op: &Op) {
         match op {
-            Op::Write { serial, .. } | Op::Zero { serial, .. } => {
+            Op::Write { serial, .. } | Op::Zero { serial, .. } | Op::Staged { serial, .. } => {
                 self.root = Some(ObjectId { disk: self.disk, slot: Slot::ROOT, birth: position });
                 self.written = true;
                 if let Some(attached) = self.attached.as_mut().filter(|_| *serial != 0) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_front::Limits;
-use kelpie_types::{BLOCK_SIZE, DiskId, NodeId, Position};
+use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, NodeId, ObjectId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,13 @@ pub enum Op {
     Act {
         ticket: u64,
         action: Box<Action>,
+    },
+    /// A write within one slot, whose blocks are in the staged object with this birth and not in the log.
+    Staged {
+        serial: u64,
+        block: u64,
+        count: u16,
+        birth: Position,
     },
 }
 
@@ -71,6 +78,7 @@ pub enum Action {
 pub struct Step {
     pub position: Position,
     pub op: Op,
+    /// Of a staged write, only the writer that made it has the bytes.
     pub body: Bytes,
 }
 
@@ -80,15 +88,23 @@ impl Step {
         match self.op {
             Op::Write { block, .. } => Some(block..block + (self.body.len() / BLOCK_SIZE) as u64),
             Op::Zero { block, count, .. } => Some(block..block + count),
+            Op::Staged { block, count, .. } => Some(block..block + u64::from(count)),
             Op::Attach { .. } | Op::Act { .. } => None,
         }
+    }
+
+    /// The staged object that has its bytes, if they are only there.
+    pub fn inherited_staging(&self, disk: DiskId) -> Option<ObjectId> {
+        let Op::Staged { block, birth, .. } = self.op else { return None };
+        let slot = Slot((block / BLOCKS_PER_OBJECT as u64) as u32);
+        self.body.is_empty().then_some(ObjectId { disk, slot, birth })
     }
 }
 
 impl Op {
     pub fn serial(&self) -> u64 {
         match *self {
-            Self::Write { serial, .. } | Self::Zero { serial, .. } => serial,
+            Self::Write { serial, .. } | Self::Zero { serial, .. } | Self::Staged { serial, .. } => serial,
             Self::Attach { .. } | Self::Act { .. } => 0,
         }
     }

@@ -32,6 +32,7 @@ pub enum Kind {
     Export = 37,
     Resend = 38,
     Inspect = 39,
+    Stage = 40,
 
     Catalog = 50,
     Disk = 51,

@@ -9,9 +9,10 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{Block, Coverage, ObjectId, Position, Set};
 
 use crate::breath::Breath;
-use crate::map::{self, Entry};
+use crate::map::{self, Entry, Kind};
 use crate::maps::BlockMap;
 use crate::pages::{Full, Run};
+use crate::promote::Sources;
 use crate::record::{Record, State};
 use crate::rules::{self, Arrival, Difference, INCOMING};
 use crate::shared::{Amend, Amendment, Merge, Shared};
@@ -32,6 +33,8 @@ pub struct Batch<'a> {
     pub breath: Breath,
     /// Whether it removes a copy, and so may use the last of the log's room.
     pub buries: bool,
+    /// Staged copies that it leaves empty, to be removed afterwards.
+    pub emptied: Vec<ObjectId>,
     writes: Vec<(u64, Bytes)>,
     freed: Vec<Run>,
 }
@@ -67,6 +70,7 @@ impl<'a> Batch<'a> {
             handled: Set::default(),
             breath: Breath::default(),
             buries: false,
+            emptied: Vec::new(),
             writes,
             freed,
         }
@@ -94,7 +98,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Plans merges whose pages have been promised. It takes the changes out of them.
-    pub async fn merge(&mut self, merges: &mut [Merge]) {
+    pub async fn merge(&mut self, merges: &mut [Merge], sources: Sources) {
         let mut united: BTreeMap<ObjectId, (Coverage, Vec<Block>)> = BTreeMap::new();
         for merge in merges {
             for (mut change, watch) in std::mem::take(&mut merge.changes).into_iter().zip(&merge.watches) {
@@ -113,7 +117,7 @@ impl<'a> Batch<'a> {
             for ((object, (coverage, blocks)), map) in window.iter_mut().zip(maps) {
                 let blocks = std::mem::take(blocks);
                 self.breath.spend(4_000 + 300 * blocks.len()).await;
-                plans.extend(self.merge_one(*object, coverage, blocks, map, &mut arrivals));
+                plans.extend(self.merge_one(*object, coverage, blocks, map, &sources, &mut arrivals));
             }
         }
         // Blocks that die together leave a long run for a later write, and those that last are out of its way.
@@ -124,6 +128,13 @@ impl<'a> Batch<'a> {
             pages[at] = self.place(std::mem::take(&mut arrivals[at].bytes));
             self.breath.spend(100).await;
         }
+        if !sources.is_empty() {
+            let edits = plans.iter().flat_map(|plan| &plan.difference.edits);
+            self.empty_sources(
+                sources,
+                &edits.filter(|edit| edit.kind == Kind::Data).map(|edit| edit.page).collect(),
+            );
+        }
         for mut plan in plans {
             for edit in plan.difference.edits.iter_mut().filter(|edit| edit.page & INCOMING != 0) {
                 edit.page = pages[(edit.page & !INCOMING) as usize];
@@ -133,7 +144,7 @@ impl<'a> Batch<'a> {
         }
     }
 
-    async fn load(&self, objects: impl Iterator<Item = ObjectId>) -> Vec<Option<BlockMap>> {
+    pub async fn load(&self, objects: impl Iterator<Item = ObjectId>) -> Vec<Option<BlockMap>> {
         let mut maps: Vec<_> = objects.map(|object| (object, self.shared.maps.cached(object))).collect();
         let missing = maps.iter_mut().filter(|(_, map)| map.is_none());
         join_all(missing.map(async |(object, map)| *map = self.shared.map_unshared(*object).await)).await;
@@ -146,6 +157,7 @@ impl<'a> Batch<'a> {
         coverage: &Coverage,
         mut blocks: Vec<Block>,
         map: Option<BlockMap>,
+        sources: &Sources,
         arrivals: &mut Vec<Arrival>,
     ) -> Option<Plan> {
         let index = self.shared.index.borrow();
@@ -157,7 +169,8 @@ impl<'a> Batch<'a> {
         new.coverage.merge(coverage);
         let map = map.as_ref().map_or(&[][..], |map| map);
         blocks.sort_by_key(|block| block.index);
-        Plan::new(old, new, map, rules::merge(map, &blocks, arrivals))
+        let staged_page = |block: &Block| sources.page(object, block.index, &block.content);
+        Plan::new(old, new, map, rules::merge(map, &blocks, staged_page, arrivals))
     }
 
     /// Plans amendments, each to a different copy, and returns their answers.
@@ -190,6 +203,10 @@ impl<'a> Batch<'a> {
             self.record(plan);
         }
         Ok(freed)
+    }
+
+    pub fn record_change(&mut self, info: CopyInfo, difference: Difference) {
+        self.record(Plan { info, is_new: false, difference });
     }
 
     fn record(&mut self, Plan { info: new, is_new, difference }: Plan) {

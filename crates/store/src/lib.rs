@@ -20,6 +20,7 @@ mod map;
 mod maps;
 mod open;
 mod pages;
+mod promote;
 mod read;
 mod record;
 mod rules;
@@ -63,6 +64,9 @@ pub enum WriteError {
     Full,
     #[error("the copy was removed or forgotten meanwhile")]
     Interrupted,
+    /// Nothing was changed; the sender should send the bytes instead.
+    #[error("a staged block isn't here")]
+    Unstaged,
     #[error("a block has a bad checksum, index or floor")]
     Invalid,
 }

@@ -53,21 +53,31 @@ pub struct Arrival {
 }
 
 /// Merges `blocks`, which are sorted by index. Edits that bring data name their place in `arrivals`.
-pub fn merge(map: &[Entry], blocks: &[Block], arrivals: &mut Vec<Arrival>) -> Difference {
+pub fn merge(
+    map: &[Entry],
+    blocks: &[Block],
+    staged_page: impl Fn(&Block) -> Option<u64>,
+    arrivals: &mut Vec<Arrival>,
+) -> Difference {
     let mut previous = None;
     let (mut difference, mut versions) = (Difference::default(), Vec::new());
     for group in blocks.chunk_by(|a, b| a.index == b.index) {
         let before = &map[map::range_of(map, group[0].index)];
         versions.clear();
         versions.extend_from_slice(before);
-        versions.extend(group.iter().zip(0..).map(|(&Block { index, position, floor, ref content }, n)| {
-            let (kind, page, checksum) = match content {
-                Content::Data(data) => (Kind::Data, INCOMING | n, data.checksum),
-                Content::Discarded => (Kind::Discarded, 0, 0),
-                Content::Damaged => (Kind::Damaged, 0, 0),
-            };
-            Entry { index, position, floor, kind, page, checksum }
-        }));
+        versions.extend(group.iter().zip(0..).map(
+            |(block @ &Block { index, position, floor, ref content }, n)| {
+                let (kind, page, checksum) = match content {
+                    Content::Data(data) => (Kind::Data, INCOMING | n, data.checksum),
+                    Content::Discarded => (Kind::Discarded, 0, 0),
+                    Content::Damaged => (Kind::Damaged, 0, 0),
+                    Content::Staged { checksum, .. } => {
+                        (Kind::Data, staged_page(block).expect("its source was found"), *checksum)
+                    }
+                };
+                Entry { index, position, floor, kind, page, checksum }
+            },
+        ));
         // The sort is stable, so on a tie the bytes that are already on the drive win.
         versions.sort_by_key(|entry| Reverse((entry.position, entry.kind)));
         versions.dedup_by(|older, newer| {

@@ -42,7 +42,7 @@ pub enum Job {
 
 pub struct Merge {
     pub changes: Vec<Change>,
-    /// One for each change.
+    /// One for each change, and then one for each staged copy that they draw on.
     pub watches: Vec<Watch>,
     pub space: Space,
     pub reply: oneshot::Sender<Result<(), WriteError>>,

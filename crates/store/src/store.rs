@@ -49,7 +49,8 @@ impl Store {
     /// After `Interrupted`, the changes to the other copies have been made; after the other errors, none
     /// has. If the future is dropped, they may or may not be.
     pub async fn merge(&self, changes: Vec<Change>, space: Space) -> Result<(), WriteError> {
-        let watches = changes.iter().map(|change| self.shared.watches.watch(change.object)).collect();
+        let objects = changes.iter().map(|change| change.object).chain(crate::promote::named_by(&changes));
+        let watches = objects.map(|object| self.shared.watches.watch(object)).collect();
         self.merge_watched(changes, watches, space).await
     }
 
@@ -64,7 +65,7 @@ impl Store {
             for block in &change.blocks {
                 let intact = match &block.content {
                     Content::Data(data) => data.is_intact(change.object, block.index),
-                    Content::Discarded | Content::Damaged => true,
+                    Content::Discarded | Content::Damaged | Content::Staged { .. } => true,
                 };
                 if !intact || usize::from(block.index) >= BLOCKS_PER_OBJECT || block.floor >= block.position {
                     return Err(WriteError::Invalid);

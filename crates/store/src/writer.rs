@@ -182,7 +182,10 @@ impl Writer {
         }
         batch.note_retained();
         let before_jobs = batch.records.len();
-        batch.merge(&mut jobs.merges).await;
+        let sources;
+        (jobs.merges, sources) = batch.find_sources(jobs.merges).await;
+        batch.merge(&mut jobs.merges, sources).await;
+        let emptied = std::mem::take(&mut batch.emptied);
         let answers = batch.amend(&jobs.amends).await;
         let jobs_wrote = batch.records.len() > before_jobs;
 
@@ -191,6 +194,7 @@ impl Writer {
         let outcome = if needed { batch.commit().await } else { Ok(()) };
         self.last_commit = shared.rt.now();
         self.answer(jobs, answers, if jobs_wrote { outcome } else { Ok(()) }, outcome.is_err());
+        emptied.into_iter().filter(|_| outcome.is_ok()).for_each(|object| shared.remove(object));
 
         let outcome = match pass.filter(|_| outcome.is_ok()) {
             Some(Pass { cutoff, next: None }) => {

@@ -34,13 +34,22 @@ impl BlockData {
     }
 
     fn checksum_of(object: ObjectId, index: u16, bytes: &[u8]) -> u32 {
-        let mut address = [0; 22];
-        address[..8].copy_from_slice(&object.disk.0.to_le_bytes());
-        address[8..12].copy_from_slice(&object.slot.0.to_le_bytes());
-        address[12..20].copy_from_slice(&object.birth.0.to_le_bytes());
-        address[20..].copy_from_slice(&index.to_le_bytes());
-        crc32c(bytes) ^ xxh3_64(&address) as u32
+        crc32c(bytes) ^ address_hash(object, index)
     }
+}
+
+fn address_hash(object: ObjectId, index: u16) -> u32 {
+    let mut address = [0; 22];
+    address[..8].copy_from_slice(&object.disk.0.to_le_bytes());
+    address[8..12].copy_from_slice(&object.slot.0.to_le_bytes());
+    address[12..20].copy_from_slice(&object.birth.0.to_le_bytes());
+    address[20..].copy_from_slice(&index.to_le_bytes());
+    xxh3_64(&address) as u32
+}
+
+/// The checksum that a block of `from` would have at the same index of `to`.
+pub fn readdress(checksum: u32, index: u16, from: ObjectId, to: ObjectId) -> u32 {
+    checksum ^ address_hash(from, index) ^ address_hash(to, index)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +59,11 @@ pub enum Content {
     Discarded,
     /// The write happened, but this copy of its bytes failed its checksum.
     Damaged,
+    /// Only in write-back: the bytes are at this index of the slot's staged object with this birth.
+    Staged {
+        birth: Position,
+        checksum: u32,
+    },
 }
 
 /// One write to one block of an object.

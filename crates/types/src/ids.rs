@@ -60,6 +60,8 @@ id!(
 
 impl Position {
     pub const ZERO: Self = Self(0);
+    /// Births from here on are of staged objects, and are no place in any log.
+    pub const FIRST_STAGED: Self = Self(1 << 62);
 
     #[must_use]
     pub fn next(self) -> Self {
@@ -114,6 +116,11 @@ pub struct ObjectId {
 }
 
 impl ObjectId {
+    /// Whether it holds a large write on its way into another object.
+    pub fn is_staged(&self) -> bool {
+        self.birth >= Position::FIRST_STAGED
+    }
+
     /// Depends on disk and slot alone, so a slot stays with its holders through every rebirth.
     pub fn partition(&self) -> Partition {
         let mut key = [0; 12];

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt};
 use kelpie_front::{CacheMode, DiskLoad, IoError};
-use kelpie_inode::{Meta, Snapshot};
+use kelpie_inode::{Meta, Op, Snapshot};
 
 use super::Disk;
 use super::session::Session;
@@ -67,7 +67,7 @@ impl Attachment {
         };
         let tail = old.tail.borrow();
         // What lies before the last ATTACH is an earlier attachment's, with serials of its own.
-        let own = tail.iter().rev().take_while(|step| !matches!(step.op, kelpie_inode::Op::Attach { .. }));
+        let own = tail.iter().rev().take_while(|step| !matches!(step.op, Op::Attach { .. }));
         let lost: Vec<_> = own.filter(|step| step.op.serial() > attached.serial).collect();
         let acknowledged = |position| position <= old.last_acknowledged.get();
         // A snapshot that the old session had before any of them is rightly without them.
@@ -85,8 +85,13 @@ impl Attachment {
             return false;
         }
         for step in lost.into_iter().rev() {
+            // Another writer's checkpoint may have declared the staged object dead.
+            let op = match step.op {
+                Op::Staged { serial, block, .. } => Op::Write { serial, block },
+                ref other => other.clone(),
+            };
             // Some of these were never answered, so none may be shown before it commits.
-            let position = new.append(step.op.clone(), step.body.clone(), false);
+            let position = new.append(op, step.body.clone(), false);
             if acknowledged(step.position) {
                 new.last_acknowledged.set(position);
             }

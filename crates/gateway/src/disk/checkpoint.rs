@@ -4,11 +4,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Instant, yield_now};
 use kelpie_holder::{Garbage, Space};
-use kelpie_inode::{Census, Folded, Op, Step, Suspect, Unreadable, fold};
+use kelpie_inode::{Census, Folded, Op, Step, Suspect, Unreadable, fold, slot_runs};
 use kelpie_log::Deposed;
-use kelpie_types::{Content, Map, ObjectId, Position, codec};
+use kelpie_types::{Content, Map, ObjectId, Position, Set, codec};
 
 use super::session::{Base, CHECKPOINT_AT, Session, weight};
 use crate::Gateway;
@@ -58,13 +60,23 @@ impl Session {
             self.tail.borrow().iter().take_while(|step| step.position <= through).cloned().collect();
         let Some(folded) = self.store(gateway, &steps, through).await else { return Ok(()) };
         self.refresh_cache(gateway, &folded).await;
-        let Folded { meta, suspects, retired, .. } = folded;
+        let Folded { mut meta, mut suspects, retired, .. } = folded;
+        meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
+            Position(u64::MAX)
+        } else {
+            self.staging_horizon(through)
+        };
+        let is_spent = |object: &mut ObjectId| object.birth < meta.staging_horizon;
+        suspects.extend(self.stager.spent.borrow_mut().extract_if(.., is_spent).map(Suspect::whole));
+        suspects
+            .extend(steps.iter().filter_map(|step| step.inherited_staging(meta.disk)).map(Suspect::whole));
         self.writer
             .checkpoint(through, codec::encode(&meta), meta.unlisted.is_some() || meta.is_dead())
             .await?;
 
         self.base.replace(Rc::new(Base { meta, through }));
         self.dirty.borrow_mut().clean(through);
+        self.stager.stagings.borrow_mut().retain(|&position, _| position > through);
         let mut tail = self.tail.borrow_mut();
         tail.drain(..steps.len());
         if tail.is_empty() {
@@ -90,7 +102,13 @@ impl Session {
         let base = self.base.borrow().clone();
         let folded = loop {
             match fold(&base.meta, steps, gateway).await {
-                Ok(folded) => break folded,
+                Ok(mut folded) => {
+                    if !steps.iter().any(|step| step.inherited_staging(base.meta.disk).is_some())
+                        || load_staged(gateway, &mut folded).await
+                    {
+                        break folded;
+                    }
+                }
                 Err(unreadable) => tracing::debug!(disk = %base.meta.disk, "write-back waits: {unreadable}"),
             }
             self.rt.sleep(RETRY).await;
@@ -100,7 +118,13 @@ impl Session {
         // The drives' reserves are for checkpoints that give back more than they take.
         let frees = !folded.retired.is_empty() || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
         let changes = [&folded.data[..], &folded.inode[..]].concat();
-        if gateway.objects.store(&changes, if frees { Space::Reserve } else { Space::Normal }).await.is_ok() {
+        let stagings = self.stager.stagings.borrow().clone();
+        if gateway
+            .objects
+            .store(&changes, &stagings, if frees { Space::Reserve } else { Space::Normal })
+            .await
+            .is_ok()
+        {
             self.out_of_space.set(false);
             return Some(folded);
         }
@@ -109,7 +133,7 @@ impl Session {
             gateway.budget.freed.notify();
         }
         if frees {
-            free_early(gateway, folded, through).await;
+            free_early(gateway, folded, steps, through).await;
         }
         self.rt.sleep(4 * RETRY).await;
         None
@@ -180,6 +204,13 @@ impl Session {
     }
 }
 
+/// Fetches the bytes of the staged writes that this session inherited, and says whether it got them all.
+async fn load_staged(gateway: &Gateway, folded: &mut Folded) -> bool {
+    let loads =
+        stream::iter(&mut folded.data).map(|change| gateway.objects.load_staged(Rc::make_mut(change)));
+    loads.buffer_unordered(8).all(std::future::ready).await
+}
+
 async fn find_garbage(
     gateway: &Gateway,
     base: &Base,
@@ -202,15 +233,21 @@ async fn find_garbage(
 
 /// With no room for a checkpoint, frees the data that it would have. The records are committed, and
 /// any successor folds them the same way, so they are proof enough. Inode pages stay, for that fold.
-async fn free_early(gateway: &Gateway, folded: Folded, through: Position) {
+async fn free_early(gateway: &Gateway, folded: Folded, steps: &[Step], through: Position) {
     let Folded { meta, data, mut suspects, retired, .. } = folded;
     // Trims within an object that lives on are among the changes that found no room.
     let trimmed =
         data.iter().filter(|change| change.blocks.iter().any(|block| block.content == Content::Discarded));
     suspects.extend(trimmed.map(|change| Suspect::whole(change.object)));
     if let Ok(mut garbage) = find_garbage(gateway, &Base { meta, through }, &suspects, &retired).await {
-        garbage
-            .retain(|garbage| matches!(garbage, Garbage::Blocks { object, .. } if !object.slot.is_inode()));
+        // So do slots with staged writes, whose bytes that fold may have to read from the object itself.
+        let staged = steps.iter().filter(|step| matches!(step.op, Op::Staged { .. }));
+        let staged: Set<_> = staged
+            .flat_map(|step| slot_runs(step.blocks().unwrap_or_default()))
+            .map(|(slot, _)| slot)
+            .collect();
+        let may_go = |object: &ObjectId| !object.slot.is_inode() && !staged.contains(&object.slot);
+        garbage.retain(|garbage| matches!(garbage, Garbage::Blocks { object, .. } if may_go(object)));
         gateway.objects.free(garbage).await;
     }
 }

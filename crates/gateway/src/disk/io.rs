@@ -41,9 +41,15 @@ impl Session {
             // the read takes effect: holders then serve exactly that version, or nothing.
             let (image, mut gathered, mut unsaved) =
                 (self.image(), Gathered::new(blocks.clone()), Position::ZERO);
+            let mut absent = None;
             for run in self.dirty.borrow().within(blocks.clone()) {
+                absent = absent.max(run.absent.then_some(run.position));
                 gathered.fill(run.blocks, &run.bytes);
                 unsaved = unsaved.max(if run.acknowledged { Position::ZERO } else { run.position });
+            }
+            if let Some(position) = absent {
+                Box::pin(self.settle(position)).await?;
+                continue;
             }
             match gateway.gather(&image, &mut gathered).await {
                 Ok(()) => return Ok((gathered.finish(), unsaved)),
@@ -119,7 +125,24 @@ impl Client {
             edges = Box::pin(self.complete_edges(&bytes, &data, acknowledge)).await?;
         }
         let size = if let Data::Bytes(data) = &data { data.len() as u64 } else { 0 };
-        let session = self.session_with_room(size, acknowledge).await?;
+        let mut session = self.session_with_room(size, acknowledge).await?;
+        let middle = match data {
+            Data::Bytes(data) if !whole.is_empty() => {
+                let offset = |block: u64| (block * BLOCK - bytes.start) as usize;
+                data.slice(offset(whole.start)..offset(whole.end))
+            }
+            _ => Bytes::new(),
+        };
+        let stager = (!acknowledge && session.should_stage(middle.len())).then(|| session.clone());
+        let mut pieces = None;
+        if let Some(stager) = &stager {
+            pieces = Some(
+                Box::pin(stager.stage(&self.disk.gateway, self.disk.id, whole.start, middle.clone())).await,
+            );
+            if stager.writer.is_deposed() || self.attachment.fenced.get() {
+                (pieces, session) = (None, self.session_with_room(size, false).await?);
+            }
+        }
 
         // Nothing waits from here to the last append, so no snapshot can fall within one write.
         let serial = || self.attachment.next_serial();
@@ -127,23 +150,13 @@ impl Client {
         for (block, completed) in edges {
             last = session.append_blocks(block, completed, serial, acknowledge);
         }
-        if !whole.is_empty() {
-            last = match data {
-                Data::Bytes(data) => {
-                    let offset = |block: u64| (block * BLOCK - bytes.start) as usize;
-                    session.append_blocks(
-                        whole.start,
-                        data.slice(offset(whole.start)..offset(whole.end)),
-                        serial,
-                        acknowledge,
-                    )
-                }
-                Data::Zeros => {
-                    let op =
-                        Op::Zero { serial: serial(), block: whole.start, count: whole.end - whole.start };
-                    session.append(op, Bytes::new(), acknowledge)
-                }
-            };
+        if let Some(pieces) = pieces {
+            last = session.append_pieces(pieces, serial);
+        } else if !middle.is_empty() {
+            last = session.append_blocks(whole.start, middle, serial, acknowledge);
+        } else if !whole.is_empty() {
+            let op = Op::Zero { serial: serial(), block: whole.start, count: whole.end - whole.start };
+            last = session.append(op, Bytes::new(), acknowledge);
         }
         drop(turn);
         if acknowledge { Ok(()) } else { self.save(session, last).await }
@@ -238,8 +251,11 @@ impl Client {
             if session.writer.commit(unsaved.unwrap_or_default()).await.is_err() {
                 continue;
             }
-            let mut data: Vec<_> =
-                dirty.iter().filter(|run| !run.bytes.is_empty()).map(|run| run.blocks.clone()).collect();
+            let mut data: Vec<_> = dirty
+                .iter()
+                .filter(|run| run.absent || !run.bytes.is_empty())
+                .map(|run| run.blocks.clone())
+                .collect();
             for mut stretch in stored {
                 let later = &dirty[dirty.partition_point(|run| run.blocks.end <= stretch.start)..];
                 for run in later.iter().take_while(|run| run.blocks.start < stretch.end) {

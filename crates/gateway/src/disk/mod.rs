@@ -9,6 +9,7 @@ mod chores;
 mod commands;
 mod io;
 mod session;
+mod staging;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;

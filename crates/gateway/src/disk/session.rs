@@ -11,6 +11,7 @@ use kelpie_inode::{Layer, Meta, Op, Step, Suspect};
 use kelpie_log::{Deposed, Payload, Replay, Writer};
 use kelpie_types::{ObjectId, Position, codec};
 
+use super::staging::Stager;
 use crate::Gateway;
 use crate::budget::Share;
 use crate::cache::Vintage;
@@ -42,6 +43,7 @@ pub(super) struct Session {
     pub tail: RefCell<VecDeque<Step>>,
     pub dirty: RefCell<DirtyMap>,
     pub share: Share,
+    pub stager: Stager,
     /// Changes when write-back starts to update the clean cache, so that older reads keep out of it.
     pub cache_round: Cell<u64>,
 
@@ -90,6 +92,7 @@ impl Session {
             tail: RefCell::default(),
             dirty: RefCell::default(),
             share: gateway.budget.share(),
+            stager: Stager::new(&rt),
             cache_round: Cell::new(0),
             last_command: Cell::default(),
             last_acknowledged: Cell::default(),
@@ -123,7 +126,8 @@ impl Session {
 
     /// With `acknowledged`, the guest is told at once, and reads may show it before it commits.
     pub fn append(&self, op: Op, body: Bytes, acknowledged: bool) -> Position {
-        let position = self.writer.append(Payload { head: codec::encode(&op), body: body.clone() });
+        let logged = if matches!(op, Op::Staged { .. }) { Bytes::new() } else { body.clone() };
+        let position = self.writer.append(Payload { head: codec::encode(&op), body: logged });
         if acknowledged {
             self.last_acknowledged.set(position);
         }
@@ -135,7 +139,12 @@ impl Session {
         self.head.borrow_mut().apply(step.position, &step.op);
         match step.blocks() {
             Some(blocks) => {
+                let absent = matches!(step.op, Op::Staged { .. }) && step.body.is_empty();
+                if absent {
+                    self.ask_for_checkpoint(step.position);
+                }
                 self.dirty.borrow_mut().insert(Run {
+                    absent,
                     blocks,
                     position: step.position,
                     acknowledged,

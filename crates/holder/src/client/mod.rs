@@ -1,6 +1,7 @@
 //! Using the cluster's objects from any node.
 
 mod read;
+mod stage;
 mod write_back;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use kelpie_epoch::State;
 use kelpie_peers::Peers;
 use kelpie_types::{NodeId, ObjectId, Position};
 pub use read::ReadError;
+pub use stage::{Staging, Stagings};
 use tokio::sync::Semaphore;
 pub use write_back::StoreError;
 

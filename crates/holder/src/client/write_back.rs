@@ -12,7 +12,8 @@ use kelpie_epoch::{Nodes, View};
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
 
-use super::Objects;
+use super::stage::by_reference;
+use super::{Objects, Stagings};
 use crate::messages::{Doubt, Merge, NotStored};
 
 pub(super) const OUTFLOW_KIB: usize = 24 << 10;
@@ -39,7 +40,12 @@ struct Progress {
 
 impl Objects {
     /// Returns when every change is durable on three hosts, however long that takes.
-    pub async fn store(&self, changes: &[Rc<Change>], space: Space) -> Result<(), StoreError> {
+    pub async fn store(
+        &self,
+        changes: &[Rc<Change>],
+        stagings: &Stagings,
+        space: Space,
+    ) -> Result<(), StoreError> {
         let all: Vec<_> = changes
             .iter()
             .map(|change| Progress { change: change.clone(), stored: RefCell::default() })
@@ -76,8 +82,9 @@ impl Objects {
                 patience = (patience * 2).min(PATIENCE_MAX);
                 continue;
             }
-            let sends =
-                by_node.iter().map(|(&node, batch)| self.send(node, batch, view.number, space, patience));
+            let sends = by_node
+                .iter()
+                .map(|(&node, batch)| self.send(node, batch, stagings, view.number, space, patience));
             for (&node, outcome) in by_node.keys().zip(join_all(sends).await) {
                 full |= outcome == Err(NotStored::Full);
                 avoided.extend(outcome.is_err().then_some(node));
@@ -93,24 +100,38 @@ impl Objects {
         &self,
         node: NodeId,
         batch: &[&Progress],
+        stagings: &Stagings,
         epoch: u64,
         space: Space,
         patience: Duration,
     ) -> Result<(), NotStored> {
+        let batch: Vec<_> = batch
+            .iter()
+            .map(|&progress| (progress, by_reference(&progress.change, stagings, node)))
+            .collect();
         let mut weight = 0;
-        let messages = batch.chunk_by(|previous, _| {
-            weight += previous.change.weight();
+        let messages = batch.chunk_by(|(_, previous), _| {
+            weight += previous.weight();
             weight < MESSAGE_BYTES || std::mem::take(&mut weight) == 0
         });
         let use_reserve = matches!(space, Space::Reserve);
-        let sends = stream::iter(messages.collect::<Vec<_>>()).map(async |message| {
-            let weight: usize = message.iter().map(|progress| progress.change.weight()).sum();
+        let merge = async |changes: Vec<Rc<Change>>| {
+            let weight: usize = changes.iter().map(|change| change.weight()).sum();
             let _room = self.outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
-            let changes = message.iter().map(|progress| progress.change.clone()).collect();
             let call =
                 self.peers.call_while_alive(node, Merge { epoch, changes, use_reserve }, patience, SILENCE);
-            call.await.unwrap_or(Err(NotStored::TryAgain))?;
-            message.iter().for_each(|progress| progress.stored.borrow_mut().push(node));
+            call.await.unwrap_or(Err(NotStored::TryAgain))
+        };
+        let sends = stream::iter(messages.collect::<Vec<_>>()).map(async |message| {
+            match merge(message.iter().map(|(_, change)| change.clone()).collect()).await {
+                Err(NotStored::Unstaged) => {
+                    for (progress, _) in message {
+                        merge(vec![progress.change.clone()]).await?;
+                    }
+                }
+                outcome => outcome?,
+            }
+            message.iter().for_each(|(progress, _)| progress.stored.borrow_mut().push(node));
             Ok(())
         });
         sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await

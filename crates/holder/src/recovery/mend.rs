@@ -11,7 +11,7 @@ use super::intake::data_bytes;
 use crate::messages::{Doubt, Resend};
 use crate::{Auditor, Holder};
 
-pub(super) const RESEND_BLOCKS: usize = 256;
+pub(crate) const RESEND_BLOCKS: usize = 256;
 const INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Patches are normal while recovery is at work, so they are looked into only this many intervals apart.

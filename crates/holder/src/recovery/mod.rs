@@ -16,6 +16,7 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::yield_now;
 use kelpie_epoch::{Nodes, View};
 use kelpie_types::{COPIES, Life, NodeId, Partition};
+pub(crate) use mend::RESEND_BLOCKS;
 
 use crate::Holder;
 

@@ -1,0 +1,166 @@
+//! Sending a busy disk's large writes straight to their holders, and logging only a pointer.
+//!
+//! The blocks go into a *staged* object of their own, which no read can see and which overwrites
+//! nothing. Write-back later moves them into their real object by reference. `docs/objects.md` has the rules.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{Instant, Pacer, Rt};
+use kelpie_holder::Stagings;
+use kelpie_inode::{Op, Step, slot_runs};
+use kelpie_types::{BLOCK_SIZE, Block, BlockData, Change, Content, Coverage, DiskId, ObjectId, Position};
+
+use super::session::Session;
+use crate::Gateway;
+
+/// A smaller write costs less to store twice than to make and remove an object for.
+const STAGED_BYTES_MIN: usize = 128 << 10;
+const STAGED_BYTES_MAX: usize = 1 << 20;
+/// The log answers sooner, so it is used until a disk's large writes come faster than this.
+const BUSY_RATE: u64 = 24 << 20;
+const BUSY_BURST: Duration = Duration::from_millis(250);
+/// Each committed position has this many births to give. No other session can use that position's.
+const BIRTHS_PER_POSITION: u64 = 1 << 16;
+
+pub(super) struct Stager {
+    /// Births that may still get a pointer.
+    open: RefCell<BTreeSet<Position>>,
+    next_birth: Cell<Position>,
+    load: Pacer,
+    /// Of the pointers in the tail that this session appended.
+    pub stagings: RefCell<Stagings>,
+    /// Staged objects, with a pointer or abandoned, that are to be freed once a checkpoint allows.
+    pub spent: RefCell<Vec<ObjectId>>,
+}
+
+/// A staged object that is on three hosts. While this lives, no checkpoint can declare it dead.
+pub(super) struct Staged<'a> {
+    stager: &'a Stager,
+    object: ObjectId,
+    staging: Option<kelpie_holder::Staging>,
+}
+
+impl Drop for Staged<'_> {
+    fn drop(&mut self) {
+        self.stager.open.borrow_mut().remove(&self.object.birth);
+        self.stager.spent.borrow_mut().push(self.object);
+    }
+}
+
+/// Whole blocks within one slot, and where they are staged if they are.
+pub(super) struct Piece<'a> {
+    block: u64,
+    bytes: Bytes,
+    staged: Option<Staged<'a>>,
+}
+
+impl Stager {
+    pub fn new(rt: &Rt) -> Self {
+        Self {
+            open: RefCell::default(),
+            next_birth: Cell::default(),
+            load: Pacer::new(rt.clone(), BUSY_BURST),
+            stagings: RefCell::default(),
+            spent: RefCell::default(),
+        }
+    }
+
+    fn next_birth(&self, committed: Position) -> Position {
+        let first = Position::FIRST_STAGED.0.saturating_add(committed.0.saturating_mul(BIRTHS_PER_POSITION));
+        self.next_birth.get().max(Position(first))
+    }
+
+    fn begin(&self, committed: Position) -> Option<Position> {
+        let birth = self.next_birth(committed);
+        (birth < self.next_birth(committed.next())).then(|| {
+            self.next_birth.set(birth.next());
+            self.open.borrow_mut().insert(birth);
+            birth
+        })
+    }
+
+    /// Counts a large write, and says whether it is beyond what the log is left to take.
+    fn is_busy(&self, bytes: usize, now: Instant) -> bool {
+        let is_busy = self.load.charge(0, BUSY_RATE) > now;
+        if !is_busy {
+            self.load.charge(bytes as u64, BUSY_RATE);
+        }
+        is_busy
+    }
+}
+
+impl Session {
+    /// Whether a write of this many whole blocks' bytes should be staged.
+    pub(super) fn should_stage(&self, bytes: usize) -> bool {
+        bytes >= crate::tunable("STAGE_MIN", STAGED_BYTES_MIN as u64) as usize
+            && self.stager.is_busy(bytes, self.rt.now())
+            && !self.out_of_space.get()
+    }
+
+    /// Stages as much of a write as its holders take promptly. The rest will go through the log.
+    pub(super) async fn stage(
+        &self,
+        gateway: &Gateway,
+        disk: DiskId,
+        first: u64,
+        mut bytes: Bytes,
+    ) -> Vec<Piece<'_>> {
+        let (mut parts, mut block) = (Vec::new(), first);
+        for (slot, indices) in slot_runs(first..first + (bytes.len() / BLOCK_SIZE) as u64) {
+            for index in indices.clone().step_by(STAGED_BYTES_MAX / BLOCK_SIZE) {
+                let part =
+                    bytes.split_to((usize::from(indices.end - index) * BLOCK_SIZE).min(STAGED_BYTES_MAX));
+                let next = block + (part.len() / BLOCK_SIZE) as u64;
+                parts.push((std::mem::replace(&mut block, next), slot, index, part));
+            }
+        }
+        let pieces = parts.into_iter().map(async |(block, slot, index, bytes)| {
+            let birth = (bytes.len() >= STAGED_BYTES_MIN / 4)
+                .then(|| self.stager.begin(self.writer.committed()))
+                .flatten();
+            let Some(birth) = birth else { return Piece { block, bytes, staged: None } };
+            let object = ObjectId { disk, slot, birth };
+            let mut staged = Staged { stager: &self.stager, object, staging: None };
+            let blocks = bytes.chunks(BLOCK_SIZE).zip(index..).map(|(chunk, index)| Block {
+                index,
+                position: birth,
+                floor: Position::ZERO,
+                content: Content::Data(BlockData::new(object, index, bytes.slice_ref(chunk))),
+            });
+            let change = Change { object, coverage: Coverage::up_to(birth), blocks: blocks.collect() };
+            staged.staging = gateway.objects.stage(change).await;
+            Piece { block, bytes, staged: Some(staged) }
+        });
+        futures::future::join_all(pieces).await
+    }
+
+    /// Appends a pointer for each piece that is staged, and the bytes of the others.
+    pub(super) fn append_pieces(&self, pieces: Vec<Piece<'_>>, serial: impl Fn() -> u64) -> Position {
+        let append = |Piece { block, bytes, mut staged }: Piece<'_>| {
+            let Some(staging) = staged.as_mut().and_then(|staged| staged.staging.take()) else {
+                return self.append_blocks(block, bytes, &serial, false);
+            };
+            let count = (bytes.len() / BLOCK_SIZE) as u16;
+            let position = self.append(
+                Op::Staged { serial: serial(), block, count, birth: staging.birth },
+                bytes,
+                false,
+            );
+            self.stager.stagings.borrow_mut().insert(position, staging);
+            position
+        };
+        pieces.into_iter().map(append).last().unwrap_or_default()
+    }
+
+    /// The lowest birth that a record after `through` points to, or ever can.
+    pub(super) fn staging_horizon(&self, through: Position) -> Position {
+        let birth = |step: &Step| if let Op::Staged { birth, .. } = step.op { Some(birth) } else { None };
+        let tail = self.tail.borrow();
+        let later = tail.iter().rev().take_while(|step| step.position > through).filter_map(birth);
+        let open = self.stager.open.borrow().first().copied();
+        later.chain(open).fold(self.stager.next_birth(self.writer.committed()), Position::min)
+    }
+}

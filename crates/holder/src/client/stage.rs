@@ -1,0 +1,128 @@
+//! Large writes that go to their holders once, and not through the log as well.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_epoch::Nodes;
+use kelpie_peers::Kind;
+use kelpie_types::{BlockData, BlockMask, COPIES, Change, Content, Map, NodeId, ObjectId, Position};
+
+use super::read::NEAR_NODES;
+use super::{Objects, PATIENCE, SILENCE};
+use crate::messages::{Resend, Stage};
+use crate::recovery::RESEND_BLOCKS;
+
+/// The last holder gets this much, and a multiple of what the others took, before the log is used instead.
+const LAG_MIN: Duration = Duration::from_millis(8);
+const LAG_FACTOR: u32 = 3;
+
+/// Where a write's blocks were staged.
+#[derive(Clone, Debug)]
+pub struct Staging {
+    pub birth: Position,
+    pub nodes: Nodes,
+}
+
+/// The staged writes of one checkpoint, by the position of the record that points to each.
+pub type Stagings = Map<Position, Staging>;
+
+impl Objects {
+    /// Stores a staged object on its three holders, unless one of them is late.
+    pub async fn stage(&self, change: Change) -> Option<Staging> {
+        let (view, rt, birth) = (self.peers.view(), self.peers.rt(), change.object.birth);
+        let nodes = view.holders(change.object.partition());
+        let mut expected: Vec<_> = nodes.iter().map(|&node| self.peers.expected(node, Kind::Stage)).collect();
+        expected.sort();
+        if nodes.len() < COPIES || expected[2] > expected[1] * LAG_FACTOR + LAG_MIN || expected[2] > SILENCE {
+            return None;
+        }
+        let (change, began) = (Rc::new(change), rt.now());
+        let stage =
+            |&node| self.peers.call(node, Stage { epoch: view.number, change: change.clone() }, PATIENCE);
+        let mut calls: FuturesUnordered<_> = nodes.iter().map(stage).collect();
+        let mut deadline = began + (expected[1] * 2 * LAG_FACTOR).max(SILENCE / 4) + LAG_MIN;
+        for stored in 1..=if broken(Rule::StageOnOneCopy) { 1 } else { COPIES } {
+            rt.deadline(deadline, calls.next()).await.ok()??.ok()?.ok()?;
+            if stored == COPIES - 1 {
+                deadline = rt.now() + (rt.now() - began) * LAG_FACTOR + LAG_MIN;
+            }
+        }
+        Some(Staging { birth, nodes })
+    }
+
+    /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
+    /// Says no if some can't be had just now.
+    pub async fn load_staged(&self, change: &mut Change) -> bool {
+        let object = change.object;
+        let staged_in =
+            |content: &Content| if let &Content::Staged { birth, .. } = content { Some(birth) } else { None };
+        while let Some(birth) = change.blocks.iter().find_map(|block| staged_in(&block.content)) {
+            let mut blocks: Vec<_> = change
+                .blocks
+                .iter_mut()
+                .filter(|block| staged_in(&block.content) == Some(birth))
+                .take(RESEND_BLOCKS)
+                .collect();
+            let mut mask = BlockMask::default();
+            blocks.iter().for_each(|block| mask.insert(block.index..block.index + 1));
+            let wanted: Vec<_> = blocks.iter().map(|block| (block.index, block.position)).collect();
+            let contents = match self.read(ObjectId { birth, ..object }, birth, &mask).await {
+                Ok(data) => mask
+                    .iter()
+                    .zip(data)
+                    .map(|(index, data)| Content::Data(BlockData::new(object, index, data.bytes)))
+                    .collect(),
+                Err(_) => match self.promoted(object, &wanted).await {
+                    Some(contents) => contents,
+                    None => return false,
+                },
+            };
+            blocks.iter_mut().zip(contents).for_each(|(block, content)| block.content = content);
+        }
+        true
+    }
+
+    /// An earlier writer's write-back may have moved the blocks into their object already.
+    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> Option<Vec<Content>> {
+        let mut found: Vec<Option<Content>> = vec![None; wanted.len()];
+        for node in self.peers.view().first_up(object.partition(), NEAR_NODES) {
+            let resend = Resend { object, blocks: wanted.to_vec() };
+            for block in
+                self.peers.call_while_alive(node, resend, PATIENCE, SILENCE).await.unwrap_or_default()
+            {
+                let Ok(at) = wanted.binary_search_by_key(&block.index, |&(index, _)| index) else { continue };
+                match block.content {
+                    // A later committed write has replaced it, so no inode needs it.
+                    _ if block.position != wanted[at].1 => found[at] = Some(Content::Discarded),
+                    Content::Data(ref data) if !data.is_intact(object, block.index) => {}
+                    content => found[at] = Some(content),
+                }
+            }
+            if found.iter().all(Option::is_some) {
+                break;
+            }
+        }
+        found.into_iter().collect()
+    }
+}
+
+/// The change as `node` needs it: blocks that are staged there go by reference.
+pub(super) fn by_reference(change: &Rc<Change>, stagings: &Stagings, node: NodeId) -> Rc<Change> {
+    let birth_of = |position| {
+        stagings.get(&position).filter(|staging| staging.nodes.contains(&node)).map(|staging| staging.birth)
+    };
+    if stagings.is_empty() || !change.blocks.iter().any(|block| birth_of(block.position).is_some()) {
+        return change.clone();
+    }
+    let blocks = change.blocks.iter().map(|block| match (&block.content, birth_of(block.position)) {
+        (Content::Data(data), Some(birth)) => {
+            let content = Content::Staged { birth, checksum: data.checksum };
+            kelpie_types::Block { content, ..*block }
+        }
+        _ => block.clone(),
+    });
+    Rc::new(Change { object: change.object, coverage: change.coverage.clone(), blocks: blocks.collect() })
+}

@@ -1,0 +1,107 @@
+//! Moving staged blocks into the object that they were written for, without touching their bytes.
+
+use std::collections::BTreeMap;
+
+use kelpie_types::{Change, Content, Coverage, ObjectId, Set, readdress};
+
+use crate::batch::Batch;
+use crate::map::Kind;
+use crate::maps::BlockMap;
+use crate::rules::Difference;
+use crate::shared::Merge;
+use crate::{CopyInfo, WriteError};
+
+/// The staged copies that one batch draws on.
+#[derive(Default)]
+pub struct Sources(BTreeMap<ObjectId, BlockMap>);
+
+/// The staged copies that `changes` name, each once.
+pub fn named_by(changes: &[Change]) -> Vec<ObjectId> {
+    let mut named = Vec::new();
+    for change in changes {
+        for block in &change.blocks {
+            if let Content::Staged { birth, .. } = block.content
+                && named.last() != Some(&ObjectId { birth, ..change.object })
+            {
+                named.push(ObjectId { birth, ..change.object });
+            }
+        }
+    }
+    named.sort();
+    named.dedup();
+    named
+}
+
+impl Sources {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Where the staged bytes of a block of `object` are, if they are the very bytes meant.
+    pub fn page(&self, object: ObjectId, index: u16, content: &Content) -> Option<u64> {
+        let &Content::Staged { birth, checksum } = content else { return None };
+        let source = ObjectId { birth, ..object };
+        let entry = crate::map::find(self.0.get(&source)?, (index, birth))?;
+        let is_meant =
+            entry.kind == Kind::Data && readdress(entry.checksum, index, source, object) == checksum;
+        is_meant.then_some(entry.page)
+    }
+}
+
+impl Batch<'_> {
+    /// Refuses the merges whose staged blocks aren't all here, and returns the others.
+    pub async fn find_sources(&mut self, merges: Vec<Merge>) -> (Vec<Merge>, Sources) {
+        let (mut sources, mut complete) = (Sources::default(), Vec::new());
+        let changed: Set<_> =
+            merges.iter().flat_map(|merge| &merge.changes).map(|change| change.object).collect();
+        for merge in merges {
+            let named = named_by(&merge.changes);
+            // A page can be given to only one block, and the source must stand still meanwhile.
+            let mut found =
+                named.iter().all(|source| !changed.contains(source) && !sources.0.contains_key(source));
+            let mut own = Sources::default();
+            for (&source, map) in named.iter().zip(self.load(named.iter().copied()).await) {
+                own.0.extend(
+                    map.filter(|_| self.shared.index.borrow().info(source).is_some())
+                        .map(|map| (source, map)),
+                );
+            }
+            let mut claimed = Set::default();
+            for change in merge.changes.iter().filter(|_| !named.is_empty()) {
+                let staged =
+                    change.blocks.iter().filter(|block| matches!(block.content, Content::Staged { .. }));
+                found &= staged.into_iter().all(|block| {
+                    own.page(change.object, block.index, &block.content)
+                        .is_some_and(|page| claimed.insert(page))
+                });
+                self.breath.spend(100 * change.blocks.len()).await;
+            }
+            if found {
+                sources.0.append(&mut own.0);
+                complete.push(merge);
+            } else {
+                merge.reply.send(Err(WriteError::Unstaged)).ok();
+            }
+        }
+        (complete, sources)
+    }
+
+    /// Empties, in the same commit, each source that has given up pages. It then covers nothing.
+    pub fn empty_sources(&mut self, sources: Sources, moved: &Set<u64>) {
+        for (object, map) in sources.0 {
+            let pages = map.iter().filter(|entry| entry.kind == Kind::Data).map(|entry| entry.page);
+            if pages.clone().any(|page| moved.contains(&page)) {
+                let edits = map.iter().map(|entry| entry.emptied(Kind::Dropped)).collect();
+                let freed = pages.filter(|page| !moved.contains(page)).collect();
+                let info = CopyInfo {
+                    object,
+                    coverage: Coverage::default(),
+                    damaged: false,
+                    retained: Default::default(),
+                };
+                self.record_change(info, Difference { edits, freed });
+                self.emptied.push(object);
+            }
+        }
+    }
+}
