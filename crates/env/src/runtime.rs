@@ -3,7 +3,6 @@
 use std::ops::{Add, Sub};
 use std::pin::pin;
 use std::rc::Rc;
-use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -128,17 +127,12 @@ pub async fn race<T>(preferred: impl Future<Output = T>, other: impl Future<Outp
     }
 }
 
-/// Lets the other tasks that are ready run first.
+/// Lets the other tasks that are ready run first, and the event loop look for I/O.
+///
+/// A task that merely woke itself would be run again dozens of times before any socket was read.
+/// Outside tokio, as in the simulator, that is all that this does.
 pub async fn yield_now() {
-    let mut yielded = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
+    tokio::task::yield_now().await;
 }
 
 /// A condition variable for tasks on one thread.

@@ -19,6 +19,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use disk::Disk;
+pub use disk::StagingPolicy;
 use kelpie_catalog::Catalog;
 use kelpie_env::Rt;
 use kelpie_front::{DiskLoad, NodeMetrics, Traffic};
@@ -33,15 +34,6 @@ pub use volume::Handle;
 pub const PATIENCE: Duration = Duration::from_secs(25);
 const CACHE_SIZE_MIN: u64 = 1 << 20;
 
-fn tunable(name: &'static str, default: u64) -> u64 {
-    thread_local!(static SEEN: RefCell<BTreeMap<&'static str, u64>> = RefCell::default());
-    SEEN.with_borrow_mut(|seen| {
-        *seen
-            .entry(name)
-            .or_insert_with(|| std::env::var(format!("KT_{name}")).map_or(default, |v| v.parse().unwrap()))
-    })
-}
-
 pub struct Gateway {
     peers: Peers,
     logs: Logs,
@@ -49,6 +41,7 @@ pub struct Gateway {
     objects: Objects,
     cache: cache::Cache,
     budget: Rc<budget::Budget>,
+    staging: StagingPolicy,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     traffic: RefCell<Traffic>,
     stopping: Cell<bool>,
@@ -60,7 +53,13 @@ pub struct Unsaved;
 
 impl Gateway {
     /// `cache_size` is split evenly between dirty and clean data.
-    pub fn start(peers: Peers, logs: Logs, catalog: Rc<Catalog>, cache_size: u64) -> Rc<Self> {
+    pub fn start(
+        peers: Peers,
+        logs: Logs,
+        catalog: Rc<Catalog>,
+        cache_size: u64,
+        staging: StagingPolicy,
+    ) -> Rc<Self> {
         let half = cache_size.max(CACHE_SIZE_MIN) / 2;
         let gateway = Rc::new(Self {
             objects: Objects::new(peers.clone()),
@@ -69,6 +68,7 @@ impl Gateway {
             catalog,
             cache: cache::Cache::new(half),
             budget: Rc::new(budget::Budget::new(half)),
+            staging,
             disks: RefCell::default(),
             traffic: RefCell::default(),
             stopping: Cell::new(false),

@@ -17,8 +17,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Env, Instant, Local, Rt, Service};
-pub use kelpie_gateway::Handle;
 use kelpie_gateway::{Gateway, PATIENCE};
+pub use kelpie_gateway::{Handle, StagingPolicy};
 use kelpie_holder::Holder;
 use kelpie_log::{Keeper, Logs};
 use kelpie_membership::{Heartbeats, Membership};
@@ -33,6 +33,7 @@ pub struct Config {
     pub membership: kelpie_membership::Config,
     /// The gateway's memory for data, clean and dirty.
     pub cache_size: u64,
+    pub staging: StagingPolicy,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -88,7 +89,13 @@ impl Node {
         let node = Rc::new(Self {
             keeper: Keeper::start(peers.clone(), identity, wal, recovered),
             holder: Holder::start(peers.clone(), store),
-            gateway: Gateway::start(peers.clone(), logs.clone(), catalog.clone(), config.cache_size),
+            gateway: Gateway::start(
+                peers.clone(),
+                logs.clone(),
+                catalog.clone(),
+                config.cache_size,
+                config.staging,
+            ),
             membership,
             peers: peers.clone(),
             logs,

@@ -9,7 +9,7 @@ use futures::future::abortable;
 use kelpie_env::{Local, Rt, Service};
 use kelpie_fake::{Machine, Process, Random, World};
 use kelpie_front::{Control, DiskCommand, Error, Health, Status};
-use kelpie_node::{Config, Node, ShutdownError, StartError};
+use kelpie_node::{Config, Node, ShutdownError, StagingPolicy, StartError};
 
 use crate::logging;
 
@@ -25,13 +25,21 @@ pub struct Layout {
     pub hosts: usize,
     pub racks: usize,
     pub cache_size: u64,
+    pub staging: StagingPolicy,
     pub repair_after: Duration,
 }
 
 impl Layout {
     /// Each node on a host of its own.
     pub fn of(nodes: usize) -> Self {
-        Self { nodes, hosts: nodes, racks: 1, cache_size: 8 << 20, repair_after: Duration::from_secs(600) }
+        Self {
+            nodes,
+            hosts: nodes,
+            racks: 1,
+            cache_size: 8 << 20,
+            staging: StagingPolicy::default(),
+            repair_after: Duration::from_secs(600),
+        }
     }
 }
 
@@ -203,7 +211,7 @@ impl Cluster {
             bootstrap,
             repair_after: self.layout.repair_after,
         };
-        let config = Config { membership, cache_size: self.layout.cache_size };
+        let config = Config { membership, cache_size: self.layout.cache_size, staging: self.layout.staging };
         let (process, agreement_halted) = (member.machine.boot(), self.agreement_halted.clone());
         member.node.take();
         member.process.replace(Some(process.clone()));

@@ -25,6 +25,7 @@ use kelpie_inode::Op;
 use kelpie_log::TakeoverError;
 use kelpie_types::{DiskId, NodeId};
 use session::Session;
+pub use staging::StagingPolicy;
 
 use crate::messages::{StillAttached, Yield, Yielded};
 use crate::order::Order;

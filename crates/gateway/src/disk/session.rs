@@ -92,7 +92,7 @@ impl Session {
             tail: RefCell::default(),
             dirty: RefCell::default(),
             share: gateway.budget.share(),
-            stager: Stager::new(&rt),
+            stager: Stager::new(&rt, gateway.staging),
             cache_round: Cell::new(0),
             last_command: Cell::default(),
             last_acknowledged: Cell::default(),

@@ -16,16 +16,28 @@ use kelpie_types::{BLOCK_SIZE, Block, BlockData, Change, Content, Coverage, Disk
 use super::session::Session;
 use crate::Gateway;
 
-/// A smaller write costs less to store twice than to make and remove an object for.
-const STAGED_BYTES_MIN: usize = 128 << 10;
 const STAGED_BYTES_MAX: usize = 1 << 20;
-/// The log answers sooner, so it is used until a disk's large writes come faster than this.
-const BUSY_RATE: u64 = 24 << 20;
 const BUSY_BURST: Duration = Duration::from_millis(250);
 /// Each committed position has this many births to give. No other session can use that position's.
 const BIRTHS_PER_POSITION: u64 = 1 << 16;
 
+/// Which writes are staged.
+#[derive(Clone, Copy, Debug)]
+pub struct StagingPolicy {
+    /// A smaller write costs less to store twice than to make and remove an object for.
+    pub bytes_min: u64,
+    /// The log answers sooner, so it takes up to this many bytes a second of each disk's large writes.
+    pub logged_rate: u64,
+}
+
+impl Default for StagingPolicy {
+    fn default() -> Self {
+        Self { bytes_min: 128 << 10, logged_rate: 24 << 20 }
+    }
+}
+
 pub(super) struct Stager {
+    policy: StagingPolicy,
     /// Births that may still get a pointer.
     open: RefCell<BTreeSet<Position>>,
     next_birth: Cell<Position>,
@@ -58,8 +70,9 @@ pub(super) struct Piece<'a> {
 }
 
 impl Stager {
-    pub fn new(rt: &Rt) -> Self {
+    pub fn new(rt: &Rt, policy: StagingPolicy) -> Self {
         Self {
+            policy,
             open: RefCell::default(),
             next_birth: Cell::default(),
             load: Pacer::new(rt.clone(), BUSY_BURST),
@@ -84,9 +97,9 @@ impl Stager {
 
     /// Counts a large write, and says whether it is beyond what the log is left to take.
     fn is_busy(&self, bytes: usize, now: Instant) -> bool {
-        let is_busy = self.load.charge(0, BUSY_RATE) > now;
+        let is_busy = self.policy.logged_rate == 0 || self.load.charge(0, self.policy.logged_rate) > now;
         if !is_busy {
-            self.load.charge(bytes as u64, BUSY_RATE);
+            self.load.charge(bytes as u64, self.policy.logged_rate);
         }
         is_busy
     }
@@ -95,7 +108,7 @@ impl Stager {
 impl Session {
     /// Whether a write of this many whole blocks' bytes should be staged.
     pub(super) fn should_stage(&self, bytes: usize) -> bool {
-        bytes >= crate::tunable("STAGE_MIN", STAGED_BYTES_MIN as u64) as usize
+        bytes as u64 >= self.stager.policy.bytes_min.max(1)
             && self.stager.is_busy(bytes, self.rt.now())
             && !self.out_of_space.get()
     }
@@ -118,7 +131,7 @@ impl Session {
             }
         }
         let pieces = parts.into_iter().map(async |(block, slot, index, bytes)| {
-            let birth = (bytes.len() >= STAGED_BYTES_MIN / 4)
+            let birth = (bytes.len() as u64 >= self.stager.policy.bytes_min / 4)
                 .then(|| self.stager.begin(self.writer.committed()))
                 .flatten();
             let Some(birth) = birth else { return Piece { block, bytes, staged: None } };

@@ -123,7 +123,7 @@ fn config(settings: &Settings) -> Config {
         bootstrap: settings.bootstrap,
         repair_after: settings.repair_after,
     };
-    Config { membership, cache_size: settings.cache_size }
+    Config { membership, cache_size: settings.cache_size, staging: settings.staging }
 }
 
 fn start_logging(format: LogFormat) -> Result {

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use kelpie_nbd::Endpoint;
+use kelpie_node::StagingPolicy;
 use serde::{Deserialize, Deserializer};
 
 use crate::error::{Context, Error, Result};
@@ -65,6 +66,12 @@ pub struct Flags {
     /// The gateway's memory for data, clean and dirty [default: 256M]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<Parsed<Size>>,
+    /// Writes this large go straight to their holders when a disk is busy [default: 128K]
+    #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_FROM")]
+    stage_from: Option<Parsed<Size>>,
+    /// A disk is busy when such writes come at more than this much a second [default: 24M]
+    #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_ABOVE")]
+    stage_above: Option<Parsed<Size>>,
     /// How long a node may be down before all its data is re-copied [default: 5m]
     #[arg(long, value_name = "DURATION")]
     repair_after: Option<Parsed<humantime::Duration>>,
@@ -102,6 +109,7 @@ pub struct Settings {
     pub rack: String,
     pub weight: u32,
     pub cache_size: u64,
+    pub staging: StagingPolicy,
     pub repair_after: Duration,
     pub log_format: LogFormat,
 }
@@ -133,6 +141,16 @@ impl Flags {
             rack: self.rack.or(file.rack).unwrap_or_default(),
             weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),
             cache_size: self.cache_size.or(file.cache_size).map_or(CACHE_SIZE_DEFAULT, |size| size.0.0),
+            staging: StagingPolicy {
+                bytes_min: self
+                    .stage_from
+                    .or(file.stage_from)
+                    .map_or(StagingPolicy::default().bytes_min, |size| size.0.0),
+                logged_rate: self
+                    .stage_above
+                    .or(file.stage_above)
+                    .map_or(StagingPolicy::default().logged_rate, |size| size.0.0),
+            },
             repair_after: self
                 .repair_after
                 .or(file.repair_after)

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use kelpie_fake::{Conditions, Random};
+use kelpie_node::StagingPolicy;
 
 use super::nemesis::Fault;
 use super::tenant::Deed;
@@ -55,6 +56,11 @@ impl Plan {
             hosts: if random.chance(0.2) { 3 + random.below(nodes as u64 - 2) as usize } else { nodes },
             racks: *random.pick(&[1, 1, 2, 3]),
             cache_size: *random.pick(&[1 << 20, 1 << 20, 4 << 20]),
+            // Drawn apart, so that the rest of a seed's plan stays as it was before staging existed.
+            staging: StagingPolicy {
+                bytes_min: *Random::new(seed).pick(&[4096, 8192, 1 << 20]),
+                logged_rate: 0,
+            },
             repair_after: Duration::from_secs(*random.pick(&[3, 8, 600])),
         };
         let reach = *random.pick(&[16, 32, 64]);
