@@ -19,6 +19,10 @@ use clap::Parser;
 use crate::cli::{Cli, Command};
 use crate::error::Result;
 
+/// The system's allocator took a seventh of a busy node's CPU time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let cli = Cli::parse();
     kelpie_os::raise_file_limit();

@@ -34,7 +34,7 @@ pub enum CallError {
 }
 
 type Handler<C> = Rc<dyn Fn(NodeId, C) -> Local<'static, <C as Call>::Reply>>;
-type WireHandler = Rc<dyn Fn(NodeId, &[u8]) -> Local<'static, Bytes>>;
+type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Bytes>>;
 /// One handler twice: typed for this node's own calls, and wrapped in the codec for others'.
 type Handlers = (Box<dyn Any>, WireHandler);
 type OnNewerEpoch = Box<dyn Fn(u64, &Address)>;
@@ -113,7 +113,9 @@ impl Peers {
         });
         let (inner, views) = (typed.clone(), self.views());
         let wire: WireHandler = Rc::new(move |from, body| {
-            let Ok(request) = codec::decode(body) else { return envelope::reject(Rejection::Unreadable) };
+            let Ok(request) = codec::decode_shared(&body) else {
+                return envelope::reject(Rejection::Unreadable);
+            };
             let views = views.clone();
             Box::pin(inner(from, request).map(move |reply| envelope::reply(views.borrow().number, &reply)))
         });
@@ -136,7 +138,7 @@ impl Peers {
         let handler = self.0.handlers.borrow().get(&header.kind).map(|(_, wire)| wire.clone());
         let Some(handler) = handler else { return envelope::reject(Rejection::Unreadable) };
         let this = self.clone();
-        Box::pin(handler(header.from, body).inspect(move |reply| this.count_sent(reply)))
+        Box::pin(handler(header.from, request.slice_ref(body)).inspect(move |reply| this.count_sent(reply)))
     }
 
     fn relay(&self, request: Bytes) -> Local<'static, Bytes> {
@@ -272,7 +274,7 @@ impl Peers {
         let this = self.clone();
         async move {
             let bytes = call.ok_or(CallError::NoSuchNode)?.await?;
-            match codec::decode::<Result<(u64, C::Reply), Rejection>>(&bytes) {
+            match codec::decode_shared::<Result<(u64, C::Reply), Rejection>>(&bytes) {
                 Ok(Ok((epoch, reply))) => {
                     this.notice_epoch(epoch, to);
                     Ok(reply)
