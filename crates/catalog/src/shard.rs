@@ -212,6 +212,9 @@ impl Shard {
         let skipped = self.next..DiskId(self.next.0 + (256 << 24));
         self.next = skipped.end;
         self.in_doubt.push(skipped);
+        // A lost record may have published any of these, so they mustn't be abandoned and freed.
+        let reserved = self.entries.extract_if(.., |_, entry| entry.phase == Phase::Creating);
+        self.in_doubt.extend(reserved.map(|(disk, _)| disk..DiskId(disk.0 + 1)));
     }
 
     pub fn chores(&self) -> impl Iterator<Item = Chore> {

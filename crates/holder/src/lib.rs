@@ -13,7 +13,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use client::{Inspection, Objects, ReadError, Staging, Stagings, StoreError};
+pub use client::{Inspection, Objects, ReadError, Staging, Stagings, StoreError, Terms};
 use kelpie_env::{Instant, Pacer, Signal};
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;

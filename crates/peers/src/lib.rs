@@ -192,17 +192,19 @@ impl Peers {
         patience: Duration,
         silence: Duration,
     ) -> Result<C::Reply, CallError> {
-        let watch = async {
-            loop {
-                self.rt().sleep(silence / 4).await;
-                // A node answers a ping at once, however long its other work takes.
-                if self.call(to, envelope::Ping, silence).await.is_err() && self.silence(to) >= silence {
-                    return Err(CallError::TimedOut);
-                }
-            }
-        };
         // The call may be long by nature, so only the pings count towards the node's silence.
-        race(self.call_untimed(to, request, patience), watch).await
+        race(self.call_untimed(to, request, patience), self.until_silent(to, silence).map(Err)).await
+    }
+
+    /// Ends when the node has answered nothing at all for `silence`.
+    pub async fn until_silent(&self, node: NodeId, silence: Duration) -> CallError {
+        loop {
+            self.rt().sleep(silence / 4).await;
+            // A node answers a ping at once, however long its other work takes.
+            if self.call(node, envelope::Ping, silence).await.is_err() && self.silence(node) >= silence {
+                return CallError::TimedOut;
+            }
+        }
     }
 
     /// Calls a node by way of a third, drawn at random: for when only this node can't reach it.

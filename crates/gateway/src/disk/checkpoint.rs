@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Instant, yield_now};
-use kelpie_holder::{Garbage, Space};
+use kelpie_holder::{Garbage, Space, Terms};
 use kelpie_inode::{Census, Folded, Op, Step, Suspect, Unreadable, fold, slot_runs};
 use kelpie_log::Deposed;
 use kelpie_types::{Content, Map, ObjectId, Position, Set, codec};
@@ -19,6 +19,9 @@ use crate::cache::Vintage;
 /// Waiting lets overwrites merge. A checkpoint comes this long after the last write, or the first.
 const QUIET: Duration = Duration::from_secs(2);
 const AGE_MAX: Duration = Duration::from_secs(15);
+const LEISURE_MAX: Duration = Duration::from_secs(1);
+/// At this share of its allowance a disk writes back as fast as it can.
+const HURRY_AT: f64 = 0.65;
 const RETRY: Duration = Duration::from_millis(250);
 /// Written blocks stay cached if they came in writes of at most this many.
 const CACHED_WRITE_BLOCKS: usize = 8;
@@ -55,10 +58,11 @@ impl Session {
         let through = self.writer.last();
         self.writer.commit(through).await?;
         let began = self.rt.now();
-        self.dirty_since.set(began);
+        // Half as long as it took to gather, so that it is done before the next is due.
+        let leisure = ((began - self.dirty_since.replace(began)) / 2).min(LEISURE_MAX);
         let steps: Vec<_> =
             self.tail.borrow().iter().take_while(|step| step.position <= through).cloned().collect();
-        let Some(folded) = self.store(gateway, &steps, through).await else { return Ok(()) };
+        let Some(folded) = self.store(gateway, &steps, through, leisure).await else { return Ok(()) };
         self.refresh_cache(gateway, &folded).await;
         let Folded { mut meta, mut suspects, retired, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
@@ -98,7 +102,13 @@ impl Session {
     }
 
     /// Folds the steps and gets the result onto three hosts. Gives up only if they have no room.
-    async fn store(&self, gateway: &Gateway, steps: &[Step], through: Position) -> Option<Folded> {
+    async fn store(
+        &self,
+        gateway: &Gateway,
+        steps: &[Step],
+        through: Position,
+        leisure: Duration,
+    ) -> Option<Folded> {
         let base = self.base.borrow().clone();
         let folded = loop {
             match fold(&base.meta, steps, gateway).await {
@@ -119,12 +129,13 @@ impl Session {
         let frees = !folded.retired.is_empty() || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
         let changes = [&folded.data[..], &folded.inode[..]].concat();
         let stagings = self.stager.stagings.borrow().clone();
-        if gateway
-            .objects
-            .store(&changes, &stagings, if frees { Space::Reserve } else { Space::Normal })
-            .await
-            .is_ok()
-        {
+        let terms = Terms {
+            stagings: &stagings,
+            space: if frees { Space::Reserve } else { Space::Normal },
+            leisure,
+            is_urgent: &|| self.wanted.get() > base.through || self.share.fullness() >= HURRY_AT,
+        };
+        if gateway.objects.store(&changes, &terms).await.is_ok() {
             self.out_of_space.set(false);
             return Some(folded);
         }

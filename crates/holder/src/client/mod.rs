@@ -16,7 +16,7 @@ use kelpie_types::{NodeId, ObjectId, Position};
 pub use read::ReadError;
 pub use stage::{Staging, Stagings};
 use tokio::sync::Semaphore;
-pub use write_back::StoreError;
+pub use write_back::{StoreError, Terms};
 
 use crate::messages::{Doubt, Free, Garbage, Inspect};
 

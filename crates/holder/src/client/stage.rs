@@ -3,8 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::Nodes;
 use kelpie_peers::Kind;
@@ -15,9 +16,14 @@ use super::{Objects, PATIENCE, SILENCE};
 use crate::messages::{Resend, Stage};
 use crate::recovery::RESEND_BLOCKS;
 
-/// The last holder gets this much, and a multiple of what the others took, before the log is used instead.
-const LAG_MIN: Duration = Duration::from_millis(8);
-const LAG_FACTOR: u32 = 3;
+/// A holder that answers nothing for this long is given up on, and the log is used instead.
+const STAGE_SILENCE: Duration = Duration::from_millis(60);
+
+/// The same goes for one whose drive lags this far behind the others'. The margin is wide, because
+/// saturated drives differ a lot, and giving up on one doubles the work just then.
+fn lag_limit(others: Duration) -> Duration {
+    others * 8 + Duration::from_millis(150)
+}
 
 /// Where a write's blocks were staged.
 #[derive(Clone, Debug)]
@@ -36,20 +42,22 @@ impl Objects {
         let nodes = view.holders(change.object.partition());
         let mut expected: Vec<_> = nodes.iter().map(|&node| self.peers.expected(node, Kind::Stage)).collect();
         expected.sort();
-        if nodes.len() < COPIES || expected[2] > expected[1] * LAG_FACTOR + LAG_MIN || expected[2] > SILENCE {
+        let is_silent = |&node: &NodeId| self.peers.silence(node) >= STAGE_SILENCE;
+        if nodes.len() < COPIES || nodes.iter().any(is_silent) || expected[2] > lag_limit(expected[1]) {
             return None;
         }
         let (change, began) = (Rc::new(change), rt.now());
-        let stage =
-            |&node| self.peers.call(node, Stage { epoch: view.number, change: change.clone() }, PATIENCE);
+        let stage = |&node| {
+            let call =
+                self.peers.call(node, Stage { epoch: view.number, change: change.clone() }, 2 * SILENCE);
+            race(call, self.peers.until_silent(node, STAGE_SILENCE).map(Err))
+        };
         let mut calls: FuturesUnordered<_> = nodes.iter().map(stage).collect();
-        let mut deadline = began + (expected[1] * 2 * LAG_FACTOR).max(SILENCE / 4) + LAG_MIN;
-        for stored in 1..=if broken(Rule::StageOnOneCopy) { 1 } else { COPIES } {
-            rt.deadline(deadline, calls.next()).await.ok()??.ok()?.ok()?;
-            if stored == COPIES - 1 {
-                deadline = rt.now() + (rt.now() - began) * LAG_FACTOR + LAG_MIN;
-            }
+        for stored in 0..if broken(Rule::StageOnOneCopy) { 1 } else { COPIES } {
+            let patience = if stored == COPIES - 1 { lag_limit(rt.now() - began) } else { PATIENCE };
+            rt.timeout(patience, calls.next()).await.ok()??.ok()?.ok()?;
         }
+        drop(calls);
         Some(Staging { birth, nodes })
     }
 

@@ -7,29 +7,42 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use kelpie_env::Pacer;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, View};
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
+use tokio::sync::Mutex;
 
 use super::stage::by_reference;
 use super::{Objects, Stagings};
 use crate::messages::{Doubt, Merge, NotStored};
 
 pub(super) const OUTFLOW_KIB: usize = 24 << 10;
-const MESSAGE_BYTES: usize = 512 << 10;
-const MESSAGES_PER_NODE: usize = 4;
+const MESSAGE_BYTES: usize = 256 << 10;
+const MESSAGES_PER_NODE: usize = 8;
 /// A holder that answers nothing at all for this long is passed over.
 const SILENCE: Duration = Duration::from_millis(250);
 /// So is one whose drive takes this long, at first. Each round that falls short doubles it.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
+const PACE_MIN: u64 = 32 << 20;
+const PACE_STEP: Duration = Duration::from_millis(2);
 const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
     #[error("too few hosts have room")]
     Full,
+}
+
+/// How one checkpoint's changes are to be sent.
+pub struct Terms<'a> {
+    pub stagings: &'a Stagings,
+    pub space: Space,
+    /// They are spread over this long, until `is_urgent` says that somebody is or soon will be waiting.
+    pub leisure: Duration,
+    pub is_urgent: &'a dyn Fn() -> bool,
 }
 
 /// One change, and the nodes that have it durably.
@@ -40,12 +53,10 @@ struct Progress {
 
 impl Objects {
     /// Returns when every change is durable on three hosts, however long that takes.
-    pub async fn store(
-        &self,
-        changes: &[Rc<Change>],
-        stagings: &Stagings,
-        space: Space,
-    ) -> Result<(), StoreError> {
+    pub async fn store(&self, changes: &[Rc<Change>], terms: &Terms<'_>) -> Result<(), StoreError> {
+        let weight = changes.iter().map(|change| change.weight() as u64).sum::<u64>() * COPIES as u64;
+        let rate = ((weight as f64 / terms.leisure.as_secs_f64()) as u64).max(PACE_MIN);
+        let pace = Mutex::new((Pacer::new(self.peers.rt().clone(), PACE_STEP), rate));
         let all: Vec<_> = changes
             .iter()
             .map(|change| Progress { change: change.clone(), stored: RefCell::default() })
@@ -84,7 +95,7 @@ impl Objects {
             }
             let sends = by_node
                 .iter()
-                .map(|(&node, batch)| self.send(node, batch, stagings, view.number, space, patience));
+                .map(|(&node, batch)| self.send(node, batch, terms, &pace, view.number, patience));
             for (&node, outcome) in by_node.keys().zip(join_all(sends).await) {
                 full |= outcome == Err(NotStored::Full);
                 avoided.extend(outcome.is_err().then_some(node));
@@ -100,23 +111,24 @@ impl Objects {
         &self,
         node: NodeId,
         batch: &[&Progress],
-        stagings: &Stagings,
+        terms: &Terms<'_>,
+        pace: &Mutex<(Pacer, u64)>,
         epoch: u64,
-        space: Space,
         patience: Duration,
     ) -> Result<(), NotStored> {
         let batch: Vec<_> = batch
             .iter()
-            .map(|&progress| (progress, by_reference(&progress.change, stagings, node)))
+            .map(|&progress| (progress, by_reference(&progress.change, terms.stagings, node)))
             .collect();
         let mut weight = 0;
         let messages = batch.chunk_by(|(_, previous), _| {
             weight += previous.weight();
             weight < MESSAGE_BYTES || std::mem::take(&mut weight) == 0
         });
-        let use_reserve = matches!(space, Space::Reserve);
+        let use_reserve = matches!(terms.space, Space::Reserve);
         let merge = async |changes: Vec<Rc<Change>>| {
             let weight: usize = changes.iter().map(|change| change.weight()).sum();
+            self.keep_pace(pace, weight as u64, terms).await;
             let _room = self.outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
             let call =
                 self.peers.call_while_alive(node, Merge { epoch, changes, use_reserve }, patience, SILENCE);
@@ -135,6 +147,16 @@ impl Objects {
             Ok(())
         });
         sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await
+    }
+
+    /// Sent in one burst, write-back would keep guests' appends waiting in the same drives and threads.
+    async fn keep_pace(&self, pace: &Mutex<(Pacer, u64)>, bytes: u64, terms: &Terms<'_>) {
+        let (rt, (pacer, rate)) = (self.peers.rt(), &*pace.lock().await);
+        let due = pacer.charge(0, *rate);
+        pacer.charge(bytes, *rate);
+        while due > rt.now() && !(terms.is_urgent)() {
+            rt.sleep_until(due.min(rt.now() + 4 * PACE_STEP)).await;
+        }
     }
 
     /// A node that stood in for a holder will pass its patch on. In case it dies first, the others

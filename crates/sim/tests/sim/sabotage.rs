@@ -112,3 +112,13 @@ fn stale_inode_range() {
 fn ignore_overlap() {
     a_seed_catches(Rule::IgnoreOverlap, WRONG);
 }
+
+#[test]
+fn staging_on_one_copy_is_caught() {
+    a_seed_catches(Rule::StageOnOneCopy, MISSING);
+}
+
+#[test]
+fn freeing_staged_objects_early_is_caught() {
+    a_seed_catches(Rule::IgnoreStagingHorizon, MISSING);
+}
