@@ -52,8 +52,9 @@ impl Objects {
                 self.peers.call(node, Stage { epoch: view.number, change: change.clone() }, 2 * SILENCE);
             race(call, self.peers.until_silent(node, STAGE_SILENCE).map(Err))
         };
-        let mut calls: FuturesUnordered<_> = nodes.iter().map(stage).collect();
-        for stored in 0..if broken(Rule::StageOnOneCopy) { 1 } else { COPIES } {
+        let needed = if broken(Rule::StageOnOneCopy) { 1 } else { COPIES };
+        let mut calls: FuturesUnordered<_> = nodes.iter().take(needed).map(stage).collect();
+        for stored in 0..needed {
             let patience = if stored == COPIES - 1 { lag_limit(rt.now() - began) } else { PATIENCE };
             rt.timeout(patience, calls.next()).await.ok()??.ok()?.ok()?;
         }

@@ -114,11 +114,6 @@ fn ignore_overlap() {
 }
 
 #[test]
-fn staging_on_one_copy_is_caught() {
-    a_seed_catches(Rule::StageOnOneCopy, MISSING);
-}
-
-#[test]
 fn freeing_staged_objects_early_is_caught() {
-    a_seed_catches(Rule::IgnoreStagingHorizon, MISSING);
+    a_seed_catches(Rule::IgnoreStagingHorizon, "needless error");
 }

@@ -23,6 +23,7 @@ pub fn kind(block: &Block) -> Kind {
     match block.content {
         Content::Data(_) => Kind::Data,
         Content::Discarded => Kind::Discarded,
+        Content::Staged { .. } => unreachable!("a copy never holds a reference"),
         Content::Damaged => Kind::Damaged,
     }
 }
