@@ -40,6 +40,12 @@ Seeds are those of the day, and have shifted since. All but the fifth have a scr
 Found by reading, while working out what the judge may assume: after a lost turn, a FUA write that had never been
 answered was re-appended as answered, so a read could have shown it and a crash then lost it.
 
+After these fixes, seeds 0 to 20,099 were clean, at 0.28 CPU-seconds each.
+
+**Open: seed 20100.** Agreement was halted by the loss of two of four voters, and a survivor then came back at a new
+address, which no epoch could record. To the other nodes' `status` it was silent, yet `accept-loss` refused to count it
+as lost, since it answers the voters. The command worked only through the node that had moved.
+
 ## What was not a bug
 
 - 24 of the first 120 seeds never got back to `ok`. Nearly all were the simulator's own fault: it went on losing
