@@ -29,9 +29,11 @@ struct Inner {
 
 #[derive(Default)]
 struct Node {
+    /// Calls that are waiting, of the kinds that a living node answers at once.
     waiting: u32,
-    /// Since when calls have been waiting or failing, with no answer to any.
+    /// Since when those have been waiting, or any calls failing, with no answer to any.
     silent_since: Option<Instant>,
+    last_answer: Instant,
     last_given_up: Instant,
 }
 
@@ -58,6 +60,12 @@ impl Node {
     }
 }
 
+/// A busy drive can hold up most calls, and must not make its node look dead: routing around a node
+/// costs more work, just when there is none to spare.
+fn is_instant(kind: Kind) -> bool {
+    matches!(kind, Kind::Ping | Kind::Renew)
+}
+
 /// One call under way. Dropping it unfinished counts the wait so far against the node.
 pub(crate) struct Timing {
     promptness: Promptness,
@@ -73,12 +81,14 @@ impl Promptness {
 
     pub fn begin(&self, node: NodeId, kind: Kind) -> Timing {
         let now = self.0.rt.now();
-        let mut nodes = self.0.nodes.borrow_mut();
-        let state = nodes.entry(node).or_default();
-        if state.silence(now).is_none() {
-            state.silent_since = Some(now);
+        if is_instant(kind) {
+            let mut nodes = self.0.nodes.borrow_mut();
+            let state = nodes.entry(node).or_default();
+            if state.silence(now).is_none() {
+                state.silent_since = Some(now);
+            }
+            state.waiting += 1;
         }
-        state.waiting += 1;
         let mut estimates = self.0.estimates.borrow_mut();
         let estimate = estimates.entry((node, kind)).or_default();
         if estimate.waiting == 0 {
@@ -116,13 +126,18 @@ impl Drop for Timing {
         let inner = &self.promptness.0;
         let now = inner.rt.now();
         let waited = now - self.began;
-        if let Some(node) = inner.nodes.borrow_mut().get_mut(&self.key.0) {
-            node.waiting -= 1;
-            match self.answered {
-                Some(true) => node.silent_since = (node.waiting > 0).then_some(now),
-                Some(false) => node.last_given_up = now,
-                None => {}
+        let mut nodes = inner.nodes.borrow_mut();
+        let node = nodes.entry(self.key.0).or_default();
+        let silence = node.silence(now);
+        node.waiting -= u32::from(is_instant(self.key.1));
+        match self.answered {
+            Some(true) => (node.last_answer, node.silent_since) = (now, (node.waiting > 0).then_some(now)),
+            Some(false) => {
+                let since = self.began.max(node.last_answer);
+                node.silent_since = Some(node.silent_since.filter(|_| silence.is_some()).map_or(since, |old| old.min(since)));
+                node.last_given_up = now;
             }
+            None => {}
         }
         if let Some(estimate) = inner.estimates.borrow_mut().get_mut(&self.key) {
             estimate.waiting -= 1;

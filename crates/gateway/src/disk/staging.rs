@@ -26,13 +26,13 @@ const BIRTHS_PER_POSITION: u64 = 1 << 16;
 pub struct StagingPolicy {
     /// A smaller write costs less to store twice than to make and remove an object for.
     pub bytes_min: u64,
-    /// The log answers sooner, so it takes up to this many bytes a second of each disk's large writes.
+    /// The log answers sooner, so it is used while a disk's large writes stay below this many bytes a second.
     pub logged_rate: u64,
 }
 
 impl Default for StagingPolicy {
     fn default() -> Self {
-        Self { bytes_min: 128 << 10, logged_rate: 24 << 20 }
+        Self { bytes_min: 128 << 10, logged_rate: 12 << 20 }
     }
 }
 
@@ -95,13 +95,15 @@ impl Stager {
         })
     }
 
-    /// Counts a large write, and says whether it is beyond what the log is left to take.
+    /// Counts a large write, and says whether such writes have lately come faster than the log is left to take.
     fn is_busy(&self, bytes: usize, now: Instant) -> bool {
-        let is_busy = self.policy.logged_rate == 0 || self.load.charge(0, self.policy.logged_rate) > now;
-        if !is_busy {
-            self.load.charge(bytes as u64, self.policy.logged_rate);
+        let rate = self.policy.logged_rate;
+        let debt = self.load.charge(0, rate) - now;
+        // The debt is capped, so that a disk is soon back on the log once it calms down.
+        if debt < 4 * BUSY_BURST {
+            self.load.charge(bytes as u64, rate);
         }
-        is_busy
+        rate == 0 || !debt.is_zero()
     }
 }
 

@@ -49,7 +49,7 @@ impl Objects {
         let (change, began) = (Rc::new(change), rt.now());
         let stage = |&node| {
             let call =
-                self.peers.call(node, Stage { epoch: view.number, change: change.clone() }, 2 * SILENCE);
+                self.peers.call(node, Stage { epoch: view.number, change: change.clone() }, 4 * SILENCE);
             race(call, self.peers.until_silent(node, STAGE_SILENCE).map(Err))
         };
         let needed = if broken(Rule::StageOnOneCopy) { 1 } else { COPIES };
