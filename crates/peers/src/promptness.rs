@@ -134,7 +134,8 @@ impl Drop for Timing {
             Some(true) => (node.last_answer, node.silent_since) = (now, (node.waiting > 0).then_some(now)),
             Some(false) => {
                 let since = self.began.max(node.last_answer);
-                node.silent_since = Some(node.silent_since.filter(|_| silence.is_some()).map_or(since, |old| old.min(since)));
+                node.silent_since =
+                    Some(node.silent_since.filter(|_| silence.is_some()).map_or(since, |old| old.min(since)));
                 node.last_given_up = now;
             }
             None => {}

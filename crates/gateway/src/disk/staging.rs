@@ -32,7 +32,7 @@ pub struct StagingPolicy {
 
 impl Default for StagingPolicy {
     fn default() -> Self {
-        Self { bytes_min: 128 << 10, logged_rate: 12 << 20 }
+        Self { bytes_min: 256 << 10, logged_rate: 12 << 20 }
     }
 }
 

@@ -123,7 +123,11 @@ pub(super) fn by_reference(change: &Rc<Change>, stagings: &Stagings, node: NodeI
     let birth_of = |position| {
         stagings.get(&position).filter(|staging| staging.nodes.contains(&node)).map(|staging| staging.birth)
     };
-    if stagings.is_empty() || !change.blocks.iter().any(|block| birth_of(block.position).is_some()) {
+    // An inode page has the position of the last write that changed it, but none of its bytes.
+    if stagings.is_empty()
+        || change.object.slot.is_inode()
+        || !change.blocks.iter().any(|block| birth_of(block.position).is_some())
+    {
         return change.clone();
     }
     let blocks = change.blocks.iter().map(|block| match (&block.content, birth_of(block.position)) {

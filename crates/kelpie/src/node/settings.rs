@@ -66,7 +66,7 @@ pub struct Flags {
     /// The gateway's memory for data, clean and dirty [default: 256M]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<Parsed<Size>>,
-    /// Writes this large go straight to their holders when a disk is busy [default: 128K]
+    /// Writes this large go straight to their holders when a disk is busy [default: 256K]
     #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_FROM")]
     stage_from: Option<Parsed<Size>>,
     /// A disk is busy when such writes come at more than this much a second [default: 12M]
