@@ -67,7 +67,7 @@ pub enum WriteError {
     /// Nothing was changed; the sender should send the bytes instead.
     #[error("a staged block isn't here")]
     Unstaged,
-    #[error("a block has a bad checksum, index or floor")]
+    #[error("a block has a bad checksum, index, floor or source")]
     Invalid,
 }
 

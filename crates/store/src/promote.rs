@@ -9,6 +9,7 @@ use crate::map::Kind;
 use crate::maps::BlockMap;
 use crate::rules::Difference;
 use crate::shared::Merge;
+use crate::watch::Watch;
 use crate::{CopyInfo, WriteError};
 
 /// The staged copies that one batch draws on.
@@ -59,6 +60,8 @@ impl Batch<'_> {
             // A page can be given to only one block, and the source must stand still meanwhile.
             let mut found =
                 named.iter().all(|source| !changed.contains(source) && !sources.0.contains_key(source));
+            // One that was removed and made anew isn't kept apart from this batch's amendments.
+            found &= !merge.watches[merge.changes.len()..].iter().any(Watch::is_interrupted);
             let mut own = Sources::default();
             for (&source, map) in named.iter().zip(self.load(named.iter().copied()).await) {
                 own.0.extend(

@@ -65,7 +65,9 @@ impl Store {
             for block in &change.blocks {
                 let intact = match &block.content {
                     Content::Data(data) => data.is_intact(change.object, block.index),
-                    Content::Discarded | Content::Damaged | Content::Staged { .. } => true,
+                    // A source gives up all its pages, so no real object may be named as one.
+                    Content::Staged { birth, .. } => *birth >= Position::FIRST_STAGED,
+                    Content::Discarded | Content::Damaged => true,
                 };
                 if !intact || usize::from(block.index) >= BLOCKS_PER_OBJECT || block.floor >= block.position {
                     return Err(WriteError::Invalid);

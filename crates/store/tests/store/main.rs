@@ -4,6 +4,7 @@ mod costs;
 mod damage;
 mod faults;
 mod model;
+mod promotion;
 mod rig;
 mod semantics;
 mod space;
