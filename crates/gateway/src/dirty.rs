@@ -13,7 +13,7 @@ pub(crate) struct Run {
     pub position: Position,
     /// The guest has been told that it is done, so a read may show it before it commits.
     pub acknowledged: bool,
-    /// An earlier writer staged it, so its bytes can be read only after the next checkpoint.
+    /// An earlier writer staged it, and write-back has yet to fetch its bytes.
     pub absent: bool,
     /// Empty for zeros.
     pub bytes: Bytes,
@@ -63,6 +63,14 @@ impl DirtyMap {
             .map(|(_, run)| run)
             .take_while(move |run| run.blocks.start < blocks.end);
         runs.map(move |run| run.part(run.blocks.start.max(blocks.start)..run.blocks.end.min(blocks.end)))
+    }
+
+    /// Gives a block its bytes, if it is still that of the absent write at `position`.
+    pub fn supply(&mut self, block: u64, position: Position, bytes: &Bytes) {
+        let absent = self.within(block..block + 1).find(|run| run.absent && run.position == position);
+        if let Some(run) = absent {
+            self.insert(Run { absent: false, bytes: bytes.clone(), ..run });
+        }
     }
 
     /// Forgets what a checkpoint now covers.

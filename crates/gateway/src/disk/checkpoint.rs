@@ -4,7 +4,6 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Instant, yield_now};
 use kelpie_holder::{Garbage, Space, Terms};
@@ -113,9 +112,7 @@ impl Session {
         let folded = loop {
             match fold(&base.meta, steps, gateway).await {
                 Ok(mut folded) => {
-                    if !steps.iter().any(|step| step.inherited_staging(base.meta.disk).is_some())
-                        || load_staged(gateway, &mut folded).await
-                    {
+                    if self.load_inherited(gateway, steps, &mut folded).await {
                         break folded;
                     }
                 }
@@ -213,13 +210,6 @@ impl Session {
         }
         Ok(())
     }
-}
-
-/// Fetches the bytes of the staged writes that this session inherited, and says whether it got them all.
-async fn load_staged(gateway: &Gateway, folded: &mut Folded) -> bool {
-    let loads =
-        stream::iter(&mut folded.data).map(|change| gateway.objects.load_staged(Rc::make_mut(change)));
-    loads.buffer_unordered(8).all(std::future::ready).await
 }
 
 async fn find_garbage(

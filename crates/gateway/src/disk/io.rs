@@ -41,14 +41,14 @@ impl Session {
             // the read takes effect: holders then serve exactly that version, or nothing.
             let (image, mut gathered, mut unsaved) =
                 (self.image(), Gathered::new(blocks.clone()), Position::ZERO);
-            let mut absent = None;
+            let mut absent = false;
             for run in self.dirty.borrow().within(blocks.clone()) {
-                absent = absent.max(run.absent.then_some(run.position));
+                absent |= run.absent;
                 gathered.fill(run.blocks, &run.bytes);
                 unsaved = unsaved.max(if run.acknowledged { Position::ZERO } else { run.position });
             }
-            if let Some(position) = absent {
-                Box::pin(self.settle(position)).await?;
+            if absent {
+                Box::pin(self.until_present(blocks.clone())).await?;
                 continue;
             }
             match gateway.gather(&image, &mut gathered).await {

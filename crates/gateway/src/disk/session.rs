@@ -58,6 +58,7 @@ pub(super) struct Session {
     /// Somebody is waiting for a checkpoint that covers this.
     pub wanted: Cell<Position>,
     pub checkpoint_due: Signal,
+    /// A checkpoint was committed, or inherited staged blocks have arrived.
     pub checkpointed: Signal,
     /// A command was appended, or the catalog has been told of one.
     pub commanded: Signal,

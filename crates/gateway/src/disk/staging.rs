@@ -5,18 +5,25 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use kelpie_env::{Instant, Pacer, Rt};
-use kelpie_holder::Stagings;
-use kelpie_inode::{Op, Step, slot_runs};
-use kelpie_types::{BLOCK_SIZE, Block, BlockData, Change, Content, Coverage, DiskId, ObjectId, Position};
+use kelpie_holder::{Staging, Stagings};
+use kelpie_inode::{Folded, Op, Step, slot_runs};
+use kelpie_log::Deposed;
+use kelpie_types::{
+    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, Coverage, DiskId, ObjectId, Position,
+};
 
 use super::session::Session;
 use crate::Gateway;
 
 const STAGED_BYTES_MAX: usize = 1 << 20;
+const LOADS_AT_ONCE: usize = 8;
 const BUSY_BURST: Duration = Duration::from_millis(250);
 /// Each committed position has this many births to give. No other session can use that position's.
 const BIRTHS_PER_POSITION: u64 = 1 << 16;
@@ -42,7 +49,7 @@ pub(super) struct Stager {
     open: RefCell<BTreeSet<Position>>,
     next_birth: Cell<Position>,
     load: Pacer,
-    /// Of the pointers in the tail that this session appended.
+    /// Of the pointers in the tail. For inherited ones, the nodes are a guess.
     pub stagings: RefCell<Stagings>,
     /// Staged objects, with a pointer or abandoned, that are to be freed once a checkpoint allows.
     pub spent: RefCell<Vec<ObjectId>>,
@@ -52,7 +59,7 @@ pub(super) struct Stager {
 pub(super) struct Staged<'a> {
     stager: &'a Stager,
     object: ObjectId,
-    staging: Option<kelpie_holder::Staging>,
+    staging: Option<Staging>,
 }
 
 impl Drop for Staged<'_> {
@@ -168,6 +175,51 @@ impl Session {
             position
         };
         pieces.into_iter().map(append).last().unwrap_or_default()
+    }
+
+    /// Fetches the bytes of the staged writes that this session inherited, and says whether it got them all.
+    ///
+    /// Reads may show them at once: the checkpoint may have to wait for room, or for another slot's holders.
+    pub(super) async fn load_inherited(
+        &self,
+        gateway: &Gateway,
+        steps: &[Step],
+        folded: &mut Folded,
+    ) -> bool {
+        let (disk, view, mut inherits) = (folded.meta.disk, gateway.peers.view(), false);
+        for step in steps {
+            if let Some(object) = step.inherited_staging(disk) {
+                // Sent as bytes they would need room a second time, which a full drive hasn't got.
+                let staging = Staging { birth: object.birth, nodes: view.holders(object.partition()) };
+                self.stager.stagings.borrow_mut().insert(step.position, staging);
+                inherits = true;
+            }
+        }
+        if !inherits {
+            return true;
+        }
+        let loads = stream::iter(&mut folded.data).map(async |change| {
+            let is_loaded = gateway.objects.load_staged(Rc::make_mut(change)).await;
+            let first = u64::from(change.object.slot.0) * BLOCKS_PER_OBJECT as u64;
+            for block in &change.blocks {
+                if let Content::Data(data) = &block.content {
+                    self.dirty.borrow_mut().supply(
+                        first + u64::from(block.index),
+                        block.position,
+                        &data.bytes,
+                    );
+                }
+            }
+            self.checkpointed.notify();
+            is_loaded
+        });
+        loads.buffer_unordered(LOADS_AT_ONCE).fold(true, async |all, is_loaded| all && is_loaded).await
+    }
+
+    /// Waits until none of `blocks` lacks the bytes of an inherited write. Write-back is fetching them.
+    pub(super) async fn until_present(&self, blocks: Range<u64>) -> Result<(), Deposed> {
+        let is_present = || self.dirty.borrow().within(blocks.clone()).all(|run| !run.absent);
+        self.while_writer(self.checkpointed.until(|| is_present().then_some(()))).await
     }
 
     /// The lowest birth that a record after `through` points to, or ever can.

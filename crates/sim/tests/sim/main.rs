@@ -9,3 +9,4 @@ mod rig;
 mod sabotage;
 mod seeds;
 mod snapshots;
+mod staging;

@@ -7,7 +7,7 @@ use kelpie_sim::run_seed;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{lineage, recovery};
+use crate::{lineage, recovery, staging};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
@@ -116,4 +116,9 @@ fn ignore_overlap() {
 #[test]
 fn freeing_staged_objects_early_is_caught() {
     a_seed_catches(Rule::IgnoreStagingHorizon, "needless error");
+}
+
+#[test]
+fn stage_on_one_copy() {
+    script_catches(Rule::StageOnOneCopy, UNREADABLE, || staging::two_holders_and_the_gateway_lost(2, 2));
 }

@@ -1,0 +1,105 @@
+//! Large writes that are on their holders and not in the log, when the gateway that has their bytes dies.
+
+use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_node::StagingPolicy;
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+const WRITE_BLOCKS: u64 = 64;
+const WRITES: u64 = 4;
+
+fn layout() -> Layout {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Layout { staging, repair_after: secs(5), ..Layout::of(7) }
+}
+
+fn pattern(round: u64, write: u64) -> Vec<u8> {
+    (0..WRITE_BLOCKS).flat_map(|index| block(round << 32 | write << 16 | index)).collect()
+}
+
+/// All within the first slot.
+async fn write_round(guest: &Guest, round: u64) {
+    for write in 0..WRITES {
+        guest.write(write * WRITE_BLOCKS * BLOCK as u64, pattern(round, write)).await.unwrap();
+    }
+}
+
+async fn expect_round(cluster: &Cluster, export: &str, round: u64) {
+    let check = async {
+        let guest = open(cluster, export).await;
+        for write in 0..WRITES {
+            let bytes = guest.read(write * WRITE_BLOCKS * BLOCK as u64, WRITE_BLOCKS as usize * BLOCK).await;
+            assert!(bytes.expect("unreadable") == pattern(round, write), "wrong answer in {export}");
+        }
+    };
+    assert!(cluster.rt().timeout(secs(30), check).await.is_ok(), "{export} is unreadable");
+}
+
+/// Creates the disk and attaches it through a node that doesn't hold its first slot.
+/// Gives that node and the holders too.
+async fn attach_apart(cluster: &Cluster) -> (Guest, usize, Vec<usize>) {
+    execute(cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+    let (_, holders) = locate(cluster, "disk").await;
+    let gateway = (0..cluster.size()).find(|node| !holders.contains(node)).unwrap();
+    (cluster.server(gateway).open("disk").await.unwrap(), gateway, holders)
+}
+
+/// The gateway is killed, and all the holders but the one at `survivor` are destroyed in the same instant.
+pub fn two_holders_and_the_gateway_lost(seed: u64, survivor: usize) {
+    Cluster::simulate(seed, layout(), async |cluster| {
+        let (guest, gateway, mut holders) = attach_apart(&cluster).await;
+        write_round(&guest, 1).await;
+        snapshot(&cluster, "disk", "old").await;
+        write_round(&guest, 2).await;
+        holders.remove(survivor);
+        holders.iter().for_each(|&holder| cluster.destroy(holder));
+        // It comes back with its folder and no memory, as the log may need it for a majority.
+        cluster.start(gateway);
+
+        expect_round(&cluster, "disk", 2).await;
+        expect_round(&cluster, "disk@old", 1).await;
+        cluster.sleep(secs(30)).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn staged_writes_outlive_two_holders_and_the_gateway() {
+    (0..9).for_each(|seed| two_holders_and_the_gateway_lost(seed, seed as usize % 3));
+}
+
+#[test]
+fn a_successor_finds_blocks_that_were_promoted_without_a_checkpoint() {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let (guest, gateway, holders) = attach_apart(&cluster).await;
+        write_round(&guest, 1).await;
+        // Write-back begins after two seconds. Two holders promote, and the third keeps it waiting.
+        let slow = cluster.machine(holders[0]).drive();
+        slow.set_latency(secs(10)..=secs(10));
+        cluster.sleep(secs(3)).await;
+        cluster.destroy(holders[0]);
+        cluster.start(gateway);
+        expect_round(&cluster, "disk", 1).await;
+    });
+}
+
+#[test]
+fn inherited_staged_writes_can_be_read_while_there_is_no_room_for_a_checkpoint() {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let (guest, gateway, _) = attach_apart(&cluster).await;
+        write_round(&guest, 1).await;
+        // That leaves room for the keepers, and none for the stores.
+        let drives: Vec<_> = (0..cluster.size()).map(|node| cluster.machine(node).drive()).collect();
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space() + (1 << 20)));
+        cluster.start(gateway);
+        expect_round(&cluster, "disk", 1).await;
+
+        drives.iter().for_each(|drive| drive.set_capacity(1 << 40));
+        cluster.sleep(secs(30)).await;
+        expect_round(&cluster, "disk", 1).await;
+        expect_three_copies(&cluster, "disk").await;
+        let objects: u64 = cluster.until_healthy(RECOVERY).await.nodes.iter().map(|node| node.objects).sum();
+        assert_eq!(objects, 3 * 3, "only the root, one page and the slot's object should be left");
+    });
+}
