@@ -27,7 +27,7 @@ corrected in the documents. The names are the switches that bring them back.
 | Fetches skipped damaged blocks | They are at covered positions, so they were never repaired. | `FetchRepairsDamage` |
 | A surplus copy could grow after the homes were asked | Dropping it leaves a write on two hosts. | `DropRechecksCopy` |
 
-In all, the tests turn 39 switches off, one at a time, and require a counterexample for each.
+For the log and the objects, the tests turn 39 switches off, one at a time, and require a counterexample for each.
 
 ## Where the log's code went its own way
 
@@ -141,6 +141,32 @@ One object of two blocks, on up to four holders.
 | long_write_back | all, up to 4 | 4 | 3,994,579 |
 | snapshot_life | one of 4 | 4 | 5,489,045 |
 | home_and_back | one of 1 | 4 | 12,512,738 |
+
+## Staged writes
+
+These came later and have a small model of their own, `crates/model/src/staging.rs`, since more objects would have multiplied the
+states of the other (reasoned, not tried). It destroys nothing: it requires that in every state each needed block is within a
+successor's reach on three holders. Any message may arrive late or twice, and the gateway crashes once. Its tests took 15 s on 2 cores.
+
+| Scenario | Writes | Holders | States |
+|---|---|---|---|
+| staged_overwrites | 3 | 3 | 766,488 |
+| staged_snapshots | 3, with a snapshot after each | 3 | 634,474 |
+| staged_move | 2 | 4, and a change of homes | 960,157 |
+
+It found no flaw in the rules, and each of its nine switches gives a counterexample. It has no floors, damage, space or salvage.
+Reading the code beside it found what the model can't see:
+
+- **With full drives, a successor couldn't read inherited staged writes.** It served them only after a checkpoint, which had
+  no room, so an acknowledged write read as *no space*. A simulator script showed it. It now serves them once it has fetched them.
+  It also promotes by reference, where it used to need room for a second copy.
+- A merge could name a real object as its source, take its pages and remove it. No gateway sends that, but a store test could. It is now refused.
+- A source that was removed and made anew while its promotion queued could share a batch with an amendment, and have a page freed
+  that had just moved. Only reasoned. Such a promotion is now refused.
+
+One cost stays. If the gateway dies while all three holders of a staged write are out of reach, the whole disk's write-back waits for them,
+and if they are lost for good it never resumes. Storing the blocks as damaged was thought about, but the checkpoint would then free the
+staged object, and with it data that might have come back.
 
 ## Not covered
 

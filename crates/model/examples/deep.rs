@@ -9,7 +9,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use kelpie_model::{Report, Search, log, objects};
+use kelpie_model::{Report, Search, log, objects, staging};
 
 /// One model's scenarios and rules.
 struct Suite<S: 'static, R: 'static> {
@@ -66,7 +66,15 @@ fn main() -> ExitCode {
         name: |scenario| scenario.name,
         explore: objects::explore,
     };
-    let held = [log.run(&arguments), objects.run(&arguments)].concat();
+    let staging = Suite {
+        quick: staging::QUICK,
+        deep: &[],
+        needed: staging::NEEDED,
+        harmless: &[],
+        name: |scenario| scenario.name,
+        explore: staging::explore,
+    };
+    let held = [log.run(&arguments), objects.run(&arguments), staging.run(&arguments)].concat();
     if held.is_empty() {
         eprintln!("no such scenario or rule: {}", arguments.join(" "));
     }

@@ -7,5 +7,6 @@
 mod check;
 pub mod log;
 pub mod objects;
+pub mod staging;
 
 pub use check::{Counterexample, Report, Search};
