@@ -22,6 +22,7 @@ use kelpie_types::{
 use super::session::Session;
 use crate::Gateway;
 
+/// One staged object holds this much. A write this long is bulk work, however slowly they come.
 const STAGED_BYTES_MAX: usize = 1 << 20;
 const LOADS_AT_ONCE: usize = 8;
 const BUSY_BURST: Duration = Duration::from_millis(250);
@@ -39,7 +40,7 @@ pub struct StagingPolicy {
 
 impl Default for StagingPolicy {
     fn default() -> Self {
-        Self { bytes_min: 256 << 10, logged_rate: 12 << 20 }
+        Self { bytes_min: 64 << 10, logged_rate: 24 << 20 }
     }
 }
 
@@ -118,7 +119,7 @@ impl Session {
     /// Whether a write of this many whole blocks' bytes should be staged.
     pub(super) fn should_stage(&self, bytes: usize) -> bool {
         bytes as u64 >= self.stager.policy.bytes_min.max(1)
-            && self.stager.is_busy(bytes, self.rt.now())
+            && (self.stager.is_busy(bytes, self.rt.now()) || bytes >= STAGED_BYTES_MAX)
             && !self.out_of_space.get()
     }
 

@@ -66,10 +66,10 @@ pub struct Flags {
     /// The gateway's memory for data, clean and dirty [default: 256M]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<Parsed<Size>>,
-    /// Writes this large go straight to their holders when a disk is busy [default: 256K]
+    /// Writes this large go straight to their holders when a disk is busy [default: 64K]
     #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_FROM")]
     stage_from: Option<Parsed<Size>>,
-    /// A disk is busy when such writes come at more than this much a second [default: 12M]
+    /// A disk is busy when such writes come at more than this much a second [default: 24M]
     #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_ABOVE")]
     stage_above: Option<Parsed<Size>>,
     /// How long a node may be down before all its data is re-copied [default: 5m]
