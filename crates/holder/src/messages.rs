@@ -1,6 +1,7 @@
 //! What gateways say to holders, and holders to each other.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_env::Lane;
 use kelpie_env::sabotage::{Rule, broken};
@@ -123,6 +124,7 @@ pub(crate) struct Fetch {
 }
 call!(Fetch -> Option<u64>, Lane::Control);
 
+/// Asks for one chunk. The reply also says for how long pacing held it back.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Export {
     pub object: ObjectId,
@@ -130,8 +132,10 @@ pub(crate) struct Export {
     pub from: (u16, Position),
     pub bytes_max: u32,
     pub urgent: bool,
+    /// Bytes a second, as the target has measured the way from its sources.
+    pub speed: Option<u64>,
 }
-call!(Export -> Result<kelpie_store::Export, ReadError>, repair_lane());
+call!(Export -> Result<(kelpie_store::Export, Duration), ReadError>, repair_lane());
 
 /// Asks for good copies of particular blocks.
 #[derive(Serialize, Deserialize)]

@@ -14,8 +14,9 @@ use crate::messages::{Doubt, Free, Garbage, Inspect, Merge, NotStored, Read, Sta
 const GUEST_MEMORY: Duration = Duration::from_secs(20);
 
 impl Holder {
+    /// Whether guests have lately needed this node, as a holder, a gateway or a keeper.
     pub(crate) fn has_guests(&self) -> bool {
-        let last = self.last_guest.get();
+        let last = self.last_guest.get().max(self.peers.last_append());
         last.0 != 0 && self.peers.rt().now() - last < GUEST_MEMORY
     }
 

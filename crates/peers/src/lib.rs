@@ -14,7 +14,7 @@ use bytes::Bytes;
 pub use envelope::{Call, Kind};
 use envelope::{Header, Rejection};
 use futures::FutureExt;
-use kelpie_env::{Address, Lane, Local, NetError, Network, Rt, race};
+use kelpie_env::{Address, Instant, Lane, Local, NetError, Network, Rt, race};
 use kelpie_epoch::{State, View, Views};
 use kelpie_types::{Map, NodeId, codec};
 use promptness::Promptness;
@@ -55,6 +55,7 @@ struct Inner {
     handlers: RefCell<Map<u8, Handlers>>,
     promptness: Promptness,
     bytes_sent: Cell<u64>,
+    last_append: Cell<Instant>,
 }
 
 impl Peers {
@@ -74,6 +75,7 @@ impl Peers {
             on_newer_epoch: Box::new(on_newer_epoch),
             handlers: RefCell::default(),
             bytes_sent: Cell::new(0),
+            last_append: Cell::default(),
         }))
     }
 
@@ -98,6 +100,17 @@ impl Peers {
 
     pub fn bytes_sent(&self) -> u64 {
         self.0.bytes_sent.get()
+    }
+
+    /// When this node last sent or received a log's records, which background work should yield to.
+    pub fn last_append(&self) -> Instant {
+        self.0.last_append.get()
+    }
+
+    fn notice_kind(&self, kind: u8) {
+        if kind == Kind::Append as u8 {
+            self.0.last_append.set(self.rt().now());
+        }
     }
 
     /// Answers calls of type `C` for as long as `server` lives. The handler is told who calls.
@@ -132,6 +145,7 @@ impl Peers {
             return envelope::reject(Rejection::WrongNode);
         }
         self.notice_epoch(header.epoch, header.from);
+        self.notice_kind(header.kind);
         if header.kind == Kind::Relay as u8 {
             return self.relay(request.slice_ref(body));
         }
@@ -173,6 +187,7 @@ impl Peers {
         request: C,
         patience: Duration,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
+        self.notice_kind(C::KIND as u8);
         let reply = if to == self.me() {
             self.call_myself(request).left_future()
         } else {

@@ -8,6 +8,7 @@ mod cluster;
 mod guest;
 mod judge;
 mod logging;
+pub mod storm;
 mod swarm;
 
 pub use cluster::{Cluster, Layout, Member, Server};

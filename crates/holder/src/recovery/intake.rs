@@ -8,14 +8,17 @@ use kelpie_env::{Pacer, Rt, Signal};
 use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, NodeId, ObjectId, Position, Set};
 use tokio::sync::Semaphore;
 
+use super::Pace;
+use super::gauge::Gauge;
 use crate::Holder;
 use crate::messages::{Compare, Comparison, Export, Fetch, Match, Offer};
 
-const FETCHES_AT_ONCE: usize = 8;
-/// Small enough that a guest's message never waits long behind one.
-const CHUNK_BYTES: u32 = 128 << 10;
-/// How much is gathered before it is stored.
-const STORE_BYTES: u64 = 1 << 20;
+const FETCHES_AT_ONCE: u64 = 8;
+/// A node starts with one fetch at a time, and adds another after this many chunks. Fetches that all began
+/// at once would go unpaced, and would time only each other.
+const CHUNKS_PER_STEP: u64 = 6;
+/// How many chunks are gathered before they are stored.
+const STORE_CHUNKS: u64 = 8;
 const PATIENCE: Duration = Duration::from_secs(30);
 const SILENCE: Duration = Duration::from_secs(2);
 
@@ -25,6 +28,8 @@ pub(crate) struct Intake {
     freed: Signal,
     turns: Semaphore,
     inflow: Pacer,
+    gauge: RefCell<Gauge>,
+    chunks: Cell<u64>,
     bytes_copied: Cell<u64>,
 }
 
@@ -42,8 +47,10 @@ impl Intake {
         Self {
             busy: RefCell::default(),
             freed: Signal::default(),
-            turns: Semaphore::new(FETCHES_AT_ONCE),
+            turns: Semaphore::new(1),
             inflow: Pacer::new(rt.clone(), super::BURST),
+            gauge: RefCell::default(),
+            chunks: Cell::new(0),
             bytes_copied: Cell::new(0),
         }
     }
@@ -52,8 +59,22 @@ impl Intake {
         self.bytes_copied.get()
     }
 
+    pub(super) fn speed(&self) -> Option<u64> {
+        self.gauge.borrow().speed()
+    }
+
     pub(super) fn count(&self, bytes: u64) {
         self.bytes_copied.update(|total| total + bytes);
+    }
+
+    fn record_chunk(&self, bytes: u64, round_trip: Duration) {
+        self.count(bytes);
+        self.gauge.borrow_mut().record(bytes, round_trip);
+        self.chunks.update(|chunks| chunks + 1);
+        let chunks = self.chunks.get();
+        if chunks.is_multiple_of(CHUNKS_PER_STEP) && chunks / CHUNKS_PER_STEP < FETCHES_AT_ONCE {
+            self.turns.add_permits(1);
+        }
     }
 
     async fn claim(&self, object: ObjectId) -> Claim<'_> {
@@ -105,24 +126,34 @@ impl Holder {
         let except = self.store.info(object).map(|copy| copy.coverage).unwrap_or_default();
         let (mut from, mut promised, mut blocks) = ((0, Position::ZERO), None::<Coverage>, Vec::new());
         loop {
-            let rate = if urgent { u64::MAX } else { Some(self.recovery_rate()).filter(|&rate| rate > 0)? };
-            let export = Export { object, except: except.clone(), from, bytes_max: CHUNK_BYTES, urgent };
-            let chunk = self.peers.call_while_alive(source, export, PATIENCE, SILENCE).await.ok()?.ok()?;
+            let speed = self.intake.speed();
+            let pace = if urgent { Pace::FLAT_OUT } else { self.pace(speed) };
+            (pace.rate > 0).then_some(())?;
+            let bytes_max = match urgent {
+                true => pace.chunk_bytes,
+                false => self.intake.gauge.borrow_mut().next_chunk(pace.chunk_bytes),
+            };
+            let export =
+                Export { object, except: except.clone(), from, bytes_max: bytes_max as u32, urgent, speed };
+            let asked = self.peers.rt().now();
+            let (chunk, held) =
+                self.peers.call_while_alive(source, export, PATIENCE, SILENCE).await.ok()?.ok()?;
+            let round_trip = (self.peers.rt().now() - asked).saturating_sub(held);
             // The copy gains what the source had when reading began, if the source hasn't lost it since.
             let promised = promised.get_or_insert_with(|| chunk.coverage.clone());
             chunk.coverage.includes(promised).then_some(())?;
             let bytes = data_bytes(&chunk.blocks);
-            self.intake.count(bytes);
+            self.intake.record_chunk(bytes, round_trip);
             blocks.extend(chunk.blocks);
             match chunk.next {
                 Some(next) => from = next,
                 None => transfer.merge(promised.clone(), std::mem::take(&mut blocks)).await.ok()?,
             }
-            if data_bytes(&blocks) >= STORE_BYTES || blocks.len() > 8192 {
+            if data_bytes(&blocks) >= STORE_CHUNKS * pace.chunk_bytes || blocks.len() > 8192 {
                 transfer.merge(Coverage::default(), std::mem::take(&mut blocks)).await.ok()?;
             }
             if !urgent {
-                self.intake.inflow.pay(bytes, rate).await;
+                self.intake.inflow.pay(bytes, pace.rate).await;
             }
             if chunk.next.is_none() {
                 return Some(());

@@ -12,11 +12,11 @@ use kelpie_env::{race, yield_now};
 use kelpie_epoch::View;
 use kelpie_peers::Call;
 use kelpie_store::{CopyInfo, ReadError};
-use kelpie_types::{Block, Content, NodeId, Partition, Set};
+use kelpie_types::{BLOCK_SIZE, Block, Content, NodeId, Partition, Set};
 use tokio::sync::Semaphore;
 
-use super::Duty;
 use super::doubts::Claim;
+use super::{Duty, Pace};
 use crate::messages::{Compare, Export, Fetch, Match, Offer, Resend};
 use crate::{Auditor, Holder};
 
@@ -166,7 +166,7 @@ impl Holder {
                 let gone = self.store.info(copy.object).is_none();
                 let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());
                 let fetch = Fetch { object, coverage, source, urgent: false };
-                let given_up = self.peers.silence(target) > SILENCE || self.recovery_rate() == 0;
+                let given_up = self.peers.silence(target) > SILENCE || self.pace(None).rate == 0;
                 match if gone || given_up { None } else { self.ask(target, fetch).await.flatten() } {
                     Some(epoch) if !job.duty.surplus || epoch == batch.view.number => {}
                     None if gone => {}
@@ -186,15 +186,25 @@ impl Holder {
         self: Rc<Self>,
         _: NodeId,
         export: Export,
-    ) -> Result<kelpie_store::Export, ReadError> {
-        let bytes_max = (export.bytes_max as usize).min(4 << 20);
+    ) -> Result<(kelpie_store::Export, Duration), ReadError> {
+        // This node's own link or drive may be slower than those of the target's other sources.
+        let speed = export.speed.into_iter().chain(self.intake.speed()).min();
+        let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace(speed) };
+        // With room for the blocks' headers, or a chunk of two would be a chunk of one.
+        let bytes_max = pace.chunk_bytes.min(export.bytes_max.into()) as usize + BLOCK_SIZE / 2;
         let reply = self.store.export(export.object, &export.except, export.from, bytes_max).await?;
+        let rt = self.peers.rt();
+        let ready = rt.now();
         if !export.urgent {
-            self.outflow
-                .pay(super::intake::data_bytes(&reply.blocks), self.recovery_rate().max(1 << 20))
-                .await;
+            // A chunk waits for those before it. The target makes it wait for itself.
+            let rate = pace.rate.max(super::RATE_MIN);
+            let turn = self.outflow.charge(0, rate);
+            self.outflow.charge(super::intake::data_bytes(&reply.blocks), rate);
+            if turn > ready {
+                rt.sleep_until(turn).await;
+            }
         }
-        Ok(reply)
+        Ok((reply, rt.now() - ready))
     }
 
     pub(crate) async fn resend(self: Rc<Self>, _: NodeId, resend: Resend) -> Vec<Block> {

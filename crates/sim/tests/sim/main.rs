@@ -10,3 +10,4 @@ mod sabotage;
 mod seeds;
 mod snapshots;
 mod staging;
+mod storm;

@@ -122,3 +122,10 @@ fn freeing_staged_objects_early_is_caught() {
 fn stage_on_one_copy() {
     script_catches(Rule::StageOnOneCopy, UNREADABLE, || staging::two_holders_and_the_gateway_lost(2, 2));
 }
+
+#[test]
+fn unpaced_recovery_on_the_heartbeats_path() {
+    sabotage::set(&[Rule::UnpacedRecovery, Rule::SharedHeartbeatPath]);
+    let report = crate::storm::modest().run();
+    assert!(report.rack.writes_in_repair.p99 > 10 * report.healthy_writes.p99, "no harm was done: {report}");
+}

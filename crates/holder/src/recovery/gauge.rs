@@ -1,0 +1,91 @@
+//! How fast the way from a source's drive to this node is, judged by recovery's own round trips.
+//!
+//! Now and then a chunk is a single block. What larger chunks take beyond those is the price of their
+//! bytes. Distance and other people's queues delay both kinds alike, so they don't slow recovery down.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kelpie_types::BLOCK_SIZE;
+
+const BLOCK: u64 = BLOCK_SIZE as u64;
+const SAMPLES: usize = 32;
+const PROBE_EVERY: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct Gauge {
+    /// Round trips of single blocks.
+    light: VecDeque<Duration>,
+    /// Bytes and round trips of larger chunks.
+    heavy: VecDeque<(u64, Duration)>,
+    asked: u64,
+    speed: Option<u64>,
+}
+
+fn remember<T>(samples: &mut VecDeque<T>, sample: T) {
+    samples.truncate(SAMPLES - 1);
+    samples.push_front(sample);
+}
+
+impl Gauge {
+    /// Bytes a second, once both kinds of chunk have been timed.
+    pub fn speed(&self) -> Option<u64> {
+        self.speed
+    }
+
+    /// How much to ask for next. Chunks at most double, so one lucky sample can't flood a slow link.
+    pub fn next_chunk(&mut self, wanted: u64) -> u64 {
+        self.asked += 1;
+        if self.light.is_empty() || self.asked.is_multiple_of(PROBE_EVERY) {
+            return BLOCK;
+        }
+        wanted.min(2 * self.heavy.iter().map(|&(bytes, _)| bytes).max().unwrap_or(BLOCK))
+    }
+
+    pub fn record(&mut self, bytes: u64, round_trip: Duration) {
+        match bytes {
+            0 => return,
+            1..=BLOCK => remember(&mut self.light, round_trip),
+            _ => remember(&mut self.heavy, (bytes, round_trip)),
+        }
+        let mut light = Vec::from(self.light.clone());
+        light.sort_unstable();
+        let Some(&floor) = light.get(light.len().saturating_sub(1) / 2) else { return };
+        let speed = |&(bytes, round_trip): &(u64, Duration)| {
+            (bytes - BLOCK) * 1_000_000 / (round_trip.saturating_sub(floor).as_micros() as u64).max(1)
+        };
+        let mut speeds: Vec<_> = self.heavy.iter().map(speed).collect();
+        speeds.sort_unstable();
+        // A quick chunk against a middling block: where noise drowns the difference, repair goes on.
+        self.speed = speeds.get(speeds.len() * 3 / 4).copied();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What the gauge makes of a link, behind `distance` and with up to `noise` of other delays.
+    fn judge(link: u64, distance: Duration, noise: Duration) -> u64 {
+        let mut gauge = Gauge::default();
+        for round in 0..500 {
+            let bytes = gauge.next_chunk(128 << 10);
+            let transfer = Duration::from_secs_f64(bytes as f64 / link as f64);
+            gauge.record(bytes, distance + transfer + noise * (round * 37 % 101) / 101);
+        }
+        gauge.speed().unwrap()
+    }
+
+    #[test]
+    fn a_slow_link_is_measured_however_far_away() {
+        for distance in [Duration::ZERO, Duration::from_millis(50)] {
+            let speed = judge(10_000_000, distance, Duration::from_millis(1));
+            assert!((9_000_000..11_000_000).contains(&speed), "{speed}");
+        }
+    }
+
+    #[test]
+    fn a_busy_source_does_not_make_a_fast_link_look_slow() {
+        assert!(judge(1 << 30, Duration::from_millis(5), Duration::from_millis(20)) >= 1 << 30);
+    }
+}
