@@ -43,7 +43,7 @@ that took no time was taken for its own predecessor.
 | `IgnoreLease` | `split`, `gateway` | `Fenced`, `Saved`, `Settled` |
 | `IgnoreFence` | `gateway`, `flap`, for 60 s (missed by `bridge`, and by `one-way` and `pause` in 30 s) | `Fenced`, `Saved`, `Atomic` and others |
 
-`SkipLogSync` and `SkipStoreSync` weren't tried: only a power cut can show them.
+Only a power cut can show `SkipLogSync` and `SkipStoreSync`: see [the results](../docs/promises.md#results).
 
 **Wrong guesses.** Two rules were too lenient at first. A gateway was expected to keep its disk only when nothing at all was
 wrong, which let pass a delete that succeeded under a client while an unrelated node restarted. And any error after 25 s
