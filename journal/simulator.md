@@ -46,6 +46,9 @@ After these fixes, seeds 0 to 20,099 were clean, at 0.28 CPU-seconds each.
 address, which no epoch could record. To the other nodes' `status` it was silent, yet `accept-loss` refused to count it
 as lost, since it answers the voters. The command worked only through the node that had moved.
 
+**Seed 1099.** Two rollbacks stranded a four-seat log, and `accept-loss` reported success without touching it: the command
+makes a new epoch, and a log counted as hopeless only under the epoch in which it was found so. It is now looked at again.
+
 ## What was not a bug
 
 - 24 of the first 120 seeds never got back to `ok`. Nearly all were the simulator's own fault: it went on losing

@@ -56,7 +56,12 @@ impl Logs {
     async fn attempt(&self, log: LogId, salvage: bool) -> Result<(Writer, Replay), TakeoverError> {
         let judge = |answers: &Answers| match (self.verdict(answers), answers.lease_holder()) {
             (Verdict::TooFew, Some((holder, _))) => Err(TakeoverError::Leased(holder)),
-            (Verdict::TooFew, None) if !salvage => Err(TakeoverError::Unavailable),
+            (Verdict::TooFew, None) if !salvage => {
+                let trust = |set: &[Seat]| set.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>();
+                let sets: Vec<_> = answers.roster.iter().flat_map(Roster::sets).map(trust).collect();
+                tracing::debug!(%log, ?sets, "too few keepers for a takeover");
+                Err(TakeoverError::Unavailable)
+            }
             (verdict, _) => Ok(verdict),
         };
         judge(&self.poll(log, Purpose::Probe).await)?;

@@ -107,8 +107,11 @@ impl Node {
         if self.peers.view().number != salvage.epoch {
             return 1;
         }
+        // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
+        let looks = stream::iter(self.keeper.stranded_since(0, &[]))
+            .map(|log| self.keeper.retire_if_left_out(&self.logs, log));
+        looks.buffer_unordered(16).count().await;
         let salvage_one = async |log: LogId| match log.disk() {
-            _ if self.keeper.retire_if_left_out(&self.logs, log).await => true,
             Some(disk) => self.gateway.salvage(disk).await,
             None => self.catalog.salvage(log).await,
         };

@@ -148,11 +148,17 @@ impl Keeper {
 
     /// The logs kept here that no takeover can reach a majority of.
     pub fn stranded(&self, absent: &[NodeId]) -> Vec<LogId> {
+        self.stranded_since(self.peers.view().number, absent)
+    }
+
+    /// The same, counting logs that were found hopeless under this epoch or any later one.
+    pub fn stranded_since(&self, epoch: u64, absent: &[NodeId]) -> Vec<LogId> {
         let view = self.peers.view();
         let is_stranded = |kept: &&Kept| {
             let roster = kept.duty.roster.as_ref().filter(|_| kept.duty.tenure.is_some());
             roster.is_some_and(|roster| {
-                kept.hopeless_under >= Some((view.number, roster.stamp))
+                kept.hopeless_under
+                    .is_some_and(|(found_in, stamp)| found_in >= epoch && stamp >= roster.stamp)
                     || !roster.has_majority(|seat| view.is_up(seat.node) && !absent.contains(&seat.node))
             })
         };

@@ -16,3 +16,9 @@ fn seeds_keep_the_promises_and_probe_fenced_handles() {
     let probes: u64 = (4..24).map(|seed| run_seed(seed).work.fenced_probes).sum();
     assert!(probes > 0);
 }
+
+/// `accept-loss` made a new epoch, and so forgot which logs had been found hopeless.
+#[test]
+fn seed_1099_salvages_a_log_found_hopeless_in_an_earlier_epoch() {
+    assert!(run_seed(1099).work.faults > 0);
+}

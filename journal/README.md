@@ -1,0 +1,29 @@
+# Journal
+
+One file for each decision: the problem, what was tried, what was chosen, and what went wrong.
+
+| The design | |
+|---|---|
+| [write-path](write-path.md) | a log on any three of five keepers, then write-back |
+| [seats-and-moves](seats-and-moves.md) | a restarted keeper is a stranger to be seated |
+| [snapshots](snapshots.md) | versions of blocks and layers of objects, with no copying |
+| [recovery](recovery.md) | pushed by whoever has the data |
+| [commands](commands.md) | tickets make a command safe to repeat |
+| [epoch-agreement](epoch-agreement.md), [failure-detection](failure-detection.md), [placement](placement.md) | membership |
+
+| One node | |
+|---|---|
+| [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
+| [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |
+| [nbd-memory](nbd-memory.md), [vhost-restart](vhost-restart.md) | the front ends |
+| [api](api.md), [local-cluster](local-cluster.md), [runbook](runbook.md) | operating it |
+
+| Speed and size | |
+|---|---|
+| [bench](bench.md) | the instrument |
+| [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
+| [large-writes](large-writes.md) | through the log, or staged |
+
+| Proof | |
+|---|---|
+| [models](models.md), [simulator](simulator.md), [audit](audit.md), [fuzzing](fuzzing.md) | each check, and the bugs that it found |

@@ -1,0 +1,19 @@
+# Following the bottleneck after the baseline
+
+The first version that did the whole job is tagged `baseline` (a3c1076). Nothing was tuned before it. These steps were each looked at
+once, on a busy machine, so they say where the time went and not how much each gained; [docs/performance.md](../docs/performance.md)
+compares the sum with the baseline.
+
+1. **The allocator.** Under the 4 KiB mix, glibc's `malloc` and `free` were about 17% of all samples, mostly for a buffer for each block
+   decoded. Blocks are now slices of their message, and the allocator is mimalloc. I/Os per CPU-second went from 10,200 to 13,300.
+2. **Pauses that weren't.** Long computations yielded by waking themselves, and the executor runs a ready task 61 times before it looks at
+   a socket. They now yield to the event loop. Found by reading, not by a profile.
+3. **Write-back in bursts.** A checkpoint sent 25 MiB three times over as fast as it could, into the drives and threads that appends use.
+   It is now spread over half the time that it took to gather, unless somebody waits for it.
+4. **Large writes:** [large-writes.md](large-writes.md).
+
+**What is on top now.** With large requests, a quarter of the CPU goes on copying: into the message, through TLS at each end, out of the
+frame, and into an aligned buffer. With six nodes on one drive, throughput is the drive's. The tail at ordinary load has spikes of about
+80 ms every few seconds that we haven't explained; punching holes and the file system's journal are the suspects.
+
+**Not yet tried.** Always sending to four or five keepers instead of hedging, and other delays before write-back.
