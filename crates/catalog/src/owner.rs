@@ -106,6 +106,12 @@ impl Catalog {
         }
     }
 
+    /// The shards that this node can answer for at this moment.
+    pub fn served(&self) -> Vec<LogId> {
+        let owned = self.owned.borrow();
+        owned.iter().filter(|(_, owned)| owned.writer.has_lease()).map(|(&shard, _)| shard).collect()
+    }
+
     /// The work waiting in the shards that this node owns. All of it is committed.
     pub async fn chores(&self) -> Vec<Chore> {
         let mut all = Vec::new();

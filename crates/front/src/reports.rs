@@ -183,6 +183,8 @@ pub struct NodeMetrics {
     pub traffic: Traffic,
     pub attached_disks: u64,
     pub dirty_bytes: u64,
+    /// Bytes of guests' writes that went straight to their holders.
+    pub staged_bytes: u64,
     pub cached_bytes: u64,
     pub cache_hits: u64,
     pub cache_misses: u64,

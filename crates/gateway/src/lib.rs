@@ -44,6 +44,7 @@ pub struct Gateway {
     staging: StagingPolicy,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     traffic: RefCell<Traffic>,
+    staged_bytes: Cell<u64>,
     stopping: Cell<bool>,
 }
 
@@ -71,6 +72,7 @@ impl Gateway {
             staging,
             disks: RefCell::default(),
             traffic: RefCell::default(),
+            staged_bytes: Cell::new(0),
             stopping: Cell::new(false),
         });
         peers.serve(&gateway, Self::answer);
@@ -104,6 +106,7 @@ impl Gateway {
     pub fn measure(&self, metrics: &mut NodeMetrics) {
         metrics.traffic = self.traffic.borrow().clone();
         metrics.attached_disks = self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
+        metrics.staged_bytes = self.staged_bytes.get();
         metrics.dirty_bytes = self.budget.used();
         (metrics.cached_bytes, metrics.cache_hits, metrics.cache_misses) = self.cache.figures();
     }

@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use kelpie_catalog::SHARDS;
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::*;
 use kelpie_holder::HolderReport;
 use kelpie_log::KeeperReport;
 use kelpie_peers::{Call, Kind};
-use kelpie_types::{COPIES, NodeId};
+use kelpie_types::{COPIES, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -39,6 +40,7 @@ pub(crate) struct NodeReport {
     epoch: u64,
     pub holder: HolderReport,
     pub keeper: KeeperReport,
+    shards: Vec<LogId>,
     problems: Vec<String>,
     writes_lack_space: bool,
     recovery_speed: u64,
@@ -55,6 +57,7 @@ impl Node {
             epoch: self.holder.epoch(),
             holder: self.holder.report(),
             keeper: self.keeper.report(&request.absent),
+            shards: self.catalog.served(),
             problems: self.membership.problems(),
             writes_lack_space: self.gateway.lacks_space(),
             recovery_speed: self.recovery_speed.get(),
@@ -229,7 +232,15 @@ fn shortcomings(view: &View, reports: &[(&Member, &NodeReport)]) -> Vec<String> 
     };
     let paused = if view.settings.recovery_rate == Some(0) { " (recovery is paused)" } else { "" };
     let objects_left = total(|r| r.holder.objects_left).unwrap_or(0);
+    // Keepers speak for the logs that they have. This notices a shard that none of them has.
+    let served: BTreeSet<_> = reports.iter().flat_map(|(_, report)| &report.shards).collect();
+    let unserved = SHARDS.saturating_sub(served.len() as u64);
     let problems = [
+        (unserved > 0).then(|| {
+            format!(
+                "{unserved} of the catalog's {SHARDS} shards have no owner, so some disks can't be looked up"
+            )
+        }),
         those(&|r| r.epoch != view.number).map(|names| format!("not yet on epoch {}: {names}", view.number)),
         total(|r| r.holder.doubted_partitions).map(|count| {
             format!(

@@ -53,6 +53,7 @@ impl Display for Page {
             ("recovery_objects_left", m.recovery_objects_left, "Copies that this node has yet to fetch."),
             ("recovery_copied_bytes_total", m.recovery_bytes_copied, "Bytes fetched by recovery."),
             ("scrubbed_bytes_total", m.scrubbed_bytes, "Bytes checked by the scrubber."),
+            ("staged_bytes_total", m.staged_bytes, "Bytes written straight to their holders, past the log."),
             ("peer_sent_bytes_total", m.peer_bytes_sent, "Bytes sent to other nodes."),
         ];
         scalars.into_iter().try_for_each(|(name, value, help)| scalar(f, name, value, help))?;

@@ -155,6 +155,9 @@ impl Session {
             });
             let change = Change { object, coverage: Coverage::up_to(birth), blocks: blocks.collect() };
             staged.staging = gateway.objects.stage(change).await;
+            gateway
+                .staged_bytes
+                .update(|total| total + staged.staging.as_ref().map_or(0, |_| bytes.len() as u64));
             Piece { block, bytes, staged: Some(staged) }
         });
         futures::future::join_all(pieces).await

@@ -165,3 +165,23 @@ fn repeats_of_a_create_leave_no_logs_behind_for_long() {
         cluster.until_empty(secs(20)).await;
     });
 }
+
+#[test]
+fn health_is_not_ok_when_every_keeper_has_lost_the_catalog() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        for index in 0..5 {
+            let machine = cluster.machine(index);
+            machine.kill();
+            let drive = machine.drive();
+            drive
+                .files()
+                .iter()
+                .filter(|name| name.starts_with("wal"))
+                .for_each(|name| drive.remove_file(name));
+        }
+        (0..5).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(60)).await;
+        let problems = cluster.server(0).status().await.unwrap().problems;
+        assert!(matches!(&problems[..], [only] if only.contains("no owner")), "{problems:?}");
+    });
+}
