@@ -198,6 +198,11 @@ impl Cluster {
         self.boot(index, false);
     }
 
+    /// Starts the node as the first of a new cluster. Its folder must be empty.
+    pub fn found(&self, index: usize) {
+        self.boot(index, true);
+    }
+
     fn boot(&self, index: usize, bootstrap: bool) {
         let member = self.member(index);
         let join = self.members.borrow().iter().take(JOIN_ADDRESSES).map(|it| it.machine.address()).collect();

@@ -37,6 +37,11 @@ impl Guest {
         self.request(async move |handle| handle.write(offset, data.into(), false).await).await
     }
 
+    /// A write that is saved before it is answered, whatever the cache mode.
+    pub async fn write_fua(&self, offset: u64, data: Vec<u8>) -> Result<(), IoError> {
+        self.request(async move |handle| handle.write(offset, data.into(), true).await).await
+    }
+
     pub async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
         self.request(async move |handle| handle.zero(offset, length, false).await).await
     }

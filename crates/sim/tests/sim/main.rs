@@ -8,6 +8,7 @@ mod rig;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod seeds;
+mod sessions;
 mod snapshots;
 mod staging;
 mod storm;

@@ -1,9 +1,10 @@
-//! One script for each bug that a seed found. `journal/simulator.md` tells their stories.
+//! One script for each bug that a seed, a review or the audit found. `journal/simulator.md` and
+//! `journal/audit.md` tell their stories. Those about a gateway's change of session are in `sessions.rs`.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use kelpie_fake::Conditions;
 use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal};
 use kelpie_node::Node;
@@ -183,5 +184,102 @@ fn health_is_not_ok_when_every_keeper_has_lost_the_catalog() {
         cluster.sleep(secs(60)).await;
         let problems = cluster.server(0).status().await.unwrap().problems;
         assert!(matches!(&problems[..], [only] if only.contains("no owner")), "{problems:?}");
+    });
+}
+
+#[test]
+fn a_founder_restored_to_its_first_folder_does_not_outrank_the_real_catalog() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        // The cluster is formed again, to catch the folder while its node is the catalog's only keeper.
+        (0..5).for_each(|index| cluster.destroy(index));
+        cluster.found(0);
+        cluster.any_server().await;
+        let alone = cluster.machine(0).drive().copy();
+        (1..5).for_each(|index| cluster.start(index));
+        cluster.until_healthy(RECOVERY).await;
+        let names: Vec<_> = (0..8).map(|number| format!("disk{number}")).collect();
+        for name in &names {
+            write_slots(&create(&cluster, name, CacheMode::Writethrough, 1).await, 1, 1).await;
+        }
+
+        cluster.machine(0).kill();
+        cluster.machine(0).drive().restore(&alone, false);
+        cluster.machine(0).set_isolated(true);
+        cluster.start(0);
+        while cluster.try_server(0).is_none() {
+            cluster.sleep(secs(1)).await;
+        }
+        // Every try at a takeover on its own would raise its roster's stamp.
+        for _ in 0..4 {
+            assert_eq!(
+                cluster.server(0).call(async |node| node.disks().await).await,
+                Some(Err(Error::Unavailable))
+            );
+        }
+        cluster.world.heal();
+        cluster.sleep(secs(30)).await;
+        for name in &names {
+            expect_slots(&open(&cluster, name).await, 1, 1).await;
+        }
+        cluster.until_healthy(RECOVERY).await;
+    });
+}
+
+#[test]
+fn a_node_that_writes_a_shard_of_the_catalog_can_list_the_disks() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        // A listing reads every shard, so all have writers after the first, and each writer gets its turn.
+        for index in (0..5).rev() {
+            let began = cluster.rt().now();
+            let disks = cluster.server(index).call(async |node| node.disks().await).await.unwrap();
+            assert_eq!(disks.map(|disks| disks.len()), Ok(1), "through n{index}");
+            assert!(cluster.rt().now() - began < secs(1), "n{index} waited for its own lease to end");
+        }
+    });
+}
+
+#[test]
+fn a_burst_of_writes_is_not_held_to_the_pace_of_a_tiny_checkpoint() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        write_slots(&guest, 1, 1).await;
+        // A checkpoint's pace is noted only if a write comes while it runs. It starts after two seconds.
+        cluster.sleep(secs(2) + Duration::from_micros(200)).await;
+        write_slots(&guest, 1, 2).await;
+        cluster.sleep(Duration::from_millis(1500)).await;
+        let burst = join_all((0..32).map(|slot| guest.write(slot * SLOT, block(3).repeat(256))));
+        assert_eq!(cluster.rt().timeout(secs(10), burst).await.ok(), Some(vec![Ok(()); 32]));
+        expect_slots(&guest, 32, 3).await;
+    });
+}
+
+#[test]
+fn a_check_that_could_not_read_the_inode_does_not_pass_the_disk() {
+    // So many nodes that the logs keep their majorities while the inode's holders are away.
+    Cluster::simulate(1, Layout::of(16), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        write_slots(&open(&cluster, "disk").await, 1, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let nodes = cluster.until_healthy(RECOVERY).await.nodes;
+        let (_, data) = locate(&cluster, "disk").await;
+        // The disk has three objects: its root, one page, and the slot's.
+        let holds_inode = |index: &usize| {
+            let node = nodes.iter().find(|node| cluster.index_of(&node.name) == *index).unwrap();
+            node.objects > u64::from(data.contains(index))
+        };
+        let (holders, others): (Vec<_>, Vec<_>) = (0..cluster.size()).partition(holds_inode);
+        let _guest = cluster.server(others[0]).open("disk").await.unwrap();
+
+        holders.iter().for_each(|&holder| cluster.machine(holder).kill());
+        let outage = async {
+            cluster.sleep(secs(3)).await;
+            holders.iter().for_each(|&holder| cluster.start(holder));
+        };
+        let checker = cluster.server(others[1]);
+        let (report, ()) = join(checker.call(async |node| node.check_disk("disk", true).await), outage).await;
+        assert!(matches!(report, Some(Err(Error::Unavailable))), "{report:?}");
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
     });
 }

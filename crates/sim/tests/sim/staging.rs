@@ -103,3 +103,18 @@ fn inherited_staged_writes_can_be_read_while_there_is_no_room_for_a_checkpoint()
         assert_eq!(objects, 3 * 3, "only the root, one page and the slot's object should be left");
     });
 }
+
+#[test]
+fn a_staged_byte_crosses_the_network_three_times() {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let (guest, gateway, _) = attach_apart(&cluster).await;
+        let sent = || cluster.machine(gateway).sent().total_bytes();
+        let (before, rounds) = (sent(), 16);
+        for round in 0..rounds {
+            write_round(&guest, round).await;
+            cluster.sleep(QUIET).await;
+        }
+        let ratio = (sent() - before) as f64 / (rounds * WRITES * WRITE_BLOCKS * BLOCK as u64) as f64;
+        assert!((3.0..3.3).contains(&ratio), "{ratio} bytes were sent for each byte written");
+    });
+}

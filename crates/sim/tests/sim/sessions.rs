@@ -1,0 +1,112 @@
+//! A gateway loses its turn as the log's writer while its guest carries on. Each of these was a bug.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join;
+use kelpie_env::race;
+use kelpie_front::{CacheMode, Control, DiskCommand, Refusal};
+use kelpie_node::Node;
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+/// Has another node take the log from node 0, which is cut off, and then lets node 0 back.
+async fn depose_and_heal(cluster: &Cluster) {
+    cluster.sleep(secs(4)).await;
+    cluster.server(1).call(async |node| node.disk("disk").await).await.unwrap().unwrap();
+    cluster.world.heal();
+}
+
+#[test]
+fn a_snapshot_waits_for_a_cut_off_gateways_cached_writes() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        cluster.machine(0).set_isolated(true);
+        write_slots(&guest, 8, 1).await;
+        let outage = async {
+            cluster.sleep(secs(9)).await;
+            cluster.world.heal();
+        };
+        let command = DiskCommand::CreateSnapshot { snapshot: "meanwhile".into() };
+        assert_eq!(join(cluster.server(1).execute("disk", command), outage).await.0, Ok(()));
+        assert_eq!(guest.flush().await, Ok(()));
+        expect_slots(&guest, 8, 1).await;
+        expect_slots(&open(&cluster, "disk@meanwhile").await, 8, 1).await;
+    });
+}
+
+#[test]
+fn a_snapshot_from_before_the_cached_writes_does_not_fence_the_guest() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        write_slots(&guest, 8, 1).await;
+        snapshot(&cluster, "disk", "before").await;
+        cluster.machine(0).set_isolated(true);
+        write_slots(&guest, 8, 2).await;
+        depose_and_heal(&cluster).await;
+        assert_eq!(guest.flush().await, Ok(()));
+        expect_slots(&guest, 8, 2).await;
+        expect_slots(&open(&cluster, "disk@before").await, 8, 1).await;
+    });
+}
+
+#[test]
+fn an_unanswered_write_that_is_appended_again_is_not_shown_until_it_is_saved() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        cluster.machine(0).set_isolated(true);
+        let unanswered = async {
+            guest.write_fua(0, block(1)).await.unwrap();
+            std::future::pending().await
+        };
+        let read = async {
+            cluster.sleep(Duration::from_millis(10)).await;
+            // An answered write behind it is what made it pass for answered too.
+            guest.write(SLOT, block(2)).await.unwrap();
+            join(read_number(&guest, 0), depose_and_heal(&cluster)).await.0
+        };
+        let shown = race(read, unanswered).await;
+        assert_eq!(shown, 1);
+        cluster.machine(0).set_isolated(true);
+        cluster.machine(0).power_cut();
+        expect_slots(&open(&cluster, "disk").await, 1, shown).await;
+    });
+}
+
+/// The gateway is up, but can't reach a majority of the keepers, so one of them gets the log and the command.
+fn is_refused_between_sessions(command: DiskCommand) {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        snapshot(&cluster, "disk", "empty").await;
+        let (keepers, _) = locate(&cluster, "disk").await;
+        let gateway = (0..cluster.size()).find(|node| !keepers.contains(node)).unwrap();
+        let guest = cluster.server(gateway).open("disk").await.unwrap();
+        write_slots(&guest, 8, 1).await;
+        let ticket = cluster.server(gateway).call(async |node| node.ticket("disk").await).await;
+        let ticket = ticket.unwrap().unwrap();
+
+        for &keeper in &keepers[2..] {
+            cluster.world.cut(&cluster.machine(gateway), &cluster.machine(keeper));
+        }
+        cluster.sleep(secs(3)).await;
+        let outage = async {
+            cluster.sleep(secs(2)).await;
+            cluster.world.heal();
+        };
+        let execute = async move |node: Rc<Node>| node.execute("disk", command, ticket).await;
+        let (outcome, ()) = join(cluster.server(keepers[2]).call(execute), outage).await;
+        assert_eq!(outcome, Some(Err(Refusal::InUse { node: cluster.member(gateway).name.clone() }.into())));
+        expect_slots(&guest, 8, 1).await;
+    });
+}
+
+#[test]
+fn a_delete_is_refused_while_the_guests_gateway_is_between_sessions() {
+    is_refused_between_sessions(DiskCommand::Delete { with_snapshots: true });
+}
+
+#[test]
+fn a_rollback_is_refused_while_the_guests_gateway_is_between_sessions() {
+    is_refused_between_sessions(DiskCommand::Rollback { snapshot: "empty".into() });
+}
