@@ -49,3 +49,17 @@ Only a power cut can show `SkipLogSync` and `SkipStoreSync`: see [the results](.
 wrong, which let pass a delete that succeeded under a client while an unrelated node restarted. And any error after 25 s
 was excused, even with no fault, so `IgnoreHolds` showed only in the closing steps. The recorder also raised one false
 alarm, by repeating a delete that had succeeded as though it were a new command.
+
+## What it found in the honest build
+
+| Seen | Cause, and fix |
+|---|---|
+| On a fresh, healthy cluster, a create and `kelpie check` failed after 25 s. Nine of the first 15 trials had such failures. | Keepers showed a node its own lease as free, so the owner of a catalog shard never found it (6dcb116). |
+| A `writeback` guest got errors after its gateway was cut off for 9 s, though nobody else had attached. | Another node took a snapshot without the cached writes, which forced a fence. The snapshot now waits (22c4dad). |
+| **A delete succeeded under a live client.** | A failed takeover's release stopped the writer's lease from being recorded (b65f955), and a node that took the log between the gateway's sessions saw no client (bda8d21). |
+| A clone that had succeeded was, for a moment, "no such disk" on another node. | Most likely the same unrecorded lease, on a catalog shard (b65f955). That is inferred: it was not reproduced. |
+| After partitions healed, health stayed degraded for over a minute, with patches waiting. | A home that had proved its patch dead asked the others for it again (8583df0). |
+
+Afterwards `stop`, `blackout`, `split` and `gateway` were each run four times on 3d51343, which has all those fixes but
+bda8d21. All 16 trials passed: 1,837,055 requests and 49 faults in 711 s, with a longest stall of 12.6 s. The faults' timing
+is not repeatable, so that is weak evidence. The stronger is that each of the five fixes has a script in `crates/sim/tests/sim`.

@@ -40,6 +40,11 @@ Seeds are those of the day, and have shifted since. All but the fifth have a scr
 Found by reading, while working out what the judge may assume: after a lost turn, a FUA write that had never been
 answered was re-appended as answered, so a read could have shown it and a crash then lost it.
 
+Review found three more that no seed had shown: a guest fenced over a snapshot that came *before* its cached writes (34e3eff),
+a burst of writes braked for minutes at a tiny checkpoint's pace (4923d9b), and a `check` that passed a disk after looking at
+one inode page (45491d1). All four now have scripts, each seen to fail with its fix undone. So does the rolled-back founder
+of [the models](models.md). Their early retirement (3b389db) has none: 60 timings of a power cut during a move didn't show it.
+
 After these fixes, seeds 0 to 20,099 were clean, at 0.28 CPU-seconds each.
 
 **Open: seed 20100.** Agreement was halted by the loss of two of four voters, and a survivor then came back at a new
