@@ -1,0 +1,31 @@
+# Recovery measures the way before it uses it
+
+**Problem.** Recovery went at 60 MiB/s in 128 KiB chunks, whatever the link. With 600 simulated nodes on links of 2 MiB/s, losing
+a rack took durable-write p99 from 15 to 398 ms, and a disk waited 1.1 s. At 1 Gbit/s (ten nodes) p99 still grew 2.1 to 2.5 times.
+The scenario and all its figures are in `docs/scale.md`.
+
+**Choice.** Every eighth chunk is a single block. What larger chunks take beyond those is the price of their bytes, on the source's
+drive and both links. Beside guests, recovery takes a third of that speed, up to 60 MiB/s, in chunks that take 1 ms (8 to 128 KiB).
+The target tells the source its measure, and the source goes by the lower of that and its own. A node that sends or keeps log
+records now counts as having guests. A rate that the operator sets is still fixed.
+
+| Tried | Write p99 in repair ÷ healthy |
+|---|---|
+| Fixed rate | 100 nodes: host 14, rack 75. 600 nodes: 8.7, 27. |
+| Measured speed, eight fetches from the start | 100 nodes: host 3.5, rack 1.9. 600 nodes: 3.4, 1.8 (a rack twice as full). |
+| The same, but a node begins with one fetch and adds one every six chunks | 100 nodes: host 1.1 and 1.9, rack 1.4 and 1.7 (two seeds). |
+| That, with chunks of 1 ms in place of 2 (kept) | 600 and 1,000 nodes: 1.6 for both. 1 Gbit/s: 1.4. 10 Gbit/s: 1.0, at 54 MiB/s. |
+
+The wrong guess was that the start wouldn't matter. Eight first fetches go unpaced, and they set the single block's time while
+queueing behind each other, so the link looks faster than it is. In a large cluster the start is most of a host's repair.
+
+**Only thought about:** backing off whenever round trips, or guests' appends, rise over their floor. That can't tell recovery's
+own queue from anybody else's, so a busy cluster would stop repairing. A difference between two sizes of chunk cancels other
+people's delays. Where their noise drowns it, the gauge errs towards fast, which is the old fixed rate.
+
+**What it costs.** On slow links repair takes about three times as long as flat out. On six real processes, sharing a machine with
+heavy other work, it copied 35 MiB/s a node against 49 at the fixed rate, and p99 was no better (47 against 21 ms, one run each).
+Letting quick ways use more than a third showed no gain in one still noisier run, and was dropped. This wants measuring on quiet machines.
+
+**What it doesn't see.** The target's own drive, except that it stores eight chunks at a time, so less when chunks are small. And a repair
+made only of single blocks gives no measure, so it goes at the fixed rate, with eight blocks in flight.
