@@ -54,6 +54,10 @@ as lost, since it answers the voters. The command worked only through the node t
 **Seed 1099.** Two rollbacks stranded a four-seat log, and `accept-loss` reported success without touching it: the command
 makes a new epoch, and a log counted as hopeless only under the epoch in which it was found so. It is now looked at again.
 
+**100,000 seeds** (1,000,000 to 1,099,999) were run once, on commit 85886b3. None gave a wrong answer or lost a write. Two never got
+back to `ok`, for one reason: with agreement halted, `status` didn't ask a node that was marked down, so it showed as silent, and
+`accept-loss` then refused to call it lost. `status` now asks those nodes too.
+
 ## What was not a bug
 
 - 24 of the first 120 seeds never got back to `ok`. Nearly all were the simulator's own fault: it went on losing

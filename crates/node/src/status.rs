@@ -68,7 +68,8 @@ impl Node {
     }
 
     pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
-        let patience = if absent.is_empty() { PATIENCE } else { SECOND_PATIENCE };
+        let is_expected = absent.is_empty() && self.peers.view().is_up(node);
+        let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
         self.peers.call(node, Report { absent }, patience).await.ok()
     }
 
@@ -87,7 +88,8 @@ impl Node {
 
     pub(crate) async fn gather_status(&self) -> Status {
         let view = self.peers.view();
-        let reports = self.reports(&view, |member| member.state == State::Up, &[]).await;
+        // While agreement is halted, a node that is down may well be back. The operator must see that.
+        let reports = self.reports(&view, |member| member.state != State::Out, &[]).await;
         let answered = || {
             view.members.iter().zip(&reports).filter_map(|(member, report)| Some((member, report.as_ref()?)))
         };
@@ -104,8 +106,10 @@ impl Node {
                 .await;
             stranded.extend(again.into_iter().flatten().flat_map(|report| report.keeper.stranded));
         }
-        let hosts: BTreeSet<_> =
-            answered().filter(|(member, _)| !member.draining).map(|(member, _)| &member.host).collect();
+        let hosts: BTreeSet<_> = answered()
+            .filter(|(member, _)| member.state == State::Up && !member.draining)
+            .map(|(member, _)| &member.host)
+            .collect();
 
         let mut problems = Vec::new();
         if hosts.len() < COPIES {

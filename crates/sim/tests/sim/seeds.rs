@@ -22,3 +22,9 @@ fn seeds_keep_the_promises_and_probe_fenced_handles() {
 fn seed_1099_salvages_a_log_found_hopeless_in_an_earlier_epoch() {
     assert!(run_seed(1099).work.faults > 0);
 }
+
+/// With agreement halted, `status` never asked a node that was marked down, and showed it as silent.
+#[test]
+fn seeds_in_which_a_node_that_is_down_answers_before_a_loss_is_accepted() {
+    assert!([1_031_041, 1_051_980].into_iter().all(|seed| run_seed(seed).work.faults > 0));
+}
