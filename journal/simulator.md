@@ -58,6 +58,10 @@ makes a new epoch, and a log counted as hopeless only under the epoch in which i
 back to `ok`, for one reason: with agreement halted, `status` didn't ask a node that was marked down, so it showed as silent, and
 `accept-loss` then refused to call it lost. `status` now asks those nodes too.
 
+**Found by a flaky test of real processes.** With every drive full, `disk delete` sometimes never finished. When the keepers' files
+filled before the stores did, a refused write stayed uncommitted in the log, and the delete waited behind it. We had seen this
+coming and thought it too rare to matter. Such writes are now [abandoned](../docs/log.md#full-keepers).
+
 ## What was not a bug
 
 - 24 of the first 120 seeds never got back to `ok`. Nearly all were the simulator's own fault: it went on losing

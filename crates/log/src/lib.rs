@@ -22,7 +22,7 @@ pub use keeper::{Keeper, KeeperReport};
 use kelpie_env::{Instant, Rt};
 use kelpie_epoch::Nodes;
 use kelpie_peers::Peers;
-use kelpie_types::{Life, LogId, Map, NodeId};
+use kelpie_types::{Life, LogId, Map, NodeId, Position};
 pub use owner::{Ownership, Unanswered};
 use record::Generation;
 pub use record::{Mark, Payload};
@@ -54,6 +54,8 @@ struct Inner {
     owner_hints: RefCell<Map<LogId, NodeId>>,
     /// When each node was first and last found silent by polls that others did answer.
     silences: RefCell<Map<NodeId, (Instant, Instant)>>,
+    /// Generations of this life that gave up on their records after a position.
+    abandoned: RefCell<Map<LogId, (Generation, Position)>>,
     leases: Rc<leases::Leases>,
 }
 
@@ -67,6 +69,7 @@ impl Logs {
             keeper_hints: RefCell::default(),
             owner_hints: RefCell::default(),
             silences: RefCell::default(),
+            abandoned: RefCell::default(),
         }))
     }
 

@@ -77,7 +77,15 @@ impl Logs {
             // The writer exists from here on, so that its lease is kept up while the tail is fetched.
             let writer = Writer::new(self, log, generation, roster, leases, fenced_at);
             let mark = self.fetch_mark(log, &answers).await?;
-            let records = self.fetch_records(log, prefix(&answers, &mark)).await?;
+            let mut prefix = prefix(&answers, &mark);
+            if let Some((abandoner, committed)) = self.0.abandoned.borrow_mut().remove(&log) {
+                // A writer that came in between, and may have shown them, would have accepted them again.
+                let is_untouched =
+                    answers.roster.as_ref().is_some_and(|roster| roster.stamp.generation == abandoner)
+                        && prefix.iter().all(|wanted| wanted.held.accepted <= abandoner);
+                prefix.retain(|wanted| !is_untouched || wanted.held.position <= committed);
+            }
+            let records = self.fetch_records(log, prefix).await?;
             let inherit = writer.inherit(Inheritance { mark, records, must_store });
             let replay = inherit.await.map_err(|_| TakeoverError::Unavailable)?;
             Ok((writer, replay))

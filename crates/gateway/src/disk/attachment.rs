@@ -65,6 +65,9 @@ impl Attachment {
         let (Some(attached), Some(old)) = (attached.filter(|attached| attached.id == self.id), old) else {
             return false;
         };
+        if old.abandoned.get() {
+            return true;
+        }
         let tail = old.tail.borrow();
         // What lies before the last ATTACH is an earlier attachment's, with serials of its own.
         let own = tail.iter().rev().take_while(|step| !matches!(step.op, Op::Attach { .. }));

@@ -37,6 +37,9 @@ impl Gateway {
         };
         let reply = self.rt().timeout(PATIENCE, work).await;
         session.last_use.set(self.rt().now());
+        if reply.is_err() {
+            disk.give_up_refused_writes();
+        }
         reply.ok()?.ok()
     }
 }

@@ -11,8 +11,8 @@ use kelpie_inode::Op;
 use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Position};
 
-use super::Client;
 use super::session::Session;
+use super::{Client, Disk};
 use crate::Gateway;
 use crate::image::{Gathered, Image};
 use crate::volume::blocks_of;
@@ -25,6 +25,23 @@ const RETRY_MAX: Duration = Duration::from_millis(200);
 pub(crate) enum Data {
     Bytes(Bytes),
     Zeros,
+}
+
+/// Counts a write for as long as it lasts, however it ends.
+struct Writing<'a>(&'a Disk);
+
+impl<'a> Writing<'a> {
+    fn begin(disk: &'a Disk) -> Self {
+        disk.writing.update(|count| count + 1);
+        Self(disk)
+    }
+}
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        self.0.writing.update(|count| count - 1);
+        self.0.give_up_refused_writes();
+    }
 }
 
 impl Session {
@@ -117,6 +134,7 @@ impl Client {
         if bytes.is_empty() {
             return self.flush().await;
         }
+        let _writing = Writing::begin(&self.disk);
         let acknowledge = self.cache == CacheMode::Writeback && !fua;
         let turn = self.disk.order.turn(blocks_of(&bytes)).await;
         let whole = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;

@@ -19,7 +19,7 @@ use attachment::Attachment;
 pub(crate) use attachment::Client;
 pub(crate) use io::Data;
 use kelpie_catalog::Fate;
-use kelpie_env::{Signal, race};
+use kelpie_env::{Instant, Signal, race};
 use kelpie_front::{DiskLoad, Error, Refusal};
 use kelpie_inode::Op;
 use kelpie_log::TakeoverError;
@@ -35,6 +35,8 @@ const RETRY: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_millis(200);
 /// A client that has just left one gateway may reach the next before the first has noticed.
 const DEPARTURE_WAIT: Duration = Duration::from_millis(500);
+/// For this long after writes were given up, the disk still counts as short of space.
+const FULL_MEMORY: Duration = Duration::from_secs(10);
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Disk {
@@ -46,6 +48,9 @@ pub(crate) struct Disk {
     /// The session or the attachment has changed, or a client has left.
     changed: Signal,
     order: Order,
+    /// Guests' writes that have begun and not ended.
+    writing: Cell<usize>,
+    gave_up_at: Cell<Option<Instant>>,
     takeover: tokio::sync::Mutex<()>,
     last_failure: Cell<TakeoverError>,
 }
@@ -65,6 +70,8 @@ impl Disk {
             attachment: RefCell::default(),
             changed: Signal::default(),
             order: Order::default(),
+            writing: Cell::new(0),
+            gave_up_at: Cell::new(None),
             takeover: tokio::sync::Mutex::new(()),
             last_failure: Cell::new(TakeoverError::Unavailable),
         })
@@ -85,6 +92,7 @@ impl Disk {
     pub fn lacks_space(&self) -> bool {
         let session = self.session.borrow();
         session.as_ref().is_some_and(|session| session.out_of_space.get() || session.writer.lacks_room())
+            || self.gave_up_at.get().is_some_and(|at| self.gateway.rt().now() - at < FULL_MEMORY)
     }
 
     pub fn load(&self) -> Option<DiskLoad> {
@@ -132,6 +140,10 @@ impl Disk {
         session.writer.close().await;
         if session.buried.get() {
             self.clear_away(&session).await;
+        }
+        if session.abandoned.get() {
+            // At once, since only this node's takeover knows what can be left out.
+            let _ = self.acquire(false).await;
         }
         let is_latest = || self.session.borrow().as_ref().is_some_and(|latest| Rc::ptr_eq(latest, &session));
         let mut pause = RETRY;
@@ -233,6 +245,24 @@ impl Disk {
             session.writer.commit(session.last_command.get()).await.and(session.writer.lease().await)
         };
         confirmed.await.map(|()| client).map_err(|_| Setback::Delay)
+    }
+
+    /// Records that full keepers refuse hold up all that follows them, even a trim or a delete that
+    /// would make room. Once no write is waiting for them, they are given up: they were never answered.
+    fn give_up_refused_writes(&self) {
+        // Answered ones are given up only for a delete, which has no use for them.
+        let is_stuck = |session: &Rc<Session>| {
+            session.writer.lacks_room() && (!session.owes_guest() || session.head.borrow().deleted)
+        };
+        if let Some(session) =
+            self.live_session().filter(|session| self.writing.get() == 0 && is_stuck(session))
+        {
+            self.gave_up_at.set(Some(self.gateway.rt().now()));
+            if session.owes_guest() {
+                self.fence();
+            }
+            session.abandon();
+        }
     }
 
     /// Ends the attachment. Every request on it fails from now on.

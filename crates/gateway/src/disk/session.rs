@@ -71,6 +71,8 @@ pub(super) struct Session {
     pub out_of_space: Cell<bool>,
     /// Trims let past the bound since the last checkpoint.
     pub overdraft: Cell<u32>,
+    /// It ended by giving up records that the keepers had no room for.
+    pub abandoned: Cell<bool>,
 
     pub suspects: RefCell<Vec<Suspect>>,
     pub retired: RefCell<Vec<ObjectId>>,
@@ -111,6 +113,7 @@ impl Session {
             brake: Pacer::new(rt.clone(), Duration::from_millis(2)),
             out_of_space: Cell::new(false),
             overdraft: Cell::new(0),
+            abandoned: Cell::new(false),
             suspects: RefCell::default(),
             retired: RefCell::default(),
             sweeping: Cell::new(false),
@@ -167,6 +170,11 @@ impl Session {
             self.checkpoint_due.notify();
         }
         tail.push_back(step);
+    }
+
+    pub fn abandon(&self) {
+        self.abandoned.set(true);
+        self.writer.abandon();
     }
 
     /// Whether there are writes that were answered and aren't saved yet.

@@ -137,7 +137,9 @@ impl Keeper {
         // What a takeover inherited must fit, or a full drive would keep the disk from being deleted.
         let has_guest_data =
             || records.iter().any(|record| record.author == authority.generation && record.carries_bulk());
-        match self.wal.room(records.iter().map(Record::weight).sum()) {
+        let is_new =
+            |record: &&Record| !self.logs.borrow().get(&authority.log).is_some_and(|kept| kept.holds(record));
+        match self.wal.room(records.iter().filter(is_new).map(Record::weight).sum()) {
             Room::Plenty => {}
             Room::ReserveOnly if !has_guest_data() => {}
             Room::ReserveOnly | Room::None => return Err(Refusal::NoRoom),
@@ -145,7 +147,7 @@ impl Keeper {
         let was_empty = self.obey(authority, |kept| {
             let was_empty = kept.records.is_empty();
             kept.promise(&self.wal, authority.generation);
-            records.into_iter().for_each(|record| kept.accept(&self.wal, record, authority.generation));
+            kept.accept_all(&self.wal, records, authority.generation);
             was_empty
         })?;
         if was_empty {

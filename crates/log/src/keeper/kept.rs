@@ -14,6 +14,8 @@ use crate::roster::{Roster, Stamp};
 /// Where the duty and the mark are filed: no record can have these positions.
 const DUTY: Position = Position::ZERO;
 pub(super) const MARK: Position = Position(u64::MAX);
+/// Keeps the duty small. Beyond this, records are written again after all.
+const REACCEPTED_MAX: usize = 256;
 const LAST_RECORD: Position = Position(u64::MAX - 1);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -24,6 +26,9 @@ pub(super) struct Duty {
     pub roster: Option<Roster>,
     /// It was invited under this roster, so only a later one can send it away.
     pub invited: Option<Stamp>,
+    /// Stretches whose records were accepted again, and under what. Noting that here spares writing
+    /// them a second time, for which a full drive has no room.
+    reaccepted: Vec<(Position, Position, Generation)>,
 }
 
 /// A record less its body, which stays in the file.
@@ -94,7 +99,40 @@ impl Kept {
         }
     }
 
-    pub fn accept(&mut self, wal: &Wal, record: Record, accepted: Generation) {
+    pub fn holds(&self, record: &Record) -> bool {
+        self.records.get(&record.position).is_some_and(|stub| stub.author == record.author)
+    }
+
+    pub fn accept_all(&mut self, wal: &Wal, records: Vec<Record>, accepted: Generation) {
+        let mut noted = false;
+        for record in records {
+            if self.holds(&record) && self.duty.reaccepted.len() < REACCEPTED_MAX {
+                noted |= self.reaccept(record.position, accepted);
+            } else {
+                self.accept(wal, record, accepted);
+            }
+        }
+        if noted {
+            self.save_duty(wal);
+        }
+    }
+
+    /// Says whether that changed anything.
+    fn reaccept(&mut self, position: Position, accepted: Generation) -> bool {
+        let previous = self.records.range(..position).next_back().map(|(&previous, _)| previous);
+        let Some(stub) = self.records.get_mut(&position).filter(|stub| stub.accepted < accepted) else {
+            return false;
+        };
+        stub.accepted = accepted;
+        match self.duty.reaccepted.last_mut() {
+            // A stretch may span holes: whatever fills one later is accepted under no less.
+            Some((_, to, under)) if *under == accepted && previous == Some(*to) => *to = position,
+            _ => self.duty.reaccepted.push((position, position, accepted)),
+        }
+        true
+    }
+
+    fn accept(&mut self, wal: &Wal, record: Record, accepted: Generation) {
         let floor = self.mark.map_or(Position::ZERO, |mark| mark.through);
         if record.position <= floor || record.position > LAST_RECORD {
             return;
@@ -113,6 +151,7 @@ impl Kept {
         }
         wal.put(self.key(MARK), codec::encode(&head), mark.state);
         self.mark = Some(head);
+        self.duty.reaccepted.retain(|&(_, to, _)| to > head.through);
         let rest = self.records.split_off(&head.through.next());
         if !std::mem::replace(&mut self.records, rest).is_empty() {
             wal.remove(self.log, DUTY.next()..=head.through);
@@ -130,6 +169,7 @@ impl Kept {
     pub fn retire(&mut self, wal: &Wal, roster: Roster) {
         self.duty.tenure = None;
         self.duty.roster = Some(roster);
+        self.duty.reaccepted.clear();
         self.save_duty(wal);
         self.mark = None;
         self.records.clear();
@@ -165,6 +205,11 @@ pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Ke
     }
     // A crash can come between storing a mark or a retirement and dropping what it makes needless.
     for kept in logs.values_mut() {
+        for &(from, to, accepted) in kept.duty.reaccepted.iter().filter(|(from, to, _)| from <= to) {
+            kept.records
+                .range_mut(from..=to)
+                .for_each(|(_, stub)| stub.accepted = stub.accepted.max(accepted));
+        }
         if let (None, Some(roster)) = (kept.duty.tenure, kept.duty.roster.clone()) {
             if kept.mark.is_some() || !kept.records.is_empty() {
                 kept.retire(wal, roster);

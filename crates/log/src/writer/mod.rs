@@ -208,6 +208,14 @@ impl Writer {
         state.refused_for_room > state.tail.committed()
     }
 
+    /// Ends the turn, and lets this node's next takeover leave out what is still uncommitted.
+    /// Nobody has seen those records take effect, and only this writer can know that.
+    pub fn abandon(&self) {
+        let shared = &self.shared;
+        shared.depose("it has records that no keeper has room for");
+        crate::remember(&shared.logs.0.abandoned, shared.log, (shared.generation, self.committed()));
+    }
+
     pub fn is_deposed(&self) -> bool {
         self.shared.state.borrow().deposed
     }

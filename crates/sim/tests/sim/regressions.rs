@@ -283,3 +283,27 @@ fn a_check_that_could_not_read_the_inode_does_not_pass_the_disk() {
         expect_three_copies(&cluster, "disk").await;
     });
 }
+
+#[test]
+fn writes_that_full_keepers_refused_do_not_hold_up_a_move_or_a_delete() {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let hog = cluster.server(0).open("disk").await.unwrap();
+        for drive in (0..3).map(|index| cluster.machine(index).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        let piece = |number: u64| block(number).repeat(64);
+        let mut written = 0;
+        while hog.write(written << 18, piece(written + 1)).await.is_ok() {
+            written += 1;
+            assert!(written < 256, "the drives never filled");
+        }
+        assert!(written > 0);
+        drop(hog);
+        // A takeover by another node must find room for the tail too.
+        let reader = cluster.server(1).open("disk").await.unwrap();
+        assert_eq!(read_number(&reader, (written - 1) << 18).await, written);
+        drop(reader);
+        cluster.server(2).execute("disk", DiskCommand::Delete { with_snapshots: false }).await.unwrap();
+    });
+}
