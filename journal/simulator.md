@@ -60,7 +60,10 @@ back to `ok`, for one reason: with agreement halted, `status` didn't ask a node 
 
 **Found by a flaky test of real processes.** With every drive full, `disk delete` sometimes never finished. When the keepers' files
 filled before the stores did, a refused write stayed uncommitted in the log, and the delete waited behind it. We had seen this
-coming and thought it too rare to matter. Such writes are now [abandoned](../docs/log.md#full-keepers).
+coming and thought it too rare to matter. Such writes are now [abandoned](../docs/log.md#full-keepers). That alone
+made the test fail more often, 3 runs of 12, at a read: the new takeover found no room even for its START. The keeper's reserve counted on
+growing its files, by a figure for free space that was a second old, and the store had filled the drive meanwhile. The simulator's figure is
+exact, so it never saw this. The real one now is too, on a drive that is nearly full.
 
 ## What was not a bug
 

@@ -32,6 +32,8 @@ const FOLDER_LOCK_WAIT: Duration = Duration::from_secs(2);
 /// How long its last writes may take to leave the drive's queue.
 const FILE_LOCK_WAIT: Duration = Duration::from_secs(60);
 const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);
+/// With less than this free, the figure is fetched whenever it is wanted.
+const FREE_SPACE_LOW: u64 = 4 << 30;
 
 /// How data moves between memory and the drive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -153,6 +155,12 @@ impl Folder for DataFolder {
     }
 
     fn free_space(&self) -> u64 {
+        // The keeper's reserve counts on growth that the store could take away within one period.
+        if self.free_space.get() < FREE_SPACE_LOW
+            && let Ok(exact) = self.directory.free_space()
+        {
+            self.free_space.set(exact);
+        }
         self.free_space.get()
     }
 }
