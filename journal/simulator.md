@@ -63,7 +63,9 @@ filled before the stores did, a refused write stayed uncommitted in the log, and
 coming and thought it too rare to matter. Such writes are now [abandoned](../docs/log.md#full-keepers). That alone
 made the test fail more often, 3 runs of 12, at a read: the new takeover found no room even for its START. The keeper's reserve counted on
 growing its files, by a figure for free space that was a second old, and the store had filled the drive meanwhile. The simulator's figure is
-exact, so it never saw this. The real one now is too, on a drive that is nearly full.
+exact, so it never saw this. The real one now is too, on a drive that is nearly full. A review of that
+change found two ways for it to lose writes, both fixed by reasoning and without a test: a record that damage brought back could pass for
+re-accepted, and answered writes were given up for a delete that might then never happen.
 
 ## What was not a bug
 

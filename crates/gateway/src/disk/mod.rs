@@ -250,17 +250,11 @@ impl Disk {
     /// Records that full keepers refuse hold up all that follows them, even a trim or a delete that
     /// would make room. Once no write is waiting for them, they are given up: they were never answered.
     fn give_up_refused_writes(&self) {
-        // Answered ones are given up only for a delete, which has no use for them.
-        let is_stuck = |session: &Rc<Session>| {
-            session.writer.lacks_room() && (!session.owes_guest() || session.head.borrow().deleted)
-        };
+        let is_stuck = |session: &Rc<Session>| session.writer.lacks_room() && !session.owes_guest();
         if let Some(session) =
             self.live_session().filter(|session| self.writing.get() == 0 && is_stuck(session))
         {
             self.gave_up_at.set(Some(self.gateway.rt().now()));
-            if session.owes_guest() {
-                self.fence();
-            }
             session.abandon();
         }
     }

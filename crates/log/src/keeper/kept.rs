@@ -28,7 +28,16 @@ pub(super) struct Duty {
     pub invited: Option<Stamp>,
     /// Stretches whose records were accepted again, and under what. Noting that here spares writing
     /// them a second time, for which a full drive has no room.
-    reaccepted: Vec<(Position, Position, Generation)>,
+    reaccepted: Vec<Stretch>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stretch {
+    from: Position,
+    to: Position,
+    /// Damage can bring back a record that was replaced, and that one was never accepted again.
+    author: Generation,
+    accepted: Generation,
 }
 
 /// A record less its body, which stays in the file.
@@ -126,8 +135,17 @@ impl Kept {
         stub.accepted = accepted;
         match self.duty.reaccepted.last_mut() {
             // A stretch may span holes: whatever fills one later is accepted under no less.
-            Some((_, to, under)) if *under == accepted && previous == Some(*to) => *to = position,
-            _ => self.duty.reaccepted.push((position, position, accepted)),
+            Some(last)
+                if (last.author, last.accepted, Some(last.to)) == (stub.author, accepted, previous) =>
+            {
+                last.to = position
+            }
+            _ => self.duty.reaccepted.push(Stretch {
+                from: position,
+                to: position,
+                author: stub.author,
+                accepted,
+            }),
         }
         true
     }
@@ -151,7 +169,7 @@ impl Kept {
         }
         wal.put(self.key(MARK), codec::encode(&head), mark.state);
         self.mark = Some(head);
-        self.duty.reaccepted.retain(|&(_, to, _)| to > head.through);
+        self.duty.reaccepted.retain(|stretch| stretch.to > head.through);
         let rest = self.records.split_off(&head.through.next());
         if !std::mem::replace(&mut self.records, rest).is_empty() {
             wal.remove(self.log, DUTY.next()..=head.through);
@@ -205,10 +223,11 @@ pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Ke
     }
     // A crash can come between storing a mark or a retirement and dropping what it makes needless.
     for kept in logs.values_mut() {
-        for &(from, to, accepted) in kept.duty.reaccepted.iter().filter(|(from, to, _)| from <= to) {
-            kept.records
-                .range_mut(from..=to)
-                .for_each(|(_, stub)| stub.accepted = stub.accepted.max(accepted));
+        for stretch in kept.duty.reaccepted.iter().filter(|stretch| stretch.from <= stretch.to) {
+            let stubs = kept.records.range_mut(stretch.from..=stretch.to).map(|(_, stub)| stub);
+            for stub in stubs.filter(|stub| stub.author == stretch.author) {
+                stub.accepted = stub.accepted.max(stretch.accepted);
+            }
         }
         if let (None, Some(roster)) = (kept.duty.tenure, kept.duty.roster.clone()) {
             if kept.mark.is_some() || !kept.records.is_empty() {
