@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
 | [large-writes](large-writes.md) | through the log, or staged |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
+| [scale](scale.md) | bottlenecks met on separate machines |
 
 | Proof | |
 |---|---|
