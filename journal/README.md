@@ -23,6 +23,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [bench](bench.md) | the instrument |
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
 | [large-writes](large-writes.md) | through the log, or staged |
+| [scale](scale.md) | what broke on many machines |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
 | [scale](scale.md) | bottlenecks met on separate machines |
 

@@ -13,8 +13,14 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn seeds_keep_the_promises_and_probe_fenced_handles() {
-    let probes: u64 = (4..24).map(|seed| run_seed(seed).work.fenced_probes).sum();
-    assert!(probes > 0);
+    // About one seed in twenty fences a handle that is in use, and which ones do changes with the code.
+    // So this runs twenty seeds at least, and goes on until three have.
+    let (mut seed, mut probing) = (4, 0);
+    while seed < 24 || probing < 3 {
+        assert!(seed < 204, "only {probing} of 200 seeds probed a fenced handle");
+        probing += u32::from(run_seed(seed).work.fenced_probes > 0);
+        seed += 1;
+    }
 }
 
 /// `accept-loss` made a new epoch, and so forgot which logs had been found hopeless.
