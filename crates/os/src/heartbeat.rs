@@ -12,7 +12,7 @@ use kelpie_env::{Address, Datagrams, Instant, Local, Rt};
 
 use crate::{BindError, Secret};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const PAYLOAD_SIZE_MAX: usize = 1200;
 const DATAGRAM_SIZE_MAX: usize = 1 + PAYLOAD_SIZE_MAX + blake3::OUT_LEN;
 /// Room for a datagram from every node at once. The kernel may grant less.

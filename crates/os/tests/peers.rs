@@ -95,7 +95,7 @@ impl Pair {
     }
 
     async fn authenticated(&self) -> TlsStream<TcpStream> {
-        self.raw(self.secret.tls_client("peer"), "kelpie/1/guest").await.unwrap()
+        self.raw(self.secret.tls_client("peer"), "kelpie/2/guest").await.unwrap()
     }
 }
 
@@ -206,7 +206,7 @@ fn a_client_that_trusts_the_server_still_needs_the_secret() {
         for other in [Secret::generate().tls_client("peer"), pair.secret.tls_client("api")] {
             let mut config = pair.secret.tls_client("peer");
             config.client_auth_cert_resolver = other.client_auth_cert_resolver;
-            let mut stream = pair.raw(config, "kelpie/1/guest").await.unwrap();
+            let mut stream = pair.raw(config, "kelpie/2/guest").await.unwrap();
             let _ = stream.write_all(&frame::header(1, 0)).await;
             assert_eq!(closed(stream).await, 0);
         }
@@ -218,11 +218,11 @@ fn a_client_that_trusts_the_server_still_needs_the_secret() {
 fn another_wire_version_is_rejected() {
     run(async |rt| {
         let pair = Pair::new(&rt);
-        assert!(pair.raw(pair.secret.tls_client("peer"), "kelpie/2/guest").await.is_err());
+        assert!(pair.raw(pair.secret.tls_client("peer"), "kelpie/1/guest").await.is_err());
 
         let newer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut config = pair.secret.tls_server("peer");
-        config.alpn_protocols = vec!["kelpie/2/guest".into()];
+        config.alpn_protocols = vec!["kelpie/1/guest".into()];
         let to = newer.local_addr().unwrap().to_string();
         let call = pair.network.call(&to.as_str().into(), Lane::Guest, "hi".into());
         let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));

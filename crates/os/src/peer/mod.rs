@@ -25,9 +25,9 @@ const LANES: [Lane; 4] = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair];
 /// The ALPN name, which tells the server the wire version and the lane.
 fn protocol_name(lane: Lane) -> &'static [u8] {
     match lane {
-        Lane::Control => b"kelpie/1/control",
-        Lane::Guest => b"kelpie/1/guest",
-        Lane::Bulk => b"kelpie/1/bulk",
-        Lane::Repair => b"kelpie/1/repair",
+        Lane::Control => b"kelpie/2/control",
+        Lane::Guest => b"kelpie/2/guest",
+        Lane::Bulk => b"kelpie/2/bulk",
+        Lane::Repair => b"kelpie/2/repair",
     }
 }
