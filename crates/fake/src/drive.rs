@@ -73,6 +73,9 @@ pub(crate) struct Device {
     pub directory: RefCell<Directory>,
     pub counters: RefCell<DriveCounters>,
     pub failing_reads: Cell<f64>,
+    pub garbled_reads: Cell<f64>,
+    pub blank_reads: Cell<bool>,
+    pub bad_sectors: RefCell<Vec<(SharedInode, u64)>>,
     pub failing_writes: Cell<f64>,
     pub failing_syncs: Cell<f64>,
     capacity: Cell<u64>,
@@ -122,6 +125,9 @@ impl Drive {
             directory: RefCell::default(),
             counters: RefCell::default(),
             failing_reads: Cell::default(),
+            garbled_reads: Cell::default(),
+            blank_reads: Cell::default(),
+            bad_sectors: RefCell::default(),
             failing_writes: Cell::default(),
             failing_syncs: Cell::default(),
             capacity: Cell::new(1 << 40),
@@ -252,6 +258,28 @@ impl Drive {
     /// Makes each read fail with this chance.
     pub fn fail_reads(&self, chance: f64) {
         self.0.failing_reads.set(chance);
+    }
+
+    /// Makes each read, with this chance, bring noise in place of some of what is stored.
+    pub fn garble_reads(&self, chance: f64) {
+        self.0.garbled_reads.set(chance);
+    }
+
+    /// Makes every read bring zeros.
+    pub fn blank_reads(&self) {
+        self.0.blank_reads.set(true);
+    }
+
+    /// Ends failing, garbled and blank reads. Bad sectors stay.
+    pub fn mend_reads(&self) {
+        self.fail_reads(0.0);
+        self.garble_reads(0.0);
+        self.0.blank_reads.set(false);
+    }
+
+    /// Makes every read of this byte fail, until it is written again.
+    pub fn break_sector(&self, name: &str, offset: u64) {
+        self.0.bad_sectors.borrow_mut().push((self.0.directory.borrow().cached[name].clone(), offset));
     }
 
     /// Makes each write fail with this chance, part of the way through.

@@ -148,6 +148,12 @@ fn total_length(parts: &[Bytes]) -> u64 {
 }
 
 impl OpenFile {
+    fn remap_sectors(&self, offset: u64, parts: &[Bytes]) {
+        let written = offset..offset + total_length(parts);
+        let bad_sectors = &mut *self.mount.device.bad_sectors.borrow_mut();
+        bad_sectors.retain(|(file, at)| !(Rc::ptr_eq(file, &self.inode) && written.contains(at)));
+    }
+
     fn edit(&self, bytes: u64, edit: Edit) -> Outcome<()> {
         let inode = self.inode.clone();
         self.mount.perform(bytes, move |mount, ending| mount.edit(&inode, edit, ending))
@@ -164,15 +170,37 @@ impl File for OpenFile {
         self.mount.perform(length as u64, move |mount, _| {
             mount.fault(mount.device.failing_reads.get())?;
             mount.device.counters.borrow_mut().bytes_read += length as u64;
-            Ok(inode.borrow().cached.read(range.start, length))
+            let (device, random) = (&mount.device, &mount.device.executor.random);
+            if device
+                .bad_sectors
+                .borrow()
+                .iter()
+                .any(|(file, at)| Rc::ptr_eq(file, &inode) && range.contains(at))
+            {
+                return Err(FileError::Failed("a bad sector".into()));
+            }
+            if device.blank_reads.get() {
+                return Ok(vec![0; length].into());
+            }
+            let stored = inode.borrow().cached.read(range.start, length);
+            if length == 0 || device.garbled_reads.get() == 0.0 || !random.chance(device.garbled_reads.get())
+            {
+                return Ok(stored);
+            }
+            // What is stored is mostly near the start of a file, and of a page.
+            let start = (random.below(2) * random.below(length as u64 / 512) * 512) as usize;
+            let end = length.min(start + (512 << random.below(8)));
+            Ok([&stored[..start], &random.bytes(end - start)[..], &stored[end..]].concat().into())
         })
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
+        self.remap_sectors(offset, &parts);
         self.edit(total_length(&parts), Edit::write(offset, parts))
     }
 
     fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
+        self.remap_sectors(offset, &parts);
         let (mount, inode, (promise, outcome)) = (self.mount.clone(), self.inode.clone(), Promise::new());
         self.mount.start(total_length(&parts), move |ending| {
             match (mount.edit(&inode, Edit::write(offset, parts), ending), ending) {

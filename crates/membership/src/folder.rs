@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Signal};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Signal, read_surely};
 use kelpie_types::{Life, NodeId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use crate::ballot::Ballot;
 use crate::ledger::{COUNT_MAX, Ledger};
 
 /// The version of everything in the data folder, not only of this record.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MAGIC: &[u8; 8] = b"KELPIEMB";
 const HEADER: usize = 20;
 const NAMES: [&str; 2] = ["member-a", "member-b"];
@@ -73,22 +73,26 @@ pub struct Saver {
 
 impl Saver {
     /// Also gives the newest record, unless the folder is new. A copied folder's lives are left out.
-    pub async fn open(folder: &dyn Folder) -> Result<(Self, Option<Record>), StartError> {
+    pub async fn open(rt: &Rt, folder: &dyn Folder) -> Result<(Self, Option<Record>), StartError> {
         let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
         folder.sync().await?;
         let mut copies = Vec::new();
-        let mut unreadable = None;
+        let (mut unreadable, mut is_blank) = (None, true);
         for (index, file) in files.iter().enumerate() {
-            match file.read(0, (file.size() as usize).next_multiple_of(ALIGNMENT)).await {
+            let length = (file.size() as usize).next_multiple_of(ALIGNMENT);
+            match read_surely(rt, &**file, 0, length, |bytes| unframe(bytes).is_some()).await {
                 Ok(bytes) => match unframe(&bytes) {
                     Some((found, _)) if found > FORMAT => {
                         return Err(StartError::NewerFormat { found, known: FORMAT });
+                    }
+                    Some((found, _)) if found < FORMAT => {
+                        return Err(StartError::OlderFormat { found, known: FORMAT });
                     }
                     Some((_, payload)) => {
                         let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
                         copies.extend(stored.map(|it| (index, it)));
                     }
-                    None => {}
+                    None => is_blank &= bytes.iter().all(|&byte| byte == 0),
                 },
                 Err(error) => unreadable = Some(error),
             }
@@ -107,6 +111,10 @@ impl Saver {
                 Some(error) => return Err(error.into()),
                 // The second file is touched only once the first is durable.
                 None if files[1].size() == 0 => (0, 0, None),
+                // That is more likely the controller than the files, so nobody is told to empty the folder.
+                None if is_blank && files[0].size() > 0 => {
+                    return Err(FileError::Failed("the node's identity reads as zeros".into()).into());
+                }
                 None => return Err(StartError::Damaged),
             },
         };
@@ -169,13 +177,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_newer_format_is_refused() {
-        let world = kelpie_fake::World::new(1);
-        let machine = world.machine("a:1");
-        machine.drive().write_file(NAMES[0], frame(FORMAT + 1, b"anything").to_vec());
-        let folder = machine.boot().env().folder;
-        let error = world.run(Saver::open(&*folder)).err();
-        assert_eq!(error, Some(StartError::NewerFormat { found: FORMAT + 1, known: FORMAT }));
+    fn any_other_format_is_refused_and_left_alone() {
+        let newer = StartError::NewerFormat { found: FORMAT + 1, known: FORMAT };
+        for (format, refusal) in
+            [(FORMAT + 1, newer), (1, StartError::OlderFormat { found: 1, known: FORMAT })]
+        {
+            let world = kelpie_fake::World::new(1);
+            let machine = world.machine("a:1");
+            machine.drive().write_file(NAMES[0], frame(format, b"anything").to_vec());
+            let folder = machine.boot().env().folder;
+            assert_eq!(world.run(Saver::open(&world.rt(), &*folder)).err(), Some(refusal));
+            assert_eq!(machine.drive().counters().bytes_written, 0);
+        }
     }
 
     #[test]

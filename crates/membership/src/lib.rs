@@ -64,6 +64,11 @@ pub enum StartError {
     #[error("the data folder has format {found}, newer than this program's {known}; upgrade kelpie")]
     NewerFormat { found: u32, known: u32 },
     #[error(
+        "the data folder has format {found}, and this program reads only format {known}; nothing was changed. \
+         Export the disks with the kelpie that wrote it, and import them into a new cluster"
+    )]
+    OlderFormat { found: u32, known: u32 },
+    #[error(
         "the data folder belongs to cluster {ours}, but {address} answers for another cluster, {theirs}; \
          correct --join, or empty the folder"
     )]

@@ -43,7 +43,7 @@ struct Survey {
 
 impl Node {
     pub async fn open(env: Env, config: Config) -> Result<(Rc<Self>, Heartbeats), StartError> {
-        let (saver, record) = Saver::open(&*env.folder).await?;
+        let (saver, record) = Saver::open(&env.rt, &*env.folder).await?;
         let blank = Rc::new(Ledger::blank(ClusterId::default()));
         let Record { node, lives, ledger, ballot } = record.unwrap_or_else(|| Record {
             node: NodeId(env.rt.random()),

@@ -147,7 +147,7 @@ impl<'a> Batch<'a> {
     pub async fn load(&self, objects: impl Iterator<Item = ObjectId>) -> Vec<Option<BlockMap>> {
         let mut maps: Vec<_> = objects.map(|object| (object, self.shared.maps.cached(object))).collect();
         let missing = maps.iter_mut().filter(|(_, map)| map.is_none());
-        join_all(missing.map(async |(object, map)| *map = self.shared.map_unshared(*object).await)).await;
+        join_all(missing.map(async |(object, map)| *map = self.shared.map_for_writer(*object).await)).await;
         maps.into_iter().map(|(_, map)| map).collect()
     }
 
@@ -196,9 +196,9 @@ impl<'a> Batch<'a> {
                 new.retained = new.retained.max(*as_of);
                 rules::retain(&map, old.coverage.version(), *as_of, pins)
             }
-            Amendment::Condemn(bad) => rules::condemn(&map, bad),
+            Amendment::Judge(read) => rules::judge(&map, read),
         };
-        let freed = difference.freed.len() as u64;
+        let freed = difference.count_emptied(&map);
         if let Some(plan) = Plan::new(Some(old), new, &map, difference) {
             self.record(plan);
         }
@@ -279,7 +279,10 @@ async fn show(shared: &Shared, address: u64, records: &[u8]) {
                 is_half_made = edits.is_empty() && info.coverage.spans().is_empty();
             }
             Record::Delta { info, edits } => shared.maps.edit(info.object, edits),
-            Record::Removed(object) => shared.maps.evict(*object),
+            Record::Removed(object) => {
+                shared.maps.evict(*object);
+                shared.unreadable.borrow_mut().remove(object);
+            }
             _ => {}
         }
         shared.index.borrow_mut().apply(record, location);

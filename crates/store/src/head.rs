@@ -6,14 +6,14 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, File, FileError, Folder};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, read_surely};
 use kelpie_types::crc32c;
 
 use crate::OpenError;
 use crate::pages::PAGES_MAX;
 
 /// Every format must keep the first 24 bytes' layout, so that older releases can tell it from damage.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MAGIC: &[u8; 8] = b"kelpieST";
 const SECTOR: usize = 512;
 
@@ -21,18 +21,29 @@ pub struct Head([Rc<dyn File>; 2]);
 
 impl Head {
     /// Also gives the log's first page, unless the store is new or nothing of its head is left.
-    pub async fn open(folder: &dyn Folder) -> Result<(Self, Option<u64>), OpenError> {
+    pub async fn open(rt: &Rt, folder: &dyn Folder) -> Result<(Self, Option<u64>), OpenError> {
         let files = [folder.open("store-head-a").await?, folder.open("store-head-b").await?];
-        let reads = [files[0].read(0, ALIGNMENT).await, files[1].read(0, ALIGNMENT).await];
+        let read = |at: usize| read_surely(rt, &*files[at], 0, ALIGNMENT, is_intact);
+        let reads = [read(0).await, read(1).await];
         let sectors = reads.iter().flatten().flat_map(|page| page.chunks(SECTOR));
         match (sectors.filter_map(decode).max(), reads) {
-            (Some((found, _)), _) if found > FORMAT => {
-                Err(OpenError::NewerFormat { found, supported: FORMAT })
+            (Some((found, _)), _) if found != FORMAT => {
+                Err(OpenError::OtherFormat { found, supported: FORMAT })
             }
-            // A drive that answers no read at all may just be unplugged: don't take it for empty.
-            (None, [Err(error), Err(_)]) => Err(error.into()),
+            // The file that can't be read now may be fine: don't take the store for empty.
+            (None, [Err(error), _] | [_, Err(error)]) => Err(error.into()),
             (newest, _) => Ok((Self(files), newest.map(|(_, start)| start))),
         }
+    }
+
+    /// Whether the drive gives back something known, and so can be believed about other things.
+    pub async fn is_readable(&self) -> bool {
+        for file in &self.0 {
+            if file.read(0, ALIGNMENT).await.is_ok_and(|page| is_intact(&page)) {
+                return true;
+            }
+        }
+        false
     }
 
     pub async fn write(&self, start: u64) -> Result<(), FileError> {
@@ -45,6 +56,10 @@ impl Head {
         }
         Ok(())
     }
+}
+
+fn is_intact(page: &Bytes) -> bool {
+    page.chunks(SECTOR).any(|sector| decode(sector).is_some())
 }
 
 fn decode(sector: &[u8]) -> Option<(u32, u64)> {

@@ -44,7 +44,7 @@ pub use store::{Store, Transfer};
 pub struct CopyInfo {
     pub object: ObjectId,
     pub coverage: Coverage,
-    /// Whether it has a block that is known to be damaged.
+    /// Whether a block of it, or its map, failed when it was last read.
     pub damaged: bool,
     /// The highest `as_of` of a retain that was applied, or zero. A crash may set it back.
     pub retained: Position,
@@ -79,14 +79,14 @@ pub enum ReadError {
     Behind,
     #[error("a block has been replaced or discarded since that version")]
     Gone,
-    #[error("a block failed its checksum")]
+    #[error("a block or the block map could not be read")]
     Damaged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
-    #[error("the store has format {found}, and this release reads only up to {supported}: upgrade Kelpie")]
-    NewerFormat { found: u32, supported: u32 },
+    #[error("the store has format {found}, and this release reads only format {supported}")]
+    OtherFormat { found: u32, supported: u32 },
     #[error("the store can't be opened: {0}")]
     Drive(#[from] FileError),
 }

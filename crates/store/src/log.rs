@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::OpenError;
 use crate::breath::Breath;
 use crate::head::Head;
-use crate::pages::{Full, MIB, Pages, Run};
+use crate::pages::{Full, MIB, Pages, Run, Unreadable};
 
 const HEADER: usize = 12;
 /// Bytes of records that a page holds.
@@ -106,7 +106,7 @@ pub struct Log {
 impl Log {
     /// Must be followed by [`replay`](Self::replay).
     pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<Self, OpenError> {
-        let (head, start) = Head::open(&*folder).await?;
+        let (head, start) = Head::open(&rt, &*folder).await?;
         let mirrors = [
             Pages::open(rt.clone(), folder.clone(), "store-log-a-", PAGES_PER_FILE).await?,
             Pages::open(rt.clone(), folder.clone(), "store-log-b-", PAGES_PER_FILE).await?,
@@ -143,13 +143,20 @@ impl Log {
             let mut mends = [Vec::new(), Vec::new()];
             for (first, second) in first.iter().zip(&second) {
                 let follows = |page: &Page| previous.is_none_or(|previous| page.previous == previous);
-                let decode = |bytes| Page::decode(next, bytes).filter(follows).map(|page| (page, bytes));
-                let Some((page, good)) = decode(first).or_else(|| decode(second)) else {
+                let decode = |bytes: &Bytes| {
+                    Page::decode(next, bytes).filter(follows).map(|page| (page, bytes.clone()))
+                };
+                let mut found = decode(first).or_else(|| decode(second));
+                if found.is_none() {
+                    // All that follows will be cut off, so this must be the end and not just a bad read.
+                    found = self.read_surely(next, decode).await?;
+                }
+                let Some((page, good)) = found else {
                     more = false;
                     break;
                 };
                 for (mends, bytes) in mends.iter_mut().zip([first, second]) {
-                    if bytes != good {
+                    if *bytes != good {
                         mends.push((next, good.clone()));
                     }
                 }
@@ -202,14 +209,41 @@ impl Log {
         self.flaw.get() >= Some(self.start.get())
     }
 
+    /// To be asked between a bad read and the one that is to confirm it.
+    pub async fn check_drive(&self) -> Result<(), Unreadable> {
+        if self.head.is_readable().await { Ok(()) } else { Err(Unreadable::Drive) }
+    }
+
+    /// `None` only if what both mirrors really hold is no good.
+    async fn read_surely<T>(
+        &self,
+        number: u64,
+        decode: impl Fn(&Bytes) -> Option<T>,
+    ) -> Result<Option<T>, FileError> {
+        let mut outcome = Ok(None);
+        for mirror in &self.mirrors {
+            match mirror.read_surely(number, |bytes| decode(bytes).is_some()).await.map(|it| decode(&it)) {
+                Ok(None) => {}
+                Ok(found) => return Ok(found),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
+    }
+
     /// The records at `locations`, but for those that both mirrors have lost.
-    pub async fn fetch(&self, locations: &[Location]) -> Vec<Option<Bytes>> {
+    pub async fn fetch(&self, locations: &[Location]) -> Result<Vec<Option<Bytes>>, Unreadable> {
         let mut numbers: Vec<u64> = locations.iter().flat_map(|location| location.pages()).collect();
         numbers.sort_unstable();
         numbers.dedup();
         let mut pages = self.read(0, &numbers).await;
         for (page, &number) in pages.iter_mut().zip(&numbers).filter(|(page, _)| page.is_none()) {
             *page = self.read(1, &[number]).await.remove(0);
+            if page.is_none() {
+                self.check_drive().await?;
+                let again = self.read_surely(number, |bytes| Page::decode(number, bytes));
+                *page = again.await.map_err(|_| Unreadable::Sectors)?.map(|page| page.payload);
+            }
         }
         let assemble = |location: &Location| {
             let first = numbers.partition_point(|&number| number < location.pages().start);
@@ -221,7 +255,7 @@ impl Log {
             }
             Some(record.into())
         };
-        locations.iter().map(assemble).collect()
+        Ok(locations.iter().map(assemble).collect())
     }
 
     /// Looks for flaws in the second mirror, which [`fetch`](Self::fetch) seldom reads.

@@ -10,11 +10,26 @@ use crate::pages::PAGES_MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     // Of two blocks with the same index and position, the later kind here wins.
+    /// It arrived without its bytes.
     Damaged,
+    /// Its page has failed a read. It keeps the page until good bytes arrive, since that may yet read well.
+    Suspect,
     Data,
     Discarded,
     /// Only in edits: there is no such entry any more.
     Dropped,
+}
+
+const KINDS: [Kind; 5] = [Kind::Damaged, Kind::Suspect, Kind::Data, Kind::Discarded, Kind::Dropped];
+
+impl Kind {
+    pub fn has_page(self) -> bool {
+        matches!(self, Self::Suspect | Self::Data)
+    }
+
+    pub fn needs_repair(self) -> bool {
+        matches!(self, Self::Damaged | Self::Suspect)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +38,7 @@ pub struct Entry {
     pub position: Position,
     pub floor: Position,
     pub kind: Kind,
-    /// Zero unless the kind is `Data`, like the checksum.
+    /// Zero unless the kind has a page, like the checksum.
     pub page: u64,
     pub checksum: u32,
 }
@@ -107,8 +122,8 @@ pub fn encode(edits: &[Entry], out: &mut Vec<u8>) {
         let step = edit.index - std::mem::replace(&mut last.index, edit.index);
         let position = difference(edit.position.0, &mut last.position.0);
         let floor = difference(edit.floor.0, &mut last.floor.0);
-        postcard::to_io(&(step << 2 | edit.kind as u16, position, floor), &mut *out).expect(INFALLIBLE);
-        if edit.kind == Kind::Data {
+        postcard::to_io(&(step << 3 | edit.kind as u16, position, floor), &mut *out).expect(INFALLIBLE);
+        if edit.kind.has_page() {
             postcard::to_io(&difference(edit.page, &mut last.page), &mut *out).expect(INFALLIBLE);
             out.extend(edit.checksum.to_le_bytes());
         }
@@ -123,12 +138,12 @@ pub fn decode_list<'a>(mut bytes: &'a [u8], out: &mut Vec<Entry>) -> Option<&'a 
     let (mut index, mut position, mut floor, mut last_page) = (0u16, 0, 0, 0);
     for _ in 0..count {
         let tag = varint(&mut bytes)? as u16;
-        index = index.checked_add(tag >> 2)?;
+        index = index.checked_add(tag >> 3)?;
         position = add(position, varint(&mut bytes)?);
         floor = add(floor, varint(&mut bytes)?);
-        let kind = [Kind::Damaged, Kind::Data, Kind::Discarded, Kind::Dropped][usize::from(tag & 3)];
+        let kind = *KINDS.get(usize::from(tag & 7))?;
         let (mut page, mut checksum) = (0, 0);
-        if kind == Kind::Data {
+        if kind.has_page() {
             last_page = Some(add(last_page, varint(&mut bytes)?)).filter(|&page| page < PAGES_MAX)?;
             let (word, rest) = bytes.split_first_chunk()?;
             (page, checksum, bytes) = (last_page, u32::from_le_bytes(*word), rest);

@@ -74,6 +74,7 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
         jobs: Default::default(),
         unlogged: Default::default(),
         flawed: Default::default(),
+        unreadable: Default::default(),
         forgotten: Default::default(),
         work: Default::default(),
     });

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_env::{File, FileError, Folder, Rt};
+use kelpie_env::{File, FileError, Folder, Rt, read_surely};
 use kelpie_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,14 @@ impl Run {
 /// The one failure of a write that the node outlives.
 #[derive(Clone, Copy, Debug)]
 pub struct Full;
+
+/// Why neither mirror of something could be read. It may be all there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unreadable {
+    /// The drive gives nothing else either.
+    Drive,
+    Sectors,
+}
 
 pub struct Pages {
     rt: Rt,
@@ -124,6 +132,13 @@ impl Pages {
             contents[at].slice(offset..offset + BLOCK_SIZE)
         };
         pages.iter().map(slice).collect()
+    }
+
+    /// What a page really holds, for one that [`read`](Self::read) got nothing good from.
+    pub async fn read_surely(&self, page: u64, is_good: impl Fn(&Bytes) -> bool) -> Result<Bytes, FileError> {
+        let file = self.files.borrow().get(&(page / self.pages_per_file)).cloned();
+        let Some(file) = file else { return Ok(vec![0; BLOCK_SIZE].into()) };
+        read_surely(&self.rt, &*file, self.offset(page), BLOCK_SIZE, is_good).await
     }
 
     async fn read_run(&self, run: Run) -> Bytes {

@@ -92,7 +92,7 @@ impl Batch<'_> {
     /// Empties, in the same commit, each source that has given up pages. It then covers nothing.
     pub fn empty_sources(&mut self, sources: Sources, moved: &Set<u64>) {
         for (object, map) in sources.0 {
-            let pages = map.iter().filter(|entry| entry.kind == Kind::Data).map(|entry| entry.page);
+            let pages = map.iter().filter(|entry| entry.kind.has_page()).map(|entry| entry.page);
             if pages.clone().any(|page| moved.contains(&page)) {
                 let edits = map.iter().map(|entry| entry.emptied(Kind::Dropped)).collect();
                 let freed = pages.filter(|page| !moved.contains(page)).collect();

@@ -1,6 +1,8 @@
 //! Reading blocks, for guests, for peers and for the scrubber. None of it waits for the writer,
 //! except to record damage.
 
+use std::time::Duration;
+
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{BLOCK_SIZE, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Position};
 
@@ -13,6 +15,8 @@ use crate::{CopyInfo, Export, ReadError, Store, rules};
 
 /// What a block weighs in an export besides its bytes.
 const BLOCK_OVERHEAD: usize = 32;
+/// How long a read waits to see damage recorded. The writer may be waiting for the drive itself.
+const RECORDING_WAIT: Duration = Duration::from_millis(100);
 
 impl Store {
     /// The blocks as of `version`, one for each index, in order.
@@ -54,7 +58,7 @@ impl Store {
             // The asker has this write, but perhaps not with so low a floor. Damaged loses to what it has.
             let known = except.contains(entry.position);
             let entry = &if known { entry.emptied(Kind::Damaged) } else { *entry };
-            bytes += BLOCK_OVERHEAD + if entry.kind == Kind::Data { BLOCK_SIZE } else { 0 };
+            bytes += BLOCK_OVERHEAD + if entry.kind.has_page() { BLOCK_SIZE } else { 0 };
             if bytes > bytes_max && !entries.is_empty() {
                 next = Some(entry.key());
                 break;
@@ -68,7 +72,7 @@ impl Store {
     /// The index and position of each block that is known to be damaged.
     pub async fn damaged_blocks(&self, object: ObjectId) -> Vec<(u16, Position)> {
         let Ok((_, map)) = self.copy(object).await else { return Vec::new() };
-        map.iter().filter(|entry| entry.kind == Kind::Damaged).map(Entry::key).collect()
+        map.iter().filter(|entry| entry.kind.needs_repair()).map(Entry::key).collect()
     }
 
     /// For each wanted block, that block or the one that replaces it, if there is one. None comes twice.
@@ -90,7 +94,7 @@ impl Store {
     /// Damage to blocks is no error: it shows in [`info`](Self::info) afterwards.
     pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
         self.info(object).ok_or(ReadError::Unknown)?;
-        let stored = self.shared.map_from_drive(object, true).await.ok_or(ReadError::Unknown)?;
+        let stored = self.shared.map_from_drive(object, true).await?.ok_or(ReadError::Unknown)?;
         let mut bytes = 2 * (stored.len() * 12).next_multiple_of(BLOCK_SIZE).max(BLOCK_SIZE);
         // Every chunk's pages are safe from reuse, however long the whole takes.
         let _reading = self.shared.gauge.reading();
@@ -99,48 +103,78 @@ impl Store {
             if watch.is_interrupted() {
                 return Err(ReadError::Unknown);
             }
-            self.blocks(object, chunk).await;
-            bytes += BLOCK_SIZE * chunk.iter().filter(|entry| entry.kind == Kind::Data).count();
+            let (_, news) = self.read_pages(object, chunk).await;
+            self.record(object, news).await;
+            bytes += BLOCK_SIZE * chunk.iter().filter(|entry| entry.kind.has_page()).count();
         }
         Ok(bytes as u64)
     }
 
+    /// Reads again what has failed in a copy. Whatever reads well now is no longer damaged.
+    pub async fn retry(&self, object: ObjectId) {
+        if self.shared.unreadable.borrow().contains_key(&object) {
+            self.shared.map_from_drive(object, false).await.ok();
+        }
+        let Ok((_, map)) = self.copy(object).await else { return };
+        let suspects: Vec<Entry> = map.iter().filter(|entry| entry.kind == Kind::Suspect).copied().collect();
+        drop(map);
+        let _reading = self.shared.gauge.reading();
+        for chunk in suspects.chunks(MIB as usize) {
+            self.blocks(object, chunk).await;
+        }
+    }
+
     /// A copy's description and map, both as they are at the moment of returning.
     pub(crate) async fn copy(&self, object: ObjectId) -> Result<(CopyInfo, BlockMap), ReadError> {
-        let map = self.shared.map(object).await;
+        let map = self.shared.map(object).await?;
         self.info(object).zip(map).ok_or(ReadError::Unknown)
     }
 
     /// Reads the blocks of entries that are current, or kept from reuse by the caller. Bad ones are marked.
     async fn blocks(&self, object: ObjectId, entries: &[Entry]) -> Vec<Block> {
+        let (blocks, news) = self.read_pages(object, entries).await;
+        if !news.is_empty() {
+            // Boxed, so that the usual read's future doesn't carry it.
+            Box::pin(self.shared.rt.timeout(RECORDING_WAIT, self.record(object, news))).await.ok();
+        }
+        blocks
+    }
+
+    /// Also gives the entries that turned out to be of another kind: suspect, or sound after all.
+    async fn read_pages(&self, object: ObjectId, entries: &[Entry]) -> (Vec<Block>, Vec<Entry>) {
         let reading = self.shared.gauge.reading();
-        let pages: Vec<u64> = entries.iter().filter(|e| e.kind == Kind::Data).map(|e| e.page).collect();
+        let pages: Vec<u64> = entries.iter().filter(|e| e.kind.has_page()).map(|e| e.page).collect();
         let mut contents = self.shared.data.read(&pages).await.into_iter();
         drop(reading);
-        let (mut blocks, mut bad, mut breath) =
+        let (mut blocks, mut news, mut breath) =
             (Vec::with_capacity(entries.len()), Vec::new(), Breath::default());
         for &entry @ Entry { index, position, floor, checksum, .. } in entries {
             let content = match entry.kind {
-                Kind::Data => {
+                Kind::Data | Kind::Suspect => {
                     let data = BlockData { bytes: contents.next().expect("one for each page"), checksum };
                     breath.spend(400).await;
-                    if data.is_intact(object, index) {
-                        Content::Data(data)
-                    } else {
-                        bad.push(entry);
-                        Content::Damaged
+                    let is_intact = data.is_intact(object, index);
+                    let kind = if is_intact { Kind::Data } else { Kind::Suspect };
+                    if kind != entry.kind {
+                        news.push(Entry { kind, ..entry });
                     }
+                    if is_intact { Content::Data(data) } else { Content::Damaged }
                 }
                 Kind::Damaged => Content::Damaged,
                 Kind::Discarded | Kind::Dropped => Content::Discarded,
             };
             blocks.push(Block { index, position, floor, content });
         }
-        if !bad.is_empty() {
-            tracing::warn!(%object, blocks = bad.len(), "blocks failed their checksums");
-            // The only error is that the copy has gone, damage and all.
-            self.shared.amend(self.shared.watches.watch(object), Amendment::Condemn(bad)).await.ok();
+        (blocks, news)
+    }
+
+    async fn record(&self, object: ObjectId, news: Vec<Entry>) {
+        match news.iter().filter(|entry| entry.kind == Kind::Suspect).count() {
+            0 if news.is_empty() => return,
+            0 => tracing::info!(%object, blocks = news.len(), "damaged blocks read well again"),
+            blocks => tracing::warn!(%object, blocks, "blocks failed their checksums"),
         }
-        blocks
+        // The only error is that the copy has gone, damage and all.
+        self.shared.amend(self.shared.watches.watch(object), Amendment::Judge(news)).await.ok();
     }
 }

@@ -30,7 +30,7 @@ impl Difference {
             if new.is_none() {
                 self.edits.push(old.emptied(Kind::Dropped));
             }
-            if old.kind == Kind::Data && new.is_none_or(|new| new.kind != Kind::Data) {
+            if old.kind.has_page() && new.is_none_or(|new| !new.kind.has_page() || new.page != old.page) {
                 self.freed.push(old.page);
             }
         }
@@ -38,10 +38,16 @@ impl Difference {
         self.edits[first..].sort_by_key(Entry::key);
     }
 
+    /// How many of the blocks of `map` that have data will have none.
+    pub fn count_emptied(&self, map: &[Entry]) -> u64 {
+        let had_data = |edit: &&Entry| map::find(map, edit.key()).is_some_and(|old| old.kind == Kind::Data);
+        self.edits.iter().filter(|edit| !edit.kind.has_page()).filter(had_data).count() as u64
+    }
+
     /// Whether `map` will have a damaged block, given whether it has one now.
     pub fn leaves_damage(&self, map: &[Entry], damaged: bool) -> bool {
-        let stays = |old: &Entry| old.kind == Kind::Damaged && map::find(&self.edits, old.key()).is_none();
-        self.edits.iter().any(|edit| edit.kind == Kind::Damaged) || (damaged && map.iter().any(stays))
+        let stays = |old: &Entry| old.kind.needs_repair() && map::find(&self.edits, old.key()).is_none();
+        self.edits.iter().any(|edit| edit.kind.needs_repair()) || (damaged && map.iter().any(stays))
     }
 }
 
@@ -151,17 +157,16 @@ pub fn retain(map: &[Entry], version: Position, as_of: Position, pins: &[Pin]) -
     difference
 }
 
-/// Marks as damaged those of `bad` that the map still has in the same page.
-pub fn condemn(map: &[Entry], bad: &[Entry]) -> Difference {
-    let same =
-        |bad: &Entry| map::find(map, bad.key()).filter(|now| now.kind == Kind::Data && now.page == bad.page);
-    let mut found: Vec<Entry> = bad.iter().filter_map(same).copied().collect();
-    found.sort_by_key(Entry::key);
-    found.dedup();
-    Difference {
-        edits: found.iter().map(|entry| entry.emptied(Kind::Damaged)).collect(),
-        freed: found.iter().map(|entry| entry.page).collect(),
-    }
+/// Gives each of `read` its kind, suspect or data, if the map still has it in the same page.
+pub fn judge(map: &[Entry], read: &[Entry]) -> Difference {
+    let changed = |read: &Entry| {
+        let now = map::find(map, read.key()).filter(|now| now.kind.has_page() && now.page == read.page)?;
+        (now.kind != read.kind).then_some(Entry { kind: read.kind, ..*now })
+    };
+    let mut edits: Vec<Entry> = read.iter().filter_map(changed).collect();
+    edits.sort_by_key(Entry::key);
+    edits.dedup();
+    Difference { edits, freed: Vec::new() }
 }
 
 pub fn count_data(map: &[Entry]) -> u64 {

@@ -1,7 +1,7 @@
 //! What the writer and the callers of a store have in common.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kelpie_env::{Rt, Signal};
 use kelpie_types::{Change, ObjectId, Pin, Position};
@@ -29,6 +29,8 @@ pub struct Shared {
     pub unlogged: RefCell<BTreeSet<ObjectId>>,
     /// Copies whose base has a bad mirror.
     pub flawed: RefCell<BTreeSet<ObjectId>>,
+    /// Copies whose map the drive didn't give when last asked, and how often in a row it gave other things.
+    pub unreadable: RefCell<BTreeMap<ObjectId, u32>>,
     pub forgotten: RefCell<Vec<ObjectId>>,
     /// Wakes the writer.
     pub work: Signal,
@@ -57,8 +59,12 @@ pub struct Amend {
 
 /// A change to a copy that brings no data.
 pub enum Amendment {
-    Retain { as_of: Position, pins: Vec<Pin> },
-    Condemn(Vec<Entry>),
+    Retain {
+        as_of: Position,
+        pins: Vec<Pin>,
+    },
+    /// Entries with the kind that a read has just shown them to have.
+    Judge(Vec<Entry>),
 }
 
 impl Shared {
@@ -86,10 +92,10 @@ impl Shared {
         }
     }
 
-    /// Drops a copy whose map is lost. Its peers will repair it.
+    /// Drops a copy whose map is ruined on the drive itself. Its peers will repair it.
     pub fn forget(&self, object: ObjectId) {
         if self.index.borrow().info(object).is_some() {
-            tracing::warn!(%object, "forgetting a copy whose block map is unreadable");
+            tracing::warn!(%object, "forgetting a copy whose block map is ruined");
             self.forgotten.borrow_mut().push(object);
             self.remove(object);
         }

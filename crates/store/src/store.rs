@@ -111,7 +111,7 @@ impl Store {
         if pins.is_empty() && object.birth <= as_of {
             return Ok(rules::count_data(&map));
         }
-        Ok(rules::retain(&map, info.coverage.version(), as_of, pins).freed.len() as u64)
+        Ok(rules::retain(&map, info.coverage.version(), as_of, pins).count_emptied(&map))
     }
 
     /// Hides a copy at once, and frees it soon. A crash before then brings it back.
@@ -120,7 +120,9 @@ impl Store {
     }
 
     pub fn info(&self, object: ObjectId) -> Option<CopyInfo> {
-        self.shared.index.borrow().info(object)
+        let mut info = self.shared.index.borrow().info(object)?;
+        info.damaged |= self.shared.unreadable.borrow().contains_key(&object);
+        Some(info)
     }
 
     /// The partitions that have copies, in order.
@@ -153,13 +155,20 @@ impl Store {
         index.incomplete.keys().copied().filter(|object| !index.doomed.contains(object)).collect()
     }
 
-    /// The copies that have a damaged block.
+    /// The copies that have a damaged block, or a map that couldn't be read.
     pub fn damaged(&self) -> Vec<ObjectId> {
-        let index = self.shared.index.borrow();
-        index.damaged.iter().copied().filter(|object| !index.doomed.contains(object)).collect()
+        let (index, unreadable) = (self.shared.index.borrow(), self.shared.unreadable.borrow());
+        let others = unreadable.keys().filter(|object| !index.damaged.contains(object));
+        index.damaged.iter().chain(others).copied().filter(|object| !index.doomed.contains(object)).collect()
     }
 
-    /// The copies dropped since the last call because their block map was unreadable.
+    /// Whether the copy's map keeps failing on a drive that otherwise reads. Such a copy holds up all
+    /// merges, so it should be [removed](Self::remove) as soon as another is known to be good.
+    pub fn is_map_on_bad_sectors(&self, object: ObjectId) -> bool {
+        self.shared.is_map_on_bad_sectors(object)
+    }
+
+    /// The copies dropped since the last call because their block map was ruined.
     pub fn take_forgotten(&self) -> Vec<ObjectId> {
         self.shared.forgotten.take()
     }

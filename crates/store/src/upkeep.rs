@@ -8,7 +8,7 @@ use kelpie_types::{BLOCK_SIZE, ObjectId, crc32c};
 use crate::Space;
 use crate::batch::{Batch, WINDOW};
 use crate::log::Mark;
-use crate::map::{self, Entry, Kind};
+use crate::map::{self, Entry};
 use crate::pages::{PAGE, Run};
 use crate::record::{Base, Record, State};
 use crate::shared::Shared;
@@ -57,7 +57,7 @@ impl Batch<'_> {
                 join_all(states.iter().map(async |(_, state)| shared.map_of(state.as_ref()?).await)).await;
             for ((object, state), map) in states.into_iter().zip(maps) {
                 let map = map.or_else(|| shared.maps.cached(object)).unwrap_or_default();
-                for entry in map.iter().filter(|entry| entry.kind == Kind::Data) {
+                for entry in map.iter().filter(|entry| entry.kind.has_page()) {
                     self.free(Run { start: entry.page, length: 1 });
                 }
                 self.free_base(state.and_then(|state| state.base));
@@ -77,7 +77,8 @@ impl Batch<'_> {
         let located = objects.iter().filter_map(|&object| Some((object, shared.location(object)?)));
         let (objects, locations): (Vec<_>, Vec<_>) =
             located.filter(|&(object, _)| self.handled.insert(object)).unzip();
-        objects.into_iter().zip(shared.states(&locations).await).collect()
+        let states = shared.states_for_writer(&objects, &locations).await;
+        objects.into_iter().zip(states).collect()
     }
 
     fn free_base(&mut self, base: Option<Base>) {

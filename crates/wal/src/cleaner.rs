@@ -1,9 +1,10 @@
 //! Empties the oldest segment, by handing what is live there to the writer a batch at a time.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::yield_now;
+use kelpie_env::{READ_PATIENCE, yield_now};
 
 use crate::index::{Index, Place};
 use crate::state::Shared;
@@ -12,12 +13,22 @@ use crate::{reader, space};
 const BATCH_COST_MAX: u64 = 2 << 20;
 /// Bounds how long the node's thread is kept from other work.
 const BATCH_LOOK_UPS_MAX: usize = 1024;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn run(shared: Rc<Shared>) {
     loop {
-        let places = shared.upkeep_due.until(|| next_batch(&shared)).await;
+        let mut places = shared.upkeep_due.until(|| next_batch(&shared)).await;
         // A failed read may pass, so it is no reason to write the parts off as damaged.
-        let parts = shared.or_halt(reader::fetch(&shared, &places).await).await;
+        let mut parts = reader::fetch(&shared, &places).await;
+        for _ in 0..READ_PATIENCE.as_millis() / RETRY_PAUSE.as_millis() {
+            if parts.is_ok() {
+                break;
+            }
+            shared.rt.sleep(RETRY_PAUSE).await;
+            places.retain(|it| shared.state.borrow().index.place_in(it.segment, it.part.id).is_some());
+            parts = reader::fetch(&shared, &places).await;
+        }
+        let parts = shared.or_halt(parts).await;
         let moves = places.into_iter().zip(parts.unwrap_or_default()).map(checked);
         shared.state.borrow_mut().moves.extend(moves);
         shared.work_queued.notify();

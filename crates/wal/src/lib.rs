@@ -61,8 +61,13 @@ pub enum OpenError {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    #[error("the entry's body fails its checksum, or the drive can't read it")]
+    /// What the drive holds is wrong, and will stay so.
+    #[error("the entry's body fails its checksum")]
     Damaged,
+    /// It may be all there. If the same entry keeps failing for [`READ_PATIENCE`](kelpie_env::READ_PATIENCE),
+    /// the node halts, so that others stop counting on it.
+    #[error("the drive can't read the entry's body just now")]
+    Unreadable,
 }
 
 /// Whether a put can be taken.

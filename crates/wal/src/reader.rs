@@ -1,7 +1,9 @@
 //! Fetching bodies from the drive.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, FileError};
+use kelpie_env::{ALIGNMENT, FileError, READ_PATIENCE, read_surely};
 
 use crate::index::Place;
 use crate::state::Shared;
@@ -11,8 +13,29 @@ use crate::{Key, ReadError};
 const GAP_MAX: u64 = 64 << 10;
 /// No read keeps the drive from an append for long.
 const READ_SIZE_MAX: u64 = 1 << 20;
+/// Failures further apart than this aren't the same trouble.
+const FAILURE_GAP_MAX: Duration = Duration::from_secs(10);
 
 pub async fn read(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError> {
+    let outcome = read_once(shared, key).await;
+    let now = shared.rt.now();
+    let failing_for = {
+        let failing = &mut shared.state.borrow_mut().failing;
+        failing.retain(|_, (_, last)| now - *last < FAILURE_GAP_MAX);
+        let first = failing.remove(&key).map_or(now, |(first, _)| first);
+        if outcome != Err(ReadError::Unreadable) {
+            return outcome;
+        }
+        failing.insert(key, (first, now));
+        now - first
+    };
+    if failing_for >= READ_PATIENCE {
+        shared.rt.halt("the drive can't read a record in the keeper's files").await
+    }
+    outcome
+}
+
+async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError> {
     loop {
         let places: Vec<Place> = {
             let state = shared.state.borrow();
@@ -23,7 +46,7 @@ pub async fn read(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError>
                 (None, Some((places, true))) => places.cloned().collect(),
             }
         };
-        let Some(parts) = fetch(shared, &places).await.map_err(|_| ReadError::Damaged)? else { continue };
+        let Some(parts) = fetch(shared, &places).await.map_err(|_| ReadError::Unreadable)? else { continue };
         if !places.iter().zip(&parts).all(|(place, bytes)| place.part.is_intact(bytes)) {
             return Err(ReadError::Damaged);
         }
@@ -34,7 +57,7 @@ pub async fn read(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError>
     }
 }
 
-/// The unchecked bytes at each place, or `None` if a segment retired meanwhile and may be overwritten.
+/// What the drive really holds at each place, intact or not, or `None` if a segment retired meanwhile and may be overwritten.
 pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<Bytes>>, FileError> {
     let file_of =
         |place: &Place| shared.state.borrow().index.segment(place.segment).map(|it| it.file.clone());
@@ -56,14 +79,21 @@ pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<B
         let start = first.offset - first.offset % ALIGNMENT as u64;
         let length = ((end_of(&run[run.len() - 1]) - start) as usize).next_multiple_of(ALIGNMENT);
         let Some(file) = file_of(first) else { return Ok(None) };
-        let result = file.read(start, length).await;
+        let part_of = |bytes: &Bytes, it: &Place| {
+            bytes.slice((it.offset - start) as usize..(end_of(it) - start) as usize)
+        };
+        let unmarked = || run.iter().filter(|it| it.part.checksum.is_some());
+        let is_good = |bytes: &Bytes| unmarked().all(|it| it.part.is_intact(&part_of(bytes, it)));
+        let result = read_surely(&shared.rt, &*file, start, length, is_good).await;
         if file_of(first).is_none() {
             return Ok(None);
         }
         let bytes = result?;
-        parts.extend(
-            run.iter().map(|it| bytes.slice((it.offset - start) as usize..(end_of(it) - start) as usize)),
-        );
+        // A controller in trouble may repeat zeros for ever. If they are real, the next start will say so.
+        if bytes.iter().all(|&byte| byte == 0) && !is_good(&bytes) {
+            return Err(FileError::Failed("a record reads as zeros".into()));
+        }
+        parts.extend(run.iter().map(|it| part_of(&bytes, it)));
     }
     Ok(Some(parts))
 }

@@ -14,7 +14,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, read_surely};
 
 use crate::frame::{Frame, Record};
 use crate::index::{Index, Segment};
@@ -42,7 +42,7 @@ struct Replay {
 }
 
 pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recovered), OpenError> {
-    let (manifest_files, loaded) = ManifestFiles::open(&*folder).await?;
+    let (manifest_files, loaded) = ManifestFiles::open(&rt, &*folder).await?;
     let mut unlisted = folder.list().await?;
     unlisted.retain(|name| name.starts_with(SEGMENT_PREFIX));
     let manifest = match loaded {
@@ -57,7 +57,7 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
         match unlisted.binary_search(&listing.file_name()) {
             Ok(at) => {
                 unlisted.remove(at);
-                replay.scan(&*folder, *listing).await?;
+                replay.scan(&rt, &*folder, *listing).await?;
             }
             Err(_) => replay.note_damage("a segment is missing"),
         }
@@ -90,7 +90,7 @@ impl Replay {
         self.damaged = true;
     }
 
-    async fn scan(&mut self, folder: &dyn Folder, mut listing: Listing) -> Result<(), FileError> {
+    async fn scan(&mut self, rt: &Rt, folder: &dyn Folder, mut listing: Listing) -> Result<(), FileError> {
         let file = folder.open(&listing.file_name()).await?;
         if file.size() < listing.size {
             self.note_damage("a segment is too short");
@@ -98,7 +98,8 @@ impl Replay {
         }
         // After a mere kill, the last frame may be only in the page cache.
         file.sync().await?;
-        let bytes = file.read(0, listing.size as usize).await?;
+        // Always twice: a bad read of the last frame would look just like its never having been written.
+        let bytes = read_surely(rt, &*file, 0, listing.size as usize, |_| false).await?;
         let segment = self.index.segments.len();
         self.index.segments.push_back(Segment::new(listing, file, self.next_serial));
         let mut offset = 0;

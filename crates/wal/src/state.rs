@@ -1,12 +1,13 @@
 //! What the caller, the writer, the cleaner and the janitor share.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_env::{FileError, Folder, Instant, Rt, Signal};
 
+use crate::Key;
 use crate::index::{Index, Place};
 use crate::queue::Queue;
 use crate::space::Demand;
@@ -43,6 +44,8 @@ pub struct State {
     pub queue: Queue,
     /// Parts that the cleaner has read, with the places that they were read from.
     pub moves: VecDeque<(Place, Bytes)>,
+    /// When each entry that has lately been unreadable failed first, and last.
+    pub failing: BTreeMap<Key, (Instant, Instant)>,
     pub demand: Demand,
     /// The size of the retired segments that will be spares once the manifest is saved.
     pub recycling: u64,
@@ -68,6 +71,7 @@ impl State {
             index,
             queue: Queue::new(next_put),
             moves: VecDeque::new(),
+            failing: BTreeMap::new(),
             demand: Demand::default(),
             recycling: 0,
             next_serial,

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use kelpie_types::{Coverage, KEEPERS, NodeId, ObjectId, Partition};
 
 use super::intake::data_bytes;
-use crate::messages::{Doubt, Resend};
+use crate::messages::{Doubt, Inspect, Resend};
 use crate::{Auditor, Holder};
 
 pub(crate) const RESEND_BLOCKS: usize = 256;
@@ -29,7 +29,12 @@ impl Holder {
 
             let mut stubborn = Vec::new();
             for object in self.store.damaged() {
-                if !self.mend_blocks(object).await {
+                if self.mend_blocks(object).await {
+                    continue;
+                }
+                if self.drop_if_unreadable(object).await {
+                    wanted.insert(object.partition());
+                } else {
                     stubborn.push(object);
                 }
             }
@@ -74,7 +79,31 @@ impl Holder {
                 }
             }
         }
+        // Last, so that a doubtful sector is left behind whenever there is another copy.
+        self.store.retry(object).await;
         self.store.info(object).is_none_or(|copy| !copy.damaged)
+    }
+
+    /// Gives up a copy whose map is on bad sectors, once another holder has read all of it from its own drive.
+    async fn drop_if_unreadable(&self, object: ObjectId) -> bool {
+        let holders = self.peers.view().holders(object.partition());
+        for holder in holders.into_iter().filter(|&node| node != self.peers.me()) {
+            if !self.store.is_map_on_bad_sectors(object) {
+                break;
+            }
+            let inspect = Inspect { objects: vec![object], verify: true };
+            let Ok((mut copies, _)) = self.peers.call(holder, inspect, PATIENCE).await else { continue };
+            if let Some((theirs, mine)) = copies.pop().flatten().zip(self.store.info(object))
+                && !theirs.damaged
+                && theirs.coverage.includes(&mine.coverage)
+                && self.store.is_map_on_bad_sectors(object)
+            {
+                tracing::warn!(%object, "dropping a copy whose block map is on bad sectors, to fetch it anew");
+                self.store.remove(object);
+                return true;
+            }
+        }
+        false
     }
 
     /// Has the partitions' other holders compare them with this node. Says whether they all heard.

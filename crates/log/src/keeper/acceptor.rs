@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{Life, LogId, NodeId, Position};
-use kelpie_wal::{Key, Room};
+use kelpie_wal::{Key, ReadError, Room};
 
 use super::Keeper;
 use super::kept::{Grant, Kept, MARK};
@@ -210,7 +210,10 @@ impl Keeper {
             Err(damage) => damage,
         };
         tracing::warn!(log = %key.log, position = %key.position, "a kept record is unreadable: {damage}");
-        self.lose(key.log, key.position);
+        // The same may be happening on every keeper that has it, so only what is surely ruined is dropped.
+        if damage == ReadError::Damaged {
+            self.lose(key.log, key.position);
+        }
         None
     }
 

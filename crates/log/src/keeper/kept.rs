@@ -194,7 +194,7 @@ impl Kept {
         wal.remove(self.log, DUTY.next()..=MARK);
     }
 
-    /// Drops something that turned out unreadable. A keeper that has lost part of a log is a new seat.
+    /// Drops something that turned out ruined. A keeper that has lost part of a log is a new seat.
     pub fn lose(&mut self, wal: &Wal, position: Position, new_tenure: u64) {
         if self.duty.tenure.is_some() {
             self.begin_tenure(new_tenure);

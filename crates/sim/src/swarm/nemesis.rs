@@ -48,11 +48,13 @@ pub enum Fault {
     SlowLink,
     SlowDrive,
     FailingDrive,
+    /// Some or all drives fail or garble their reads, and lose nothing.
+    BadReads,
     FullDrives,
 }
 
 impl Fault {
-    pub const ALL: [Self; 24] = {
+    pub const ALL: [Self; 25] = {
         use Fault::*;
         [
             Kill,
@@ -78,6 +80,7 @@ impl Fault {
             SlowLink,
             SlowDrive,
             FailingDrive,
+            BadReads,
             FullDrives,
         ]
     };
@@ -350,11 +353,21 @@ impl Nemesis {
             }
             FailingDrive => {
                 self.ailing.insert(index);
-                match random.below(4) {
+                match random.below(2) {
                     0 => machine.drive().fail_writes(0.1),
-                    // What can't be read is given up as damaged.
-                    1 if self.may_harm(index) => machine.drive().fail_reads(0.1),
                     _ => machine.drive().fail_syncs(0.1),
+                }
+            }
+            BadReads => {
+                let (kind, chance) = (random.below(3), *random.pick(&[0.1, 0.7, 1.0]));
+                for index in self.some_nodes(*random.pick(&[0.0, 1.0, 1.0])) {
+                    self.ailing.insert(index);
+                    let drive = cluster.machine(index).drive();
+                    match kind {
+                        0 => drive.fail_reads(chance),
+                        1 => drive.garble_reads(chance),
+                        _ => drive.blank_reads(),
+                    }
                 }
             }
             FullDrives => {
@@ -434,7 +447,7 @@ impl Nemesis {
             drive.set_capacity(1 << 40);
             drive.fail_syncs(0.0);
             drive.fail_writes(0.0);
-            drive.fail_reads(0.0);
+            drive.mend_reads();
             machine.process().inspect(|process| process.resume());
         }
         self.restart_the_dead();

@@ -17,10 +17,11 @@ fn a_bad_block_is_durably_marked_and_then_repaired() {
         (rig.store.damaged(), rig.run(rig.store.damaged_blocks(a))),
         (vec![a], vec![(7, Position(1))])
     );
-    assert!(rig.store.usage().used_bytes < 4096);
     rig.merge(write(a, [7], 1, 0)).unwrap();
     assert_eq!(rig.run(rig.store.read(a, Position(1), &mask)), Ok(vec![data(a, 7, 1)]));
     assert_eq!(rig.store.damaged(), []);
+    assert!(rig.store.usage().used_bytes < 2 * 4096, "the bad page is freed once it is replaced");
+    rig.assert_empties();
 }
 
 #[test]
@@ -44,6 +45,9 @@ fn a_copy_whose_map_is_lost_is_forgotten_alone() {
     rig.merge(write(a, 0..1024, 1, 0)).unwrap();
     // Enough commits for a pass, which gives the large map a base in the data file.
     (1..400).for_each(|position| rig.merge(write(b, [], position, 0)).unwrap());
+    // A map that is still in memory would simply be written again.
+    rig.rest();
+    rig.power_cycle();
     let bytes = rig.drive.read_file("store-data-0").unwrap();
     let is_block = |page: &[u8]| page[..16] == page[16..32] && page[..16] == page[4080..];
     for (number, _) in bytes.chunks(4096).enumerate().filter(|(_, page)| !is_block(page)) {
@@ -69,14 +73,17 @@ fn a_failed_write_or_fsync_halts_the_node() {
 }
 
 #[test]
-fn a_newer_format_is_refused_and_left_alone() {
-    let rig = Rig::new(0);
-    rig.machine.kill();
-    let mut head = [&b"kelpieST"[..], &2u32.to_le_bytes(), &[0; 8]].concat();
-    head.extend(crc32c(&head).to_le_bytes());
-    rig.drive.write_file("store-head-a", head);
-    let (env, before) = (rig.machine.boot().env(), rig.drive.counters().bytes_written);
-    let opened = rig.run(Store::open(env.rt, env.folder));
-    assert_eq!(opened.err(), Some(OpenError::NewerFormat { found: 2, supported: 1 }));
-    assert_eq!(rig.drive.counters().bytes_written, before);
+fn any_other_format_is_refused_and_left_alone() {
+    for found in [1u32, 3] {
+        let rig = Rig::new(0);
+        rig.machine.kill();
+        let mut head = [&b"kelpieST"[..], &found.to_le_bytes(), &[0; 8]].concat();
+        head.extend(crc32c(&head).to_le_bytes());
+        rig.drive.write_file("store-head-a", head.clone());
+        rig.drive.write_file("store-head-b", head);
+        let (env, before) = (rig.machine.boot().env(), rig.drive.counters().bytes_written);
+        let opened = rig.run(Store::open(env.rt, env.folder));
+        assert_eq!(opened.err(), Some(OpenError::OtherFormat { found, supported: 2 }));
+        assert_eq!(rig.drive.counters().bytes_written, before);
+    }
 }

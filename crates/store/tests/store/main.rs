@@ -3,6 +3,7 @@
 mod costs;
 mod damage;
 mod faults;
+mod hiccups;
 mod model;
 mod promotion;
 mod rig;

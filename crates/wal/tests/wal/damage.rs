@@ -21,6 +21,7 @@ fn has_lost_something(rig: &Rig, recovered: &Recovered) -> bool {
     for (key, head) in &recovered.entries {
         match (rig.read(*key), rig.model.get(key)) {
             (Err(ReadError::Damaged), _) => lost = true,
+            (Err(ReadError::Unreadable), _) => panic!("the drive reads well"),
             (Ok(body), Some(latest)) if latest.0 == head => assert!(body.as_ref() == Some(&latest.1)),
             (Ok(body), _) => assert!(body.is_some()),
         }

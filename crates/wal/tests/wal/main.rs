@@ -2,5 +2,6 @@
 
 mod crashes;
 mod damage;
+mod hiccups;
 mod rig;
 mod space;

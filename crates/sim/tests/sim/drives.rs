@@ -1,0 +1,99 @@
+//! Drives that stall, or read badly for a while or for good.
+
+use kelpie_fake::Drive;
+use kelpie_front::{CacheMode, Control, Health};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const HICCUPS: [fn(&Drive); 3] =
+    [|drive| drive.fail_reads(1.0), |drive| drive.garble_reads(1.0), Drive::blank_reads];
+
+fn drives(cluster: &Cluster) -> impl Iterator<Item = Drive> {
+    (0..cluster.size()).map(|index| cluster.machine(index).drive())
+}
+
+/// What the service manager does.
+fn restart_the_dead(cluster: &Cluster) {
+    let dead = (0..cluster.size()).filter(|&index| cluster.machine(index).process().is_none());
+    dead.for_each(|index| cluster.start(index));
+}
+
+/// Has every holder read all that it has of the disk.
+async fn scrub(cluster: &Cluster) {
+    cluster.any_server().await.call(async |node| node.check_disk("disk", true).await).await;
+}
+
+#[test]
+fn bad_reads_on_every_drive_at_once_lose_nothing() {
+    for (hiccup, seconds) in HICCUPS.into_iter().flat_map(|hiccup| [(hiccup, 10), (hiccup, 90)]) {
+        Cluster::simulate(1, Layout::of(3), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&guest, 20, 1).await;
+            cluster.sleep(QUIET).await;
+            drop(guest);
+            scrub(&cluster).await;
+            drives(&cluster).for_each(|drive| hiccup(&drive));
+            scrub(&cluster).await;
+            assert_ne!(cluster.server(1).status().await.unwrap().health, Health::Ok);
+            for _ in 0..seconds {
+                cluster.sleep(secs(1)).await;
+                restart_the_dead(&cluster);
+            }
+            drives(&cluster).for_each(|drive| drive.mend_reads());
+            cluster.sleep(secs(1)).await;
+            restart_the_dead(&cluster);
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&cluster.server(1).open("disk").await.unwrap(), 20, 1).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
+}
+
+#[test]
+fn a_takeover_during_bad_reads_loses_no_record() {
+    for hiccup in HICCUPS {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&guest, 20, 1).await;
+            cluster.machine(0).kill();
+            drives(&cluster).for_each(|drive| hiccup(&drive));
+            cluster.server(1).open("disk").await.ok();
+            drives(&cluster).for_each(|drive| drive.mend_reads());
+            restart_the_dead(&cluster);
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&open(&cluster, "disk").await, 20, 1).await;
+        });
+    }
+}
+
+/// Breaks every page in use of one node's files.
+fn bad_sectors_are_repaired(prefix: &str) {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 2, 1).await;
+        cluster.sleep(QUIET).await;
+        let drive = cluster.machine(2).drive();
+        for name in drive.files().iter().filter(|name| name.starts_with(prefix)) {
+            let bytes = drive.read_file(name).unwrap();
+            let used = (0..bytes.len()).step_by(BLOCK).filter(|&at| bytes[at..at + BLOCK] != [0; BLOCK]);
+            used.for_each(|at| drive.break_sector(name, at as u64));
+        }
+        scrub(&cluster).await;
+        let status = cluster.until_healthy(secs(15)).await;
+        assert!(status.nodes[2].bytes_copied >= 2 * BLOCK as u64, "{:?}", status.nodes[2]);
+        assert_eq!(cluster.member(2).exit_reason(), None);
+        scrub(&cluster).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn blocks_on_bad_sectors_are_fetched_from_peers() {
+    bad_sectors_are_repaired("store-data");
+}
+
+#[test]
+fn a_copy_with_both_mirrors_of_its_map_on_bad_sectors_is_fetched_from_peers() {
+    bad_sectors_are_repaired("store-log");
+}

@@ -1,0 +1,24 @@
+# Bad reads
+
+**The problem.** Found by reading the code. One failed or garbled read was taken for lasting damage: the store freed the
+block's page or forgot the copy, a keeper dropped the record, and a start cut the store's log off there. With the same
+hiccup on three drives, saved data was destroyed though every drive still had it. The simulator missed it because it
+counted a drive with failing reads as one of the two that may be lost.
+
+**Chosen.** `docs/objects.md` has the rules. Blocks get a fifth kind, *suspect*, that keeps its page. For metadata, the
+proof of damage is the same wrong bytes twice (`env/reread.rs`). A controller that repeats zeros would pass that, so
+the store first reads its own head, and the keeper never believes zeros while running. The simulator's `BadReads` fault
+now fails, garbles or blanks reads on any number of drives, and counts none of them as lost.
+
+**Only thought about.**
+- Halting at the first unreadable map. Simplest, but every hiccup would cost guests a reconnect, and two bad sectors a node.
+- Marking blocks in memory alone. After a restart the copy would vouch for itself, and a surplus copy could be dropped.
+- Replacing a copy with an unreadable map in one step. It would leak the old pages of all that was touched in a hiccup.
+
+**What it costs.** A good read does what it did before. A start reads the keeper's segments twice; that wasn't timed.
+
+**What is left.**
+- A drive that gives the same wrong bytes twice, for one place only, and later the right ones, is still believed.
+  So is the page cache, on a file system without direct I/O.
+- A copy dropped for its map leaks its data pages, since only the map names them.
+- A lasting bad sector in the keeper's segments, or in both mirrors of the store's log, keeps the node from starting.
