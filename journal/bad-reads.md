@@ -22,3 +22,7 @@ now fails, garbles or blanks reads on any number of drives, and counts none of t
   So is the page cache, on a file system without direct I/O.
 - A copy dropped for its map leaks its data pages, since only the map names them.
 - A lasting bad sector in the keeper's segments, or in both mirrors of the store's log, keeps the node from starting.
+
+**Met on the way, and not fixed.** A draft read a new node's empty identity files twice. That moved the random draws, and
+seed 94 of `no_amount_of_silence_gives_two_epochs_one_number` halted agreement: of five nodes only three were voters, and
+two of those had been wiped. The needless read is gone and the seed passes again, but that state can still be reached.

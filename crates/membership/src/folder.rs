@@ -80,7 +80,9 @@ impl Saver {
         let (mut unreadable, mut is_blank) = (None, true);
         for (index, file) in files.iter().enumerate() {
             let length = (file.size() as usize).next_multiple_of(ALIGNMENT);
-            match read_surely(rt, &**file, 0, length, |bytes| unframe(bytes).is_some()).await {
+            match read_surely(rt, &**file, 0, length, |bytes| bytes.is_empty() || unframe(bytes).is_some())
+                .await
+            {
                 Ok(bytes) => match unframe(&bytes) {
                     Some((found, _)) if found > FORMAT => {
                         return Err(StartError::NewerFormat { found, known: FORMAT });
