@@ -77,7 +77,7 @@ impl Gateway {
         });
         peers.serve(&gateway, Self::answer);
         peers.serve(&gateway, Self::give_way);
-        peers.serve(&gateway, Self::still_attached);
+        peers.serve(&gateway, Self::reclaim);
         gateway
     }
 

@@ -86,15 +86,15 @@ impl Call for Yield {
     type Reply = Yielded;
 }
 
-/// Asks a node whether it may yet come back for an attachment.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StillAttached {
+/// Invites a node to take back the log of a disk that it has attached. It says whether it still wants to.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Reclaim {
     pub disk: DiskId,
     pub attachment: u64,
 }
 
-impl Call for StillAttached {
-    const KIND: Kind = Kind::StillAttached;
+impl Call for Reclaim {
+    const KIND: Kind = Kind::Reclaim;
     type Reply = bool;
 }
 

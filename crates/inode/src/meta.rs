@@ -172,6 +172,7 @@ impl Meta {
             &Op::Attach { id, gateway } => {
                 self.attached = Some(Attached { id, gateway, serial: 0, position })
             }
+            Op::Detach => self.attached = None,
             Op::Act { ticket, action } => {
                 let listing = |meta: &Self| (meta.size, meta.inherits, meta.needs_parent(), meta.deleted);
                 let before = listing(self);

@@ -35,6 +35,8 @@ pub enum Op {
         count: u16,
         birth: Position,
     },
+    /// The attachment's last client has left, so nobody need ask its gateway before using the disk.
+    Detach,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +91,7 @@ impl Step {
             Op::Write { block, .. } => Some(block..block + (self.body.len() / BLOCK_SIZE) as u64),
             Op::Zero { block, count, .. } => Some(block..block + count),
             Op::Staged { block, count, .. } => Some(block..block + u64::from(count)),
-            Op::Attach { .. } | Op::Act { .. } => None,
+            Op::Attach { .. } | Op::Detach | Op::Act { .. } => None,
         }
     }
 
@@ -105,7 +107,7 @@ impl Op {
     pub fn serial(&self) -> u64 {
         match *self {
             Self::Write { serial, .. } | Self::Zero { serial, .. } | Self::Staged { serial, .. } => serial,
-            Self::Attach { .. } | Self::Act { .. } => 0,
+            Self::Attach { .. } | Self::Detach | Self::Act { .. } => 0,
         }
     }
 

@@ -9,12 +9,12 @@ use kelpie_env::Signal;
 use kelpie_peers::Peers;
 use kelpie_types::NodeId;
 
-use crate::messages::{Authority, Renew};
+use crate::messages::{Authority, Renew, Wish};
 use crate::writer::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(700);
 /// How often a writer that has no lease, and so keeps its guest waiting, asks again.
-const URGENT_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const URGENT_INTERVAL: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Leases {
@@ -50,39 +50,36 @@ impl Leases {
                 next_round = rt.now() + INTERVAL;
             }
             let mut any_urgent = false;
-            let mut requests: BTreeMap<NodeId, Vec<(Rc<Shared>, Authority, bool)>> = BTreeMap::new();
+            let mut requests: BTreeMap<NodeId, Vec<(Rc<Shared>, Authority, Wish)>> = BTreeMap::new();
             self.writers.borrow_mut().retain(|writer| {
                 let Some(writer) = writer.upgrade() else { return false };
                 let urgent = writer.lease_is_short();
                 any_urgent |= urgent;
                 if is_round || urgent {
-                    for (authority, extend) in writer.begin_renewal(is_round) {
+                    for (authority, wish) in writer.begin_renewal(is_round) {
                         requests.entry(authority.seat.node).or_default().push((
                             writer.clone(),
                             authority,
-                            extend,
+                            wish,
                         ));
                     }
                 }
                 true
             });
             requests.into_iter().for_each(|(node, batch)| self.send(node, batch));
-            if any_urgent {
-                rt.sleep(URGENT_INTERVAL).await;
-            } else {
-                let _ = rt.deadline(next_round, hurried).await;
-            }
+            let next = if any_urgent { next_round.min(rt.now() + URGENT_INTERVAL) } else { next_round };
+            let _ = rt.deadline(next, hurried).await;
         }
     }
 
-    fn send(&self, node: NodeId, batch: Vec<(Rc<Shared>, Authority, bool)>) {
+    fn send(&self, node: NodeId, batch: Vec<(Rc<Shared>, Authority, Wish)>) {
         let sent = self.peers.rt().now();
-        let renew = Renew(batch.iter().map(|&(_, authority, extend)| (authority, extend)).collect());
+        let renew = Renew(batch.iter().map(|&(_, authority, wish)| (authority, wish)).collect());
         let call = self.peers.call(node, renew, PATIENCE);
         self.peers.rt().spawn(async move {
             let mut replies = call.await.unwrap_or_default().into_iter();
-            for (writer, authority, extend) in batch {
-                writer.end_renewal(authority.seat, sent, extend, replies.next());
+            for (writer, authority, wish) in batch {
+                writer.end_renewal(authority.seat, sent, wish, replies.next());
             }
         });
     }

@@ -23,7 +23,7 @@ use kelpie_env::{Instant, Rt};
 use kelpie_epoch::Nodes;
 use kelpie_peers::Peers;
 use kelpie_types::{Life, LogId, Map, NodeId, Position};
-pub use owner::{Ownership, Unanswered};
+pub use owner::Unanswered;
 use record::Generation;
 pub use record::{Mark, Payload};
 pub use takeover::{Replay, TakeoverError};

@@ -38,6 +38,8 @@ pub(crate) struct Standing {
     pub seat: Option<Seat>,
     pub lineage: Vec<Life>,
     pub lease: Lease,
+    /// A writer that let its lease lapse for want of work, and is probably still there.
+    pub resting: Option<NodeId>,
     /// Present if the fence was accepted.
     pub holdings: Option<Holdings>,
 }
@@ -110,6 +112,8 @@ pub(crate) struct Append {
     pub records: Vec<Record>,
     /// These are committed already, and are only being copied.
     pub background: bool,
+    /// It extends the lease too.
+    pub renews: bool,
 }
 
 impl Call for Append {
@@ -121,9 +125,18 @@ impl Call for Append {
     }
 }
 
-/// All the leases that one node wants from another. With `false`, it only asks whether it is heard.
+/// All the leases that one node wants from another.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Renew(pub Vec<(Authority, bool)>);
+pub(crate) struct Renew(pub Vec<(Authority, Wish)>);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wish {
+    /// Only to know that it is heard.
+    Hear,
+    Extend,
+    /// To extend for the last time, until the writer next needs its lease.
+    Rest,
+}
 
 impl Call for Renew {
     const KIND: Kind = Kind::Renew;

@@ -15,15 +15,6 @@ use crate::{Logs, PATIENCE, Unavailable, remember};
 /// An owner that answers nothing for this long may be dead, and the keepers are asked again.
 const OWNER_SILENCE: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ownership {
-    Leased(NodeId),
-    /// Nobody has it. This keeper answered, and would be a good choice.
-    Free(NodeId),
-    /// No node that answered knows of the log.
-    Unknown,
-}
-
 /// No owner gave an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unanswered {
@@ -32,16 +23,21 @@ pub struct Unanswered {
 }
 
 impl Logs {
-    pub async fn ownership(&self, log: LogId) -> Ownership {
+    /// The log's writer, or else a keeper that answers. `None` if no node that answered knows the log.
+    async fn find_owner(&self, log: LogId, trust_resting: bool) -> Option<NodeId> {
         let answers = self.poll(log, Purpose::Look).await;
-        let Some(roster) = &answers.roster else { return Ownership::Unknown };
+        let roster = answers.roster.as_ref()?;
         if let Some((holder, _)) =
             answers.lease_holder().filter(|_| self.verdict(&answers) == Verdict::TooFew)
         {
-            return Ownership::Leased(holder);
+            return Some(holder);
         }
+        let newest = answers.by_node.values().max_by_key(|standing| (standing.promised, standing.resting));
+        let resting = newest.and_then(|standing| standing.resting);
         let willing = roster.all_seats().find(|&seat| answers.trust(seat) != Trust::Silent);
-        Ownership::Free(willing.map_or(self.peers().me(), |seat| seat.node))
+        resting
+            .filter(|&writer| trust_resting && self.peers().view().is_up(writer))
+            .or(Some(willing.map_or(self.peers().me(), |seat| seat.node)))
     }
 
     /// Calls the log's writer, or a keeper that can become it. A reply of `None` means "not me".
@@ -54,15 +50,16 @@ impl Logs {
         deadline: Instant,
     ) -> Result<T, Unanswered> {
         let mut unanswered = Unanswered { maybe_done: false };
-        let mut unreachable = None;
+        let (mut unreachable, mut trust_resting) = (None, true);
         let mut pause = Duration::from_millis(4);
         while self.rt().now() < deadline {
             let hint = self.0.owner_hints.borrow().get(&log).copied();
             let owner = match hint {
                 Some(node) => node,
-                None => match self.ownership(log).await {
-                    Ownership::Leased(node) | Ownership::Free(node) => node,
-                    Ownership::Unknown => break,
+                // A resting writer may have died unnoticed, so it gets only the first try.
+                None => match self.find_owner(log, std::mem::take(&mut trust_resting)).await {
+                    Some(node) => node,
+                    None => break,
                 },
             };
             let around = unreachable.take() == Some(owner);

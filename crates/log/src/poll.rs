@@ -164,7 +164,7 @@ impl Logs {
             self.0.keeper_hints.borrow().get(&log).map(|nodes| nodes.to_vec()).unwrap_or_default();
         to_ask.extend(view.keepers(log.partition()));
         // If these don't know the log: the nodes that may have come before them, and then everybody.
-        let mut wider = 0..2;
+        let (mut wider, mut broadcast) = (0..2, None);
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
                 let call = self.peers().call(node, Ask { log, taker, fence, durable }, PATIENCE);
@@ -174,7 +174,9 @@ impl Logs {
                 match wider.next().filter(|_| answers.roster.is_none()) {
                     Some(0) => to_ask.extend(view.first_up(log.partition(), 3 * KEEPERS)),
                     Some(_) => {
-                        to_ask.extend(view.members.iter().filter(|m| m.state != State::Out).map(|m| m.id))
+                        broadcast = self.peers().broadcast(answers.by_node.len(), asked.len());
+                        let everybody = view.members.iter().filter(|m| m.state != State::Out);
+                        to_ask.extend(everybody.filter(|_| broadcast.is_some()).map(|m| m.id))
                     }
                     None => break,
                 }
@@ -194,6 +196,7 @@ impl Logs {
                 break;
             }
         }
+        drop(broadcast);
         if let Some(roster) = &answers.roster {
             remember(&self.0.keeper_hints, log, roster.nodes());
             self.note_silences(&answers, roster);

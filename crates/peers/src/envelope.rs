@@ -37,7 +37,7 @@ pub enum Kind {
     Catalog = 50,
     Disk = 51,
     Yield = 52,
-    StillAttached = 53,
+    Reclaim = 53,
 
     Report = 60,
     FindLeaks = 61,

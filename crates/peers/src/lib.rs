@@ -18,7 +18,7 @@ use kelpie_env::{Address, Instant, Lane, Local, NetError, Network, Rt, race};
 use kelpie_epoch::{State, View, Views};
 use kelpie_types::{Map, NodeId, codec};
 use promptness::Promptness;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 /// After any of these, the request may or may not have been carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +41,7 @@ type OnNewerEpoch = Box<dyn Fn(u64, &Address)>;
 
 /// How long a relay waits for the node that it passes a call to.
 const RELAY_PATIENCE: Duration = Duration::from_secs(10);
+const BROADCASTS_MAX: usize = 4;
 
 /// This node's window on the others.
 #[derive(Clone)]
@@ -54,6 +55,7 @@ struct Inner {
     on_newer_epoch: OnNewerEpoch,
     handlers: RefCell<Map<u8, Handlers>>,
     promptness: Promptness,
+    broadcasts: Semaphore,
     bytes_sent: Cell<u64>,
     last_append: Cell<Instant>,
 }
@@ -74,6 +76,7 @@ impl Peers {
             views,
             on_newer_epoch: Box::new(on_newer_epoch),
             handlers: RefCell::default(),
+            broadcasts: Semaphore::new(BROADCASTS_MAX),
             bytes_sent: Cell::new(0),
             last_append: Cell::default(),
         }))
@@ -181,7 +184,8 @@ impl Peers {
         self.call_untimed(to, request, patience).inspect(|reply| timing.end(reply.is_ok()))
     }
 
-    fn call_untimed<C: Call>(
+    /// Like [`call`](Self::call), for one that is long by nature and says nothing of the node's promptness.
+    pub fn call_untimed<C: Call>(
         &self,
         to: NodeId,
         request: C,
@@ -241,6 +245,14 @@ impl Peers {
         let message = (self.header(Kind::Relay, via), self.header(C::KIND, to), &request);
         let reply = self.send::<C>(via, to, Lane::Bulk, &message);
         self.rt().timeout(patience, reply).await.unwrap_or(Err(CallError::TimedOut))
+    }
+
+    /// Leave to ask every node for something that those `asked` so far didn't have, while it is kept.
+    ///
+    /// If most of them didn't even answer, the trouble is overload or this node's own link, and a
+    /// call to everybody from each waiting disk would only make that worse.
+    pub fn broadcast(&self, answered: usize, asked: usize) -> Option<SemaphorePermit<'_>> {
+        self.0.broadcasts.try_acquire().ok().filter(|_| 2 * answered > asked)
     }
 
     /// Starts answering the pings of [`call_while_alive`](Self::call_while_alive).

@@ -17,6 +17,8 @@ pub(super) struct Attachment {
     pub id: u64,
     pub name: String,
     pub fenced: Cell<bool>,
+    /// When another node's wish for the disk last ended a rest.
+    pub roused_at: Cell<Option<Instant>>,
     clients: Cell<usize>,
     serial: Cell<u64>,
     requests: Pacer,
@@ -41,6 +43,7 @@ impl Attachment {
             id: rt.random(),
             name: name.into(),
             fenced: Cell::new(false),
+            roused_at: Cell::new(None),
             clients: Cell::new(0),
             serial: Cell::new(0),
             requests: Pacer::new(rt.clone(), Duration::ZERO),

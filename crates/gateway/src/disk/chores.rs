@@ -7,6 +7,7 @@ use kelpie_catalog::Listing;
 use kelpie_holder::Garbage;
 use kelpie_inode::{Action, Op};
 use kelpie_log::Deposed;
+use kelpie_types::Position;
 
 use super::Disk;
 use super::session::Session;
@@ -79,6 +80,7 @@ impl Disk {
             self.changed.until(|| (!self.has_client()).then_some(())).await;
             rt.sleep_until((session.last_use.get() + LINGER).max(rt.now() + POLL)).await;
             if is_unused() {
+                session.detach(&self.gateway);
                 let _ = session.tidy(&self.gateway).await;
                 let head = session.head.borrow();
                 let is_done = head.unlisted.is_none()
@@ -94,6 +96,13 @@ impl Disk {
 }
 
 impl Session {
+    /// Notes in the log that this node's attachment has ended, if the log names one.
+    pub(super) fn detach(&self, gateway: &Gateway) -> Option<Position> {
+        let is_mine =
+            self.head.borrow().attached.is_some_and(|attached| attached.gateway == gateway.peers.me());
+        (is_mine && !self.owes_guest()).then(|| self.append(Op::Detach, Bytes::new(), false))
+    }
+
     /// Trims the log, and waits until its keepers are in order.
     pub async fn tidy(&self, gateway: &Gateway) -> Result<(), Deposed> {
         if !self.writer.is_trimmed() {

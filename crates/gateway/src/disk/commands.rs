@@ -7,13 +7,13 @@ use bytes::Bytes;
 use kelpie_front::{CacheMode, Refusal};
 use kelpie_inode::{Action, Op, Pages};
 use kelpie_log::Deposed;
-use kelpie_peers::CallError;
 use kelpie_types::{BLOCKS_PER_OBJECT, NodeId, Position};
 
+use super::Disk;
+use super::handover::Absentee;
 use super::session::Session;
-use super::{DEPARTURE_WAIT, Disk};
 use crate::Gateway;
-use crate::messages::{Command, Description, Reply, Request, StillAttached};
+use crate::messages::{Command, Description, Reply, Request};
 
 /// How long a command stays with this node before the caller is sent to look again.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -46,6 +46,8 @@ impl Gateway {
 
 impl Disk {
     async fn describe(&self, session: &Session, settle: bool) -> Result<Reply, Deposed> {
+        // Only the disk's gateway knows whether it has a client.
+        self.defer_to_gateway(session).await?;
         if settle {
             self.gateway.rt().timeout(SETTLE_WAIT, session.settle_all()).await.unwrap_or(Ok(()))?;
         }
@@ -66,11 +68,13 @@ impl Disk {
         let is_due = || session.head.borrow().vet(ticket, seen, &action);
         let mut user = None;
         if needs_vacancy && is_due() == Ok(true) {
-            user = self.returning_gateway(session).await;
+            if let Absentee::CutOff(gateway) = self.defer_to_gateway(session).await? {
+                user = Some(gateway);
+            }
             self.is_vacated().await;
         }
         if matches!(action, Action::Snapshot { .. }) && is_due() == Ok(true) {
-            session.while_writer(self.wait_for_absent_gateway(session)).await?;
+            self.wait_for_absent_gateway(session).await?;
         }
         session.writer.lease().await?;
         let mut outcome = is_due();
@@ -102,45 +106,18 @@ impl Disk {
         Ok(outcome.map_or_else(Reply::Refused, |_| Reply::Done))
     }
 
-    /// The node that has a client on the disk, if it is only between two turns as the writer.
-    async fn returning_gateway(&self, session: &Session) -> Option<NodeId> {
-        let peers = &self.gateway.peers;
-        let attached = session.head.borrow().attached?;
-        if attached.gateway == peers.me() || !peers.view().is_up(attached.gateway) {
-            return None;
-        }
-        let question = || StillAttached { disk: self.id, attachment: attached.id };
-        let is_attached =
-            async || matches!(peers.call(attached.gateway, question(), SETTLE_WAIT).await, Ok(true));
-        if !is_attached().await {
-            return None;
-        }
-        // An attachment outlives its last client by a moment.
-        self.gateway.rt().sleep(DEPARTURE_WAIT).await;
-        is_attached().await.then_some(attached.gateway)
-    }
-
     /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks.
     /// A snapshot without them would end its attachment, so it is given time to come back and take
     /// the log, and with it the command.
-    async fn wait_for_absent_gateway(&self, session: &Session) {
-        let (peers, rt) = (&self.gateway.peers, self.gateway.rt());
-        while rt.now() - session.began < ABSENT_GATEWAY_WAIT {
-            let at_risk = {
-                let head = session.head.borrow();
-                head.attached
-                    .filter(|attached| head.cache == CacheMode::Writeback && attached.gateway != peers.me())
-            };
-            let Some(attached) = at_risk else { return };
-            let question = StillAttached { disk: self.id, attachment: attached.id };
-            if let Ok(false) | Err(CallError::NoSuchNode) =
-                peers.call(attached.gateway, question, SETTLE_WAIT).await
-            {
-                return;
-            }
-            session.last_use.set(rt.now());
+    async fn wait_for_absent_gateway(&self, session: &Session) -> Result<(), Deposed> {
+        let rt = self.gateway.rt();
+        while session.head.borrow().cache == CacheMode::Writeback
+            && rt.now() - session.began < ABSENT_GATEWAY_WAIT
+            && self.defer_to_gateway(session).await? != Absentee::None
+        {
             rt.sleep(SETTLE_WAIT / 4).await;
         }
+        Ok(())
     }
 
     /// Rewrites some inherited blocks as the disk's own, through the log like any other write.

@@ -7,6 +7,7 @@ mod attachment;
 mod checkpoint;
 mod chores;
 mod commands;
+mod handover;
 mod io;
 mod session;
 mod staging;
@@ -27,7 +28,7 @@ use kelpie_types::{DiskId, NodeId};
 use session::Session;
 pub use staging::StagingPolicy;
 
-use crate::messages::{StillAttached, Yield, Yielded};
+use crate::messages::{Yield, Yielded};
 use crate::order::Order;
 use crate::{Gateway, Unsaved};
 
@@ -117,6 +118,7 @@ impl Disk {
         let taken =
             if salvage { Box::pin(logs.salvage(log)).await } else { Box::pin(logs.take_over(log)).await };
         let (writer, replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
+        writer.allow_rest();
         let session = Session::new(&self.gateway, writer, replay);
         if salvage {
             session.leap(&self.gateway).await.map_err(|_| TakeoverError::Unavailable)?;
@@ -217,7 +219,7 @@ impl Disk {
 
     /// Adds a client to this node's attachment, making one if there is none.
     async fn join(self: &Rc<Self>, session: &Session, name: &str) -> Result<Client, Setback> {
-        if session.writer.is_deposed() {
+        if self.defer_to_gateway(session).await.is_err() || session.writer.is_deposed() {
             return Err(Setback::Delay);
         }
         if session.head.borrow().deleted {
@@ -299,6 +301,9 @@ impl Disk {
         self.attachment.take().inspect(|attachment| attachment.fenced.set(true));
         self.changed.notify();
         if let Some(session) = self.live_session() {
+            if let Some(position) = session.detach(&self.gateway) {
+                let _ = self.gateway.rt().timeout(DEPARTURE_WAIT, session.writer.commit(position)).await;
+            }
             session.writer.close().await;
         }
         saved.map_err(|_| Unsaved)
@@ -324,34 +329,5 @@ impl Gateway {
     /// Takes up a disk whose log has lost most of its keepers for good.
     pub async fn salvage(self: &Rc<Self>, disk: DiskId) -> bool {
         self.disk(disk).acquire(true).await.is_ok()
-    }
-
-    pub(crate) async fn still_attached(self: Rc<Self>, _: NodeId, request: StillAttached) -> bool {
-        self.disk(request.disk).attachment().is_some_and(|attachment| attachment.id == request.attachment)
-    }
-
-    pub(crate) async fn give_way(self: Rc<Self>, _: NodeId, request: Yield) -> Yielded {
-        let disk = self.disk(request.disk);
-        let Some(session) = disk.live_session() else { return Yielded::Gone };
-        let outcome = async {
-            session.writer.lease().await?;
-            let attached = session.head.borrow().attached.map(|attached| attached.id);
-            if request.resuming.is_some_and(|id| attached != Some(id)) {
-                return session.writer.commit(session.last_command.get()).await.map(|()| Yielded::Superseded);
-            }
-            loop {
-                if !disk.is_vacated().await {
-                    // Without a lease this node is cut off, and has no say.
-                    return session.writer.lease().await.map(|()| Yielded::InUse);
-                }
-                session.writer.commit(session.writer.last()).await?;
-                if !disk.has_client() && !session.owes_guest() {
-                    session.writer.close().await;
-                    return Ok(Yielded::Gone);
-                }
-            }
-        };
-        let outcome = self.rt().timeout(SHUTDOWN_PATIENCE, outcome).await;
-        outcome.ok().and_then(Result::ok).unwrap_or(Yielded::Gone)
     }
 }

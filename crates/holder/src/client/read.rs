@@ -122,7 +122,7 @@ impl Objects {
         let (view, object) = (self.peers.view(), wanted.object);
         let mut near = view.first_up(object.partition(), NEAR_NODES).into_vec();
         near.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
-        let mut copies = self.copies(object, &near).await;
+        let (mut copies, answered) = self.copies(object, &near).await;
         let is_enough = |copies: &[(NodeId, Coverage)]| {
             let mut all = Coverage::default();
             copies.iter().for_each(|(_, coverage)| all.merge(coverage));
@@ -140,7 +140,9 @@ impl Objects {
             }
             let far =
                 view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
-            copies.extend(self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await);
+            if let Some(_leave) = self.peers.broadcast(answered, near.len()) {
+                copies.extend(self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await.0);
+            }
         }
 
         copies.sort_by_key(|(_, coverage)| std::cmp::Reverse(coverage.version()));
@@ -159,15 +161,17 @@ impl Objects {
         self.read_from(best, wanted, false).await
     }
 
-    /// The coverage of each of these nodes that has a copy.
-    async fn copies(&self, object: ObjectId, nodes: &[NodeId]) -> Vec<(NodeId, Coverage)> {
+    /// The coverage of each of these nodes that has a copy, and how many answered.
+    async fn copies(&self, object: ObjectId, nodes: &[NodeId]) -> (Vec<(NodeId, Coverage)>, usize) {
         let calls = nodes.iter().map(async |&node| {
             let reply = self
                 .peers
                 .call(node, Inspect { objects: vec![object], verify: false }, SEARCH_PATIENCE)
                 .await;
-            Some((node, reply.ok()?.0.pop()??.coverage))
+            Some(reply.ok()?.0.pop().flatten().map(|copy| (node, copy.coverage)))
         });
-        futures::future::join_all(calls).await.into_iter().flatten().collect()
+        let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();
+        let answered = answers.len();
+        (answers.into_iter().flatten().collect(), answered)
     }
 }

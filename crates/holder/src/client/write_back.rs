@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use kelpie_env::Pacer;
 use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{Pacer, race};
 use kelpie_epoch::{Nodes, View};
+use kelpie_peers::CallError;
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
 use tokio::sync::Mutex;
@@ -21,8 +22,10 @@ use crate::messages::{Doubt, Merge, NotStored};
 pub(super) const OUTFLOW_KIB: usize = 24 << 10;
 const MESSAGE_BYTES: usize = 256 << 10;
 const MESSAGES_PER_NODE: usize = 8;
-/// A holder that answers nothing at all for this long is passed over.
+/// A holder that answers nothing at all for this long is passed over, if somebody is waiting.
 const SILENCE: Duration = Duration::from_millis(250);
+/// Otherwise it gets this long. It may only be busy, and a stand-in's patch makes work for recovery.
+const SILENCE_AT_LEISURE: Duration = Duration::from_secs(3);
 /// So is one whose drive takes this long, at first. Each round that falls short doubles it.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
@@ -45,6 +48,12 @@ pub struct Terms<'a> {
     pub is_urgent: &'a dyn Fn() -> bool,
 }
 
+impl Terms<'_> {
+    fn silence_max(&self) -> Duration {
+        if (self.is_urgent)() { SILENCE } else { SILENCE_AT_LEISURE }
+    }
+}
+
 /// One change, and the nodes that have it durably.
 struct Progress {
     change: Rc<Change>,
@@ -62,7 +71,7 @@ impl Objects {
             .map(|change| Progress { change: change.clone(), stored: RefCell::default() })
             .collect();
         let needed = if broken(Rule::CheckpointOnOneCopy) { 1 } else { COPIES };
-        let is_silent = |&node: &NodeId| self.peers.silence(node) >= SILENCE;
+        let is_silent = |&node: &NodeId| self.peers.silence(node) >= terms.silence_max();
         let view = self.peers.view();
         let mut avoided: Vec<_> = view.members.iter().map(|member| member.id).filter(is_silent).collect();
         let (mut full, mut patience, mut irregular) = (false, PATIENCE, false);
@@ -129,10 +138,21 @@ impl Objects {
         let merge = async |changes: Vec<Rc<Change>>| {
             let weight: usize = changes.iter().map(|change| change.weight()).sum();
             self.keep_pace(pace, weight as u64, terms).await;
-            let _room = self.outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
-            let call =
-                self.peers.call_while_alive(node, Merge { epoch, changes, use_reserve }, patience, SILENCE);
-            call.await.unwrap_or(Err(NotStored::TryAgain))
+            let room = self.outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
+            let (rt, began) = (self.peers.rt(), self.peers.rt().now());
+            let give_up = async {
+                let mut room = Some(room);
+                let is_slow = || rt.now() - began >= patience * if (terms.is_urgent)() { 1 } else { 3 };
+                while !is_slow() && self.peers.silence(node) < terms.silence_max() {
+                    if rt.timeout(2 * SILENCE, self.peers.until_silent(node, SILENCE)).await.is_ok() {
+                        // Other disks' write-back, to other nodes, mustn't wait for this one.
+                        drop(room.take());
+                    }
+                }
+                Err(CallError::TimedOut)
+            };
+            let call = self.peers.call_untimed(node, Merge { epoch, changes, use_reserve }, 3 * patience);
+            race(call, give_up).await.unwrap_or(Err(NotStored::TryAgain))
         };
         let sends = stream::iter(messages.collect::<Vec<_>>()).map(async |message| {
             match merge(message.iter().map(|(_, change)| change.clone()).collect()).await {

@@ -34,7 +34,7 @@ impl Keeper {
         });
         let holdings = fence.map(|generation| {
             kept.promise(&self.wal, generation);
-            self.grant(kept, generation, from);
+            self.grant(kept, generation, from, false);
             let records = kept.records.iter().map(|(&position, stub)| Held {
                 position,
                 author: stub.author,
@@ -52,6 +52,7 @@ impl Keeper {
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
             lineage: if lineage_matters { self.identity.lineage.clone() } else { Vec::new() },
             lease,
+            resting: kept.grant.filter(|grant| grant.resting).map(|grant| grant.holder),
             holdings,
         }
     }
@@ -68,9 +69,9 @@ impl Keeper {
         }
     }
 
-    fn grant(&self, kept: &mut Kept, generation: Generation, holder: NodeId) {
+    fn grant(&self, kept: &mut Kept, generation: Generation, holder: NodeId, resting: bool) {
         if generation > kept.released && kept.grant.is_none_or(|grant| generation >= grant.generation) {
-            kept.grant = Some(Grant { generation, holder, until: self.peers.rt().now() + LEASE });
+            kept.grant = Some(Grant { generation, holder, until: self.peers.rt().now() + LEASE, resting });
         }
     }
 
@@ -132,8 +133,11 @@ impl Keeper {
         Ok(())
     }
 
-    pub(super) async fn append(self: Rc<Self>, _: NodeId, append: Append) -> Result<(), Refusal> {
-        let Append { authority, records, .. } = append;
+    pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Result<(), Refusal> {
+        let Append { authority, records, renews, .. } = append;
+        if renews {
+            self.renew_one(from, authority, Wish::Extend)?;
+        }
         // What a takeover inherited must fit, or a full drive would keep the disk from being deleted.
         let has_guest_data =
             || records.iter().any(|record| record.author == authority.generation && record.carries_bulk());
@@ -158,21 +162,20 @@ impl Keeper {
     }
 
     pub(super) async fn renew(self: Rc<Self>, from: NodeId, renew: Renew) -> Vec<Result<(), Refusal>> {
-        let renew_one = |(authority, extend): (Authority, bool)| {
-            self.obey(authority, |kept| {
-                if extend {
-                    self.grant(kept, authority.generation, from);
-                }
-                kept.grant.map_or(authority.generation, |grant| grant.generation)
-            })
-            .and_then(|latest| {
-                match latest > authority.generation && !broken(Rule::IgnoreFence) {
-                    true => Err(Refusal::Fenced(latest)),
-                    false => Ok(()),
-                }
-            })
-        };
-        renew.0.into_iter().map(renew_one).collect()
+        renew.0.into_iter().map(|(authority, wish)| self.renew_one(from, authority, wish)).collect()
+    }
+
+    fn renew_one(&self, from: NodeId, authority: Authority, wish: Wish) -> Result<(), Refusal> {
+        let latest = self.obey(authority, |kept| {
+            if wish != Wish::Hear {
+                self.grant(kept, authority.generation, from, wish == Wish::Rest);
+            }
+            kept.grant.map_or(authority.generation, |grant| grant.generation)
+        })?;
+        match latest > authority.generation && !broken(Rule::IgnoreFence) {
+            true => Err(Refusal::Fenced(latest)),
+            false => Ok(()),
+        }
     }
 
     pub(super) async fn recall(self: Rc<Self>, _: NodeId, recall: Recall) -> Vec<Record> {

@@ -55,6 +55,8 @@ pub(super) struct Grant {
     pub generation: Generation,
     pub holder: NodeId,
     pub until: Instant,
+    /// The holder has said that it won't renew until it has work again.
+    pub resting: bool,
 }
 
 pub(super) struct Kept {

@@ -7,7 +7,7 @@ use kelpie_types::{COPIES, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
-use super::kept::Kept;
+use super::kept::{Grant, Kept};
 use crate::Logs;
 use crate::messages::Lease;
 use crate::poll::Purpose;
@@ -88,7 +88,9 @@ impl Keeper {
             let since = *kept.orphaned_since.get_or_insert(now);
             let up = view.first_up(kept.log.partition(), COPIES);
             let rank = up.iter().position(|&node| node == self.identity.node).unwrap_or(COPIES);
-            let grace_over = kept.grant.is_none_or(|grant| now > grant.until + GRACE);
+            // A resting writer sees the same epochs, and wakes to put its log in order.
+            let may_wake = |grant: &Grant| grant.resting && view.is_up(grant.holder) && now - since < GRACE;
+            let grace_over = kept.grant.is_none_or(|grant| now > grant.until + GRACE && !may_wake(&grant));
             if up.len() == COPIES && grace_over && now - since >= STAGGER * rank as u32 {
                 orphans.push(kept.log);
             }

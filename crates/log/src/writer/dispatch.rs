@@ -142,7 +142,7 @@ impl Shared {
         let (ranking, now) = (self.ranking(state), self.rt().now());
         let mut batches: SmallVec<[(Vec<Record>, usize); 8]> =
             ranking.0.iter().map(|_| (Vec::new(), 0)).collect();
-        let mut last_choice = None;
+        let (mut last_choice, mut messages) = (None, SmallVec::<[_; 8]>::new());
         for position in positions {
             let Some(entry) = state.tail.get_mut(Position(position)) else { continue };
             let have = count_on(entry.held, entry.sent, entry.sent_at);
@@ -170,27 +170,32 @@ impl Shared {
                     *weight += entry.record.weight();
                     if *weight >= MESSAGE_BYTES {
                         *weight = 0;
-                        self.append_to(seat, std::mem::take(records), background);
+                        messages.push((seat, std::mem::take(records)));
                     }
                 }
             }
         }
-        for (&(_, _, seat), (records, _)) in ranking.0.iter().zip(batches) {
-            if !records.is_empty() {
-                self.append_to(seat, records, background);
-            }
+        messages.extend(ranking.0.iter().zip(batches).map(|(&(_, _, seat), (records, _))| (seat, records)));
+        for (seat, records) in messages.into_iter().filter(|(_, records)| !records.is_empty()) {
+            let renews = state.append_renews(seat, now);
+            self.send_append(Append { authority: self.authority(seat), records, background, renews }, now);
         }
     }
 
-    fn append_to(self: &Rc<Self>, seat: Seat, records: Vec<Record>, background: bool) {
-        let positions: SmallVec<[Position; 8]> = records.iter().map(|record| record.position).collect();
-        let append = Append { authority: self.authority(seat), records, background };
+    fn send_append(self: &Rc<Self>, append: Append, sent: Instant) {
+        let (seat, renews) = (append.authority.seat, append.renews);
+        let positions: SmallVec<[Position; 8]> =
+            append.records.iter().map(|record| record.position).collect();
         let (call, this) = (self.logs.peers().call(seat.node, append, PATIENCE), Rc::downgrade(self));
         self.rt().spawn(async move {
             let reply = call.await;
             let Some(this) = this.upgrade() else { return };
             // Whoever restores copies waits for every answer about a committed record, whichever lane it took.
             let was_committed = positions.first() <= Some(&this.state.borrow().tail.committed());
+            if renews && reply == Ok(Ok(())) {
+                this.state.borrow_mut().heard(seat, sent, true);
+                this.progress.notify();
+            }
             this.answered(seat, &positions, reply == Ok(Ok(())));
             match (reply, positions.last()) {
                 (Ok(Err(Refusal::NoRoom)), Some(&last)) => this.state.borrow_mut().refused_for_room = last,

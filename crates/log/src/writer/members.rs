@@ -23,7 +23,10 @@ pub(super) struct Member {
     pub stamp: Option<Stamp>,
     pub mark: Option<Position>,
     pub being_briefed: bool,
-    pub being_renewed: bool,
+    pub renewals_under_way: u32,
+    /// When it was last sent a renewal, and when either that or an append that renews.
+    pub renewed_at: Instant,
+    pub asked_at: Instant,
     /// It has just failed, and is left alone until then.
     pub resting_until: Instant,
     /// When the newest renewal that it answered was sent, and the newest that extended the lease.
@@ -89,7 +92,9 @@ impl Members {
                 stamp: None,
                 mark: None,
                 being_briefed: false,
-                being_renewed: false,
+                renewals_under_way: 0,
+                renewed_at: Instant::default(),
+                asked_at: Instant::default(),
                 resting_until: Instant::default(),
                 heard_at: None,
                 leased_at: None,

@@ -196,10 +196,37 @@ impl Writer {
 
     /// Waits until [`has_lease`](Self::has_lease) is true.
     pub async fn lease(&self) -> Result<(), Deposed> {
-        if !self.has_lease() {
+        let woke = self.shared.use_lease(&mut self.shared.state.borrow_mut());
+        let has_lease = self.has_lease();
+        if woke || !has_lease {
             self.shared.renew_now();
         }
+        if has_lease {
+            return Ok(());
+        }
         self.shared.wait(&self.shared.progress, |state| self.shared.has_lease(state).then_some(())).await
+    }
+
+    /// Waits for a lease asked for after this call, which shows that the keepers can still be reached.
+    pub async fn fresh_lease(&self) -> Result<(), Deposed> {
+        let (shared, since) = (&self.shared, Some(self.shared.rt().now()));
+        shared.state.borrow_mut().lease.wanted_since = since;
+        shared.renew_now();
+        let is_fresh = |state: &State| state.lease.granted_at >= since && shared.has_lease(state);
+        shared.wait(&shared.progress, |state| is_fresh(state).then_some(())).await
+    }
+
+    /// From now on the lease lapses whenever nothing has needed it for a few seconds, and the keepers
+    /// have nothing to replay. Another node may then take the log without this one's noticing.
+    pub fn allow_rest(&self) {
+        self.shared.state.borrow_mut().lease.may_rest = true;
+    }
+
+    /// Has the lease kept up again, and says whether it had been left to lapse.
+    pub fn rouse(&self) -> bool {
+        let woke = self.shared.use_lease(&mut self.shared.state.borrow_mut());
+        self.shared.renew_now();
+        woke
     }
 
     /// Whether records are waiting, and a keeper has lately refused one for lack of space.
@@ -241,9 +268,7 @@ impl Writer {
 
     /// Whether the writer has nothing left to tell any keeper that is up.
     pub fn is_settled(&self) -> bool {
-        let state = self.shared.state.borrow();
-        state.placed
-            && state.members.iter().all(|(_, member)| !member.is_usable() || state.is_current(member))
+        self.shared.state.borrow().is_settled()
     }
 
     /// Skips far ahead in a trimmed log. After a salvage, holders may have blocks from records that
@@ -296,6 +321,8 @@ impl Shared {
 
     fn append(&self, kind: RecordKind, payload: Payload) -> Position {
         let mut state = self.state.borrow_mut();
+        // The record's own messages renew the lease.
+        self.use_lease(&mut state);
         let position = state.tail.last().next();
         state.tail.push(Record { position, author: self.generation, kind, payload });
         self.work.notify();
@@ -356,6 +383,10 @@ impl Shared {
 impl State {
     fn is_current(&self, member: &members::Member) -> bool {
         member.stamp == Some(self.roster.stamp) && member.mark >= Some(self.mark.through())
+    }
+
+    fn is_settled(&self) -> bool {
+        self.placed && self.members.iter().all(|(_, member)| !member.is_usable() || self.is_current(member))
     }
 
     /// Stops counting on a seat that is no more. Says whether the others can still make a majority.

@@ -16,10 +16,11 @@ const HANDSHAKE_SILENCE_MAX: Duration = Duration::from_secs(2);
 /// the kernel's timeout grows with the round trip, and so does this.
 const LOSSES_MAX: u8 = 3;
 const SILENCE_MIN_MS: u32 = 1200;
-/// Finds peers that vanished while we had nothing to send.
+/// Finds callers that vanished without closing. Living ones close an idle connection sooner than this,
+/// so the thousands that a node may have cost no packets.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(4))
-    .with_interval(Duration::from_secs(1))
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(2))
     .with_retries(3);
 
 pub fn prepare_for_handshake(socket: &TcpStream) -> io::Result<()> {

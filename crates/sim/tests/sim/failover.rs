@@ -15,20 +15,31 @@ pub enum Mishap {
     CutOff,
     /// It can send, but hears nothing.
     Deaf,
+    /// It reaches everybody but the disk's keepers.
+    CutOffFromKeepers,
 }
 
 /// Node 0 has the disk, and node 1 wants it.
 pub fn take_over_from(mishap: Mishap, seed: u64) {
+    take_over_after(Duration::ZERO, mishap, seed);
+}
+
+fn take_over_after(idleness: Duration, mishap: Mishap, seed: u64) {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
         let old = create(&cluster, "disk", CacheMode::Writeback, 0).await;
         write_slots(&old, 4, 1).await;
         old.flush().await.unwrap();
-        cluster.sleep(cluster.rt().jitter(secs(2))).await;
+        let (keepers, _) = locate(&cluster, "disk").await;
+        cluster.sleep(idleness + cluster.rt().jitter(secs(2))).await;
         let (gateway, began) = (cluster.machine(0), cluster.rt().now());
         match mishap {
             Mishap::Dead => gateway.kill(),
             Mishap::Paused => cluster.server(0).process.pause(),
             Mishap::CutOff => gateway.set_isolated(true),
+            Mishap::CutOffFromKeepers => {
+                let others = keepers.into_iter().filter(|&keeper| keeper != 0);
+                others.for_each(|keeper| cluster.world.cut(&cluster.machine(keeper), &gateway))
+            }
             Mishap::Deaf => {
                 (1..7).for_each(|other| cluster.world.cut_one_way(&cluster.machine(other), &gateway))
             }
@@ -54,8 +65,9 @@ pub fn take_over_from(mishap: Mishap, seed: u64) {
 
 #[test]
 fn a_disk_is_taken_over_within_five_seconds_and_the_old_gateway_is_fenced() {
-    for mishap in [Mishap::Dead, Mishap::Paused, Mishap::CutOff, Mishap::Deaf] {
+    for mishap in [Mishap::Dead, Mishap::Paused, Mishap::CutOff, Mishap::Deaf, Mishap::CutOffFromKeepers] {
         (0..10).for_each(|seed| take_over_from(mishap, seed));
+        (0..10).for_each(|seed| take_over_after(crate::resting::REST, mishap, seed));
     }
 }
 

@@ -5,6 +5,7 @@ mod failover;
 mod lineage;
 mod recovery;
 mod regressions;
+mod resting;
 mod rig;
 #[cfg(feature = "sabotage")]
 mod sabotage;

@@ -1,0 +1,122 @@
+//! Idle disks let their leases lapse, and are no less their gateway's for that.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_env::Lane;
+use kelpie_fake::Conditions;
+use kelpie_front::{CacheMode, Control, DiskCommand, Error, Refusal};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+/// Long enough after the last request for the lease to have lapsed.
+pub const REST: Duration = secs(30);
+
+fn control_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.machine(node).sent().lane_bytes(Lane::Control)
+}
+
+#[test]
+fn idle_disks_cost_their_gateway_no_messages() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        let sent_in_ten_seconds = async || {
+            cluster.sleep(REST).await;
+            let before = control_bytes(&cluster, 0);
+            cluster.sleep(secs(10)).await;
+            control_bytes(&cluster, 0) - before
+        };
+        let names: Vec<_> = (0..40).map(|number| format!("disk{number}")).collect();
+        for name in &names {
+            write_slots(&create(&cluster, name, CacheMode::Writethrough, 0).await, 1, 1).await;
+        }
+        let detached = sent_in_ten_seconds().await;
+        let guests =
+            join_all(names.iter().map(async |name| cluster.server(0).open(name).await.unwrap())).await;
+        let attached = sent_in_ten_seconds().await;
+        assert!(attached < 2 * detached + 2000, "{attached} bytes when attached, and {detached} when not");
+        for guest in &guests {
+            expect_slots(guest, 1, 1).await;
+        }
+    });
+}
+
+#[test]
+fn a_resting_gateway_keeps_its_disk() {
+    for seed in 0..12 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let cache = [CacheMode::Writethrough, CacheMode::Writeback][seed as usize % 2];
+            let guest = create(&cluster, "disk", cache, 0).await;
+            let in_use = Some(Error::Refused(Refusal::InUse { node: cluster.member(0).name.clone() }));
+            for round in 1..=4 {
+                write_slots(&guest, 2, round).await;
+                guest.flush().await.unwrap();
+                cluster.sleep(REST).await;
+                // Restarted keepers don't remember who was resting.
+                if seed % 3 == 0 {
+                    for node in 1..7 {
+                        cluster.machine(node).kill();
+                        cluster.start(node);
+                        cluster.sleep(secs(1)).await;
+                        cluster.until_healthy(RECOVERY).await;
+                    }
+                    cluster.sleep(REST).await;
+                }
+                let (other, began) = (cluster.server(1), cluster.rt().now());
+                match round {
+                    1 => assert_eq!(other.open("disk").await.err(), in_use),
+                    2 => {
+                        let delete = DiskCommand::Delete { with_snapshots: true };
+                        assert_eq!(other.execute("disk", delete).await.err(), in_use);
+                    }
+                    3 => {
+                        let shown = other.call(async |node| node.disk("disk").await).await.unwrap().unwrap();
+                        assert_eq!(shown.attached_to, Some(cluster.member(0).name.clone()));
+                    }
+                    _ => snapshot(&cluster, "disk", "then").await,
+                }
+                expect_slots(&guest, 2, round).await;
+                assert!(cluster.rt().now() - began < secs(2), "round {round} was slow");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_was_left_moves_at_once_though_its_gateway_has_died() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 6).await, 1, 1).await;
+        cluster.sleep(REST).await;
+        cluster.machine(6).set_isolated(true);
+        let began = cluster.rt().now();
+        cluster.server(1).open("disk").await.unwrap();
+        assert!(cluster.rt().now() - began < secs(1));
+    });
+}
+
+/// An overloaded cluster is one in which everything is late.
+#[test]
+fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
+    Cluster::simulate(1, Layout::of(60), async |cluster| {
+        let mut guests = Vec::new();
+        for number in 0..20 {
+            guests.push(create(&cluster, &format!("disk{number}"), CacheMode::Writethrough, 0).await);
+            write_slots(&guests[number], 1, 1).await;
+        }
+        let sent_with = async |latency: Duration| {
+            cluster.world.set_conditions(Conditions { latency: latency..=latency, ..Conditions::default() });
+            let (before, end) = (control_bytes(&cluster, 0), cluster.rt().now() + secs(20));
+            let read_until_end = async |guest| {
+                while cluster.rt().now() < end {
+                    let _ = cluster.rt().deadline(end, kelpie_sim::Guest::read(guest, 0, BLOCK)).await;
+                    cluster.sleep(secs(1)).await;
+                }
+            };
+            join_all(guests.iter().map(read_until_end)).await;
+            control_bytes(&cluster, 0) - before
+        };
+        let healthy = sent_with(Duration::from_micros(200)).await;
+        let overloaded = sent_with(Duration::from_millis(700)).await;
+        assert!(overloaded < healthy * 5 / 4, "{overloaded} bytes when slow, and {healthy} when healthy");
+    });
+}
