@@ -85,8 +85,10 @@ fn accepting_the_loss_of_three_of_five_brings_the_disks_back() {
     });
 }
 
-pub fn blackout(after_checkpoint: bool) {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+pub const BLACKOUTS: u64 = 16;
+
+pub fn blackout(seed: u64, after_checkpoint: bool) {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         // So that no more than the writes themselves is at stake.
         cluster.sleep(secs(60)).await;
@@ -102,8 +104,10 @@ pub fn blackout(after_checkpoint: bool) {
 
 #[test]
 fn a_cluster_comes_back_from_a_power_cut_with_every_saved_write() {
-    blackout(false);
-    blackout(true);
+    for seed in 0..BLACKOUTS {
+        blackout(seed, false);
+        blackout(seed, true);
+    }
 }
 
 /// Writes through `gateway` in such a way that only the first three keepers get the records.

@@ -40,14 +40,25 @@ fn commit_on_two() {
     a_seed_catches(Rule::CommitOnTwo, WRONG);
 }
 
+/// A power cut keeps each unsynced write by chance, so some are survived.
+#[track_caller]
+fn most_blackouts_catch(rule: Rule, after_checkpoint: bool) {
+    let is_caught = |&seed: &u64| {
+        let complaint = complaint(rule, || recovery::blackout(seed, after_checkpoint));
+        complaint.contains(UNREADABLE) || complaint.contains(WRONG)
+    };
+    let caught = (0..recovery::BLACKOUTS).filter(is_caught).count() as u64;
+    assert!(caught > recovery::BLACKOUTS / 2, "{rule:?} was caught only {caught} times");
+}
+
 #[test]
 fn skip_log_sync() {
-    script_catches(Rule::SkipLogSync, UNREADABLE, || recovery::blackout(false));
+    most_blackouts_catch(Rule::SkipLogSync, false);
 }
 
 #[test]
 fn skip_store_sync() {
-    script_catches(Rule::SkipStoreSync, UNREADABLE, || recovery::blackout(true));
+    most_blackouts_catch(Rule::SkipStoreSync, true);
 }
 
 #[test]
