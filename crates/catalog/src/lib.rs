@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::Instant;
-use kelpie_front::{DiskSummary, Refusal, Ticket};
+use kelpie_front::{DiskSummary, Error, Ticket};
 use kelpie_log::{Logs, Unanswered};
 use kelpie_peers::{Call, Kind, Peers};
 use kelpie_types::{DiskId, LogId, Map, codec};
@@ -142,7 +142,7 @@ impl Catalog {
         name: &str,
         ticket: Ticket,
         deadline: Instant,
-    ) -> Result<Result<bool, Refusal>, Unanswered> {
+    ) -> Result<Result<bool, Error>, Unanswered> {
         let change =
             Change::Publish { disk, name: name.into(), ticket: ticket.id, seen: ticket.catalog_seen };
         match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {

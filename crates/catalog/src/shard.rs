@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kelpie_front::{DiskSummary, Refusal};
+use kelpie_front::{DiskSummary, Error, Refusal};
 use kelpie_types::{DiskId, LogId, Novelty, Position, Recent};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ pub(crate) enum Answer {
     List(Vec<DiskSummary>),
     Fate(Fate),
     Reserved(DiskId),
-    Published(Result<bool, Refusal>),
+    Published(Result<bool, Error>),
     Changed,
 }
 
@@ -159,14 +159,18 @@ impl Shard {
     }
 
     /// The outcome rests on the name, not on the reservation, which a copy of this message may have ended.
-    fn publish(&mut self, disk: DiskId, name: &str, ticket: u64, seen: u64) -> Result<bool, Refusal> {
+    fn publish(&mut self, disk: DiskId, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
         let is_ours = |disk| self.entries.get(disk).is_some_and(|entry: &Entry| entry.ticket == Some(ticket));
+        let novelty = self.removals.judge(ticket, seen, name);
         let outcome = match self.names.get(name) {
             _ if is_ours(&disk) => Ok(true),
             // Another try of this very command got there first.
             Some(other) if is_ours(other) => Ok(true),
-            Some(_) => Err(Refusal::NameTaken),
-            None if self.removals.judge(ticket, seen, name) != Novelty::Fresh => Err(Refusal::Superseded),
+            // And its disk has been deleted since, or may have been.
+            _ if novelty == Novelty::Repeat => Ok(true),
+            _ if novelty == Novelty::Forgotten => Err(Error::Unknown),
+            Some(_) => Err(Refusal::NameTaken.into()),
+            None if novelty == Novelty::Superseded => Err(Refusal::Superseded.into()),
             None => match self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Creating) {
                 Some(entry) => {
                     (entry.phase, entry.ticket) = (Phase::Listed, Some(ticket));
@@ -195,7 +199,7 @@ impl Shard {
         if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Listed) {
             entry.phase = Phase::Hidden;
             self.names.remove(&entry.summary.name);
-            self.removals.record(0, &entry.summary.name);
+            self.removals.record(entry.ticket.unwrap_or_default(), &entry.summary.name);
         }
     }
 
@@ -300,7 +304,26 @@ mod tests {
         shard.apply(&reserve("a", false));
         assert_eq!(shard.publish(repeat, "a", 2, 0), Ok(true));
         shard.apply(&Change::Bury(repeat));
-        assert_eq!(shard.publish(late, "a", 1, 0), Err(Refusal::Superseded));
+        assert_eq!(shard.publish(late, "a", 1, 0), Err(Refusal::Superseded.into()));
         assert_eq!(fate(&mut shard, late), Fate::Dead);
+    }
+
+    #[test]
+    fn a_create_that_took_effect_is_never_refused_nor_done_again() {
+        let mut shard = Shard::new(LogId(0));
+        let make_and_delete = |shard: &mut Shard, name, ticket, seen| {
+            let disk = shard.next;
+            shard.apply(&reserve(name, false));
+            let outcome = shard.publish(disk, name, ticket, seen);
+            let is_listed = shard.names.contains_key(name);
+            shard.apply(&Change::Bury(disk));
+            (outcome, is_listed)
+        };
+        assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Ok(true), true));
+        assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Ok(true), false));
+        for seen in 1..300 {
+            assert_eq!(make_and_delete(&mut shard, "b", 1 + seen, seen), (Ok(true), true));
+        }
+        assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Err(Error::Unknown), false));
     }
 }

@@ -3,10 +3,11 @@
 
 mod placement;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kelpie_env::Address;
-use kelpie_types::{ClusterId, Life, NodeId};
+use kelpie_types::{COPIES, ClusterId, Life, NodeId};
 pub use placement::Nodes;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,32 @@ pub struct Settings {
     pub scrub_rate: Option<u64>,
 }
 
+/// What may have cost copies since everything was last known to have three.
+///
+/// Recovery starts from the copies that exist, so by itself it can't notice an object that has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    /// Counts changes to the rest, so that a late all-clear can't cover a newer loss.
+    pub serial: u64,
+    /// The folders that went out, or were replaced or removed, each with its host.
+    pub folders: BTreeMap<NodeId, String>,
+    /// A check found an object with no good copy.
+    pub found: bool,
+    /// An operator has said that nothing which is missing will come back.
+    pub accepted: bool,
+}
+
+impl Losses {
+    pub fn is_empty(&self) -> bool {
+        self.folders.is_empty() && !self.is_grave()
+    }
+
+    /// Whether something may have no copy left.
+    pub fn is_grave(&self) -> bool {
+        self.found || self.accepted || self.folders.values().collect::<BTreeSet<_>>().len() >= COPIES
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     pub cluster: ClusterId,
@@ -56,6 +83,7 @@ pub struct Epoch {
     /// So many nodes are down that re-copying is suspended.
     pub mass_failure: bool,
     pub settings: Settings,
+    pub losses: Losses,
 }
 
 impl Epoch {

@@ -90,6 +90,8 @@ pub enum ClusterCommand {
     AcceptLoss {
         lost: Vec<String>,
     },
+    /// Stops holding against health that data is or may be lost. It brings nothing back.
+    DismissLoss,
 }
 
 /// What a disk's name stood for at one moment.

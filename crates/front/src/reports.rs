@@ -165,8 +165,12 @@ pub struct CheckReport {
     pub bytes_read: u64,
     /// Objects with one or two good copies where they belong.
     pub degraded: u64,
+    /// Those of them that lack nothing but an answer from some holder. Repair can't help.
+    pub awaiting_holders: u64,
     /// Objects with none.
     pub lost: u64,
+    /// Disks that couldn't be checked, or not all of. Nothing is known of the rest, so they fail the check.
+    pub unchecked: u64,
     /// Copies that no inode names. They waste space, but don't fail the check.
     pub leaked: u64,
     pub repaired: u64,

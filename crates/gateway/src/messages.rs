@@ -40,6 +40,8 @@ pub(crate) enum Reply {
     Described(Box<Description>),
     Done,
     Refused(Refusal),
+    /// It wasn't carried out now, and whether it was before is no longer known.
+    Forgotten,
 }
 
 impl Call for Request {
@@ -53,6 +55,8 @@ pub struct Description {
     pub meta: Meta,
     /// The last checkpoint. Snapshots up to here are in objects.
     pub settled: Position,
+    /// The newest record that the checkpoint doesn't cover, or zero.
+    pub pending: Position,
     pub attached_to: Option<NodeId>,
 }
 
@@ -107,6 +111,7 @@ impl Gateway {
         while rt.now() < deadline {
             match self.logs.call_owner(disk.into(), &request, deadline.min(rt.now() + SEARCH)).await {
                 Ok(Reply::Refused(refusal)) => return Err(refusal.into()),
+                Ok(Reply::Forgotten) => return Err(Error::Unknown),
                 Ok(reply) => return Ok(reply),
                 Err(unanswered) => maybe_done |= unanswered.maybe_done && changes,
             }

@@ -105,7 +105,9 @@ impl<P: Pages> Folder<'_, P> {
     async fn act(&mut self, step: &Step) {
         let action = step.op.action();
         let ends_live_inode = matches!(action, Some(Action::Rollback { .. } | Action::Delete { .. }));
-        if ends_live_inode || matches!(action, Some(Action::Snapshot { .. } | Action::Flattened)) {
+        if ends_live_inode
+            || matches!(action, Some(Action::Snapshot { .. } | Action::Flattened | Action::Freeze))
+        {
             self.seal().await;
         }
         let meta = &mut self.out.meta;

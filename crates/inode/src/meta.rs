@@ -24,6 +24,8 @@ pub struct Meta {
     /// The last rollback. Objects born before it may have blocks from the abandoned future, so they
     /// take no more writes.
     pub rolled_back: Position,
+    /// Nor do objects born before this, because some are lost: a write to one could never be read.
+    pub frozen: Position,
     /// Oldest first, hidden ones included.
     pub snapshots: Vec<Snapshot>,
     pub attached: Option<Attached>,
@@ -71,6 +73,7 @@ impl Meta {
             parent: None,
             inherits: false,
             rolled_back: Position::ZERO,
+            frozen: Position::ZERO,
             snapshots: Vec::new(),
             attached: None,
             recent: Recent::default(),
@@ -111,7 +114,7 @@ impl Meta {
 
     /// Whether writes to the object's slot go into that object, and not into a new one.
     pub fn is_writable(&self, object: ObjectId) -> bool {
-        object.disk == self.disk && object.birth > self.rolled_back
+        object.disk == self.disk && object.birth > self.rolled_back.max(self.frozen)
     }
 
     pub fn needs_parent(&self) -> bool {
@@ -150,7 +153,15 @@ impl Meta {
             }
             _ => {}
         }
-        if novelty == Novelty::Superseded { Err(Refusal::Superseded) } else { Ok(true) }
+        if novelty == Novelty::Fresh { Ok(true) } else { Err(Refusal::Superseded) }
+    }
+
+    /// Whether it is too late to tell if an earlier copy of the command was carried out. Then no
+    /// refusal would be sure to be true.
+    pub fn has_forgotten(&self, ticket: u64, seen: u64, action: &Action) -> bool {
+        let is_harmless_to_repeat = matches!(action, Action::Hold { .. } | Action::Release { .. });
+        let subject = action.subject().filter(|_| !is_harmless_to_repeat);
+        subject.is_some_and(|subject| self.recent.judge(ticket, seen, &subject) == Novelty::Forgotten)
     }
 
     /// Whether an earlier copy of the command was refused.
@@ -225,6 +236,7 @@ impl Meta {
                 self.inherits = false;
                 self.root.take_if(|root| root.disk != self.disk);
             }
+            Action::Freeze => self.frozen = position,
             Action::Refused => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }

@@ -73,6 +73,8 @@ pub enum Action {
     Listed(Position),
     /// The command with this ticket was refused, so no copy of it that is still on its way may take effect.
     Refused,
+    /// Later writes go to new objects.
+    Freeze,
 }
 
 /// One record, decoded.
@@ -127,7 +129,7 @@ impl Action {
             Self::Resize { .. } => Some("size".into()),
             Self::Delete { .. } => Some("delete".into()),
             Self::Refused => Some("refusal".into()),
-            Self::Flattened | Self::Listed(_) => None,
+            Self::Flattened | Self::Listed(_) | Self::Freeze => None,
         }
     }
 }

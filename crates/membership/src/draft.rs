@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_epoch::{Member, Settings, State};
+use kelpie_epoch::{Losses, Member, Settings, State};
 use kelpie_types::{COPIES, NodeId};
 
 use crate::ledger::{Delta, Ledger};
@@ -14,6 +14,7 @@ pub struct Draft<'a> {
     edits: BTreeMap<NodeId, Option<Member>>,
     removed: Vec<NodeId>,
     settings: Settings,
+    losses: Losses,
     receipt: Option<u64>,
 }
 
@@ -28,6 +29,7 @@ impl<'a> Draft<'a> {
             edits: BTreeMap::new(),
             removed: Vec::new(),
             settings: base.settings.clone(),
+            losses: base.losses.clone(),
             receipt: None,
         }
     }
@@ -143,11 +145,42 @@ impl<'a> Draft<'a> {
             Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
             Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
             Request::AcceptLoss { ref lost } => {
-                lost.iter().for_each(|&node| self.set_state(node, State::Out))
+                lost.iter().for_each(|&node| self.set_state(node, State::Out));
+                self.losses.accepted = true;
+                self.losses.serial += 1;
             }
+            Request::ReportLoss => {
+                self.losses.found = true;
+                self.losses.serial += 1;
+            }
+            Request::ClearLosses { serial } if serial == self.losses.serial => {
+                self.losses = Losses { serial: serial + 1, ..Losses::default() }
+            }
+            Request::ClearLosses { .. } => return Err("there have been further losses meanwhile".into()),
         }
         self.receipt = Some(id);
         Ok(())
+    }
+
+    /// The losses so far, with the folders that this draft gives up, and without those that are back.
+    fn losses(&self) -> Losses {
+        let mut losses = self.losses.clone();
+        let is_being_accepted = losses.accepted && losses.serial != self.base.losses.serial;
+        let counts = |member: &&Member| member.state != State::Out;
+        for (&node, edit) in &self.edits {
+            match (self.base.member(node).filter(counts), edit.as_ref().filter(counts)) {
+                (Some(gone), None) => {
+                    losses.folders.insert(node, gone.host.clone());
+                    // The operator didn't speak for this one, which may yet come back.
+                    losses.found |= losses.accepted;
+                    losses.accepted = is_being_accepted;
+                    losses.serial += 1;
+                }
+                (None, Some(_)) => drop(losses.folders.remove(&node)),
+                _ => {}
+            }
+        }
+        losses
     }
 
     /// Seats the voters, avoiding `doubted` nodes, and gives the difference.
@@ -162,6 +195,7 @@ impl<'a> Draft<'a> {
             number: self.base.number + 1,
             voters,
             mass_failure: self.is_mass_failure(),
+            losses: self.losses(),
             gone: self.edits.iter().filter(|(_, edit)| edit.is_none()).map(|(&id, _)| id).collect(),
             members: self.edits.into_values().flatten().collect(),
             removed: self.removed,
@@ -180,6 +214,18 @@ mod tests {
         let mass = |count, down| Ledger::sample(count, 1).with(State::Down, 0..down).mass_failure;
         assert!(!mass(5, 2) && !mass(6, 2) && !mass(7, 2) && !mass(600, 20) && !mass(12, 4));
         assert!(mass(7, 3) && mass(600, 201));
+    }
+
+    #[test]
+    fn losses_are_grave_from_the_third_host_and_a_late_all_clear_is_refused() {
+        let two = Ledger::sample(7, 1).with(State::Out, 0..2);
+        let three = two.with(State::Out, [2]);
+        assert!(!two.losses.is_grave() && three.losses.is_grave());
+        assert!(!three.with(State::Up, [0]).losses.is_grave());
+        let mut draft = Draft::new(&three);
+        assert!(draft.order(1, &Request::ClearLosses { serial: two.losses.serial }).is_err());
+        assert!(draft.order(1, &Request::ClearLosses { serial: three.losses.serial }).is_ok());
+        assert!(draft.finish(|_| false).losses.is_empty());
     }
 
     #[test]

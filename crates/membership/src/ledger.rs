@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use kelpie_epoch::{Epoch, Member, Settings, View};
+use kelpie_epoch::{Epoch, Losses, Member, Settings, View};
 use kelpie_types::{ClusterId, NodeId, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,6 +45,7 @@ pub struct Delta {
     pub voters: Vec<NodeId>,
     pub mass_failure: bool,
     pub settings: Settings,
+    pub losses: Losses,
     pub receipt: Option<u64>,
 }
 
@@ -131,6 +132,7 @@ impl Ledger {
             voters: delta.voters.clone(),
             mass_failure: delta.mass_failure,
             settings: delta.settings.clone(),
+            losses: delta.losses.clone(),
         });
         next
     }

@@ -104,6 +104,12 @@ pub enum Request {
     AcceptLoss {
         lost: Vec<NodeId>,
     },
+    /// Says that some object was seen to have no good copy.
+    ReportLoss,
+    /// Empties the epoch's losses, unless they have changed since they had this serial.
+    ClearLosses {
+        serial: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

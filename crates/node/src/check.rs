@@ -8,7 +8,8 @@ use futures::{StreamExt, stream};
 use kelpie_epoch::State;
 use kelpie_front::{CheckReport, Error};
 use kelpie_holder::{Garbage, Inspection};
-use kelpie_inode::Census;
+use kelpie_inode::{Census, Meta};
+use kelpie_membership::Request;
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{COPIES, DiskId, NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ const FINDINGS_MAX: usize = 20;
 const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 /// Repair is given up after this many pauses in a row with no progress.
 const REPAIR_STALLS_MAX: u32 = 8;
+const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(20);
 const LEAK_PAGE: usize = 512;
 
 /// Has a node go through some more of its copies. The reply is the leaks, and where to go on from.
@@ -36,6 +38,15 @@ impl Call for FindLeaks {
 
 type Named = BTreeMap<ObjectId, Position>;
 
+pub(crate) struct Inventory {
+    pub meta: Meta,
+    pub named: Named,
+    /// If not, an inode page can't be read, and `named` is just that page.
+    pub is_whole: bool,
+    /// Some changes are only in the log, or in staged objects, and write-back isn't getting them out.
+    pub is_behind: bool,
+}
+
 fn note(report: &mut CheckReport, finding: impl FnOnce() -> String) {
     if report.findings.len() < FINDINGS_MAX {
         report.findings.push(finding());
@@ -50,10 +61,13 @@ impl Node {
         repair: bool,
     ) -> Result<CheckReport, Error> {
         let mut report = CheckReport::default();
-        let (named, is_whole) = match self.named(disk).await? {
-            Ok(named) => (named, true),
-            Err(page) => (Named::from([(page, page.birth)]), false),
-        };
+        let Inventory { named, is_whole, is_behind, .. } = self.inventory(disk).await?;
+        if is_behind {
+            report.unchecked = 1;
+            note(&mut report, || {
+                format!("{name}: its latest changes can't be written back, so weren't checked")
+            });
+        }
         report.objects = named.len() as u64;
         let mut faulty = self.inspect(named, &mut report).await;
         self.drop_unnamed(disk, &mut faulty).await?;
@@ -79,7 +93,14 @@ impl Node {
         }
         report.repaired = (found - faulty.len()) as u64;
         let view = self.peers.view();
+        let is_lost = |(_, inspection): &(_, Inspection)| inspection.good + inspection.silent == 0;
+        if faulty.values().any(is_lost) && !view.losses.found {
+            // So that health shows it. If the voters can't be had, health isn't ok anyway.
+            let _ = self.membership.request(Request::ReportLoss).await;
+        }
         for (object, (_, inspection)) in faulty {
+            report.awaiting_holders +=
+                u64::from(inspection.good > 0 && inspection.good + inspection.silent == COPIES);
             *(if inspection.good == 0 { &mut report.lost } else { &mut report.degraded }) += 1;
             let faults: Vec<_> = inspection
                 .faults
@@ -93,18 +114,27 @@ impl Node {
         Ok(report)
     }
 
-    /// What the disk's inodes name, or else the inode page that can't be read.
-    async fn named(&self, disk: DiskId) -> Result<Result<Named, ObjectId>, Error> {
-        let mut unreadable = None;
+    /// What the disk's inodes name, once write-back has caught up with this moment, or has had its time.
+    pub(crate) async fn inventory(&self, disk: DiskId) -> Result<Inventory, Error> {
+        let (mut unreadable, mut due) = (None, None);
+        let give_up = self.rt().now() + WRITE_BACK_PATIENCE;
         loop {
             let description = self.gateway.describe(disk, true, self.deadline()).await?;
-            let (as_of, meta) = (description.settled, description.stored());
-            match (Census { meta: &meta, as_of, pages: &*self.gateway }).named().await {
-                Ok(named) => return Ok(Ok(named)),
-                // A newer checkpoint may have freed it, but then it isn't named a second time.
-                Err(page) if unreadable.replace(page.0) == Some(page.0) => return Ok(Err(page.0)),
-                Err(_) => {}
+            let (as_of, due) = (description.settled, *due.get_or_insert(description.pending));
+            // The root is the checkpoint's, and the one that was rolled back to may be named nowhere.
+            let is_behind = as_of < due.max(description.meta.rolled_back);
+            if is_behind && self.rt().now() < give_up {
+                continue;
             }
+            let meta = description.stored();
+            let (named, is_whole) = match (Census { meta: &meta, as_of, pages: &*self.gateway }).named().await
+            {
+                Ok(named) => (named, true),
+                // A newer checkpoint may have freed it, but then it isn't named a second time.
+                Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
+                Err(page) => (Named::from([(page.0, page.0.birth)]), false),
+            };
+            return Ok(Inventory { meta, named, is_whole, is_behind });
         }
     }
 
@@ -128,9 +158,13 @@ impl Node {
     }
 
     /// The disk is live, so something that is missing may have been rightly freed since.
-    async fn drop_unnamed<T>(&self, disk: DiskId, faulty: &mut BTreeMap<ObjectId, T>) -> Result<(), Error> {
+    pub(crate) async fn drop_unnamed<T>(
+        &self,
+        disk: DiskId,
+        faulty: &mut BTreeMap<ObjectId, T>,
+    ) -> Result<(), Error> {
         if !faulty.is_empty()
-            && let Ok(named) = self.named(disk).await?
+            && let Inventory { named, is_whole: true, is_behind: false, .. } = self.inventory(disk).await?
         {
             faulty.retain(|object, _| named.contains_key(object));
         }

@@ -43,6 +43,7 @@ impl Node {
             ClusterCommand::Remove { node } => Request::Remove { node: self.removable(&view, &node).await? },
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
+            ClusterCommand::DismissLoss => Request::ClearLosses { serial: view.losses.serial },
             ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost).await,
         })
         .await

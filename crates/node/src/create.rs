@@ -91,12 +91,11 @@ impl Node {
             self.logs.create(disk.into(), state).await.map_err(|_| Error::Unavailable)
         };
         let Err(error) = created.await else {
-            let published = self
+            return self
                 .catalog
                 .publish(disk, &draft.name, ticket, deadline)
                 .await
-                .map_err(|_| Error::Unknown)?;
-            return Ok(published?);
+                .unwrap_or(Err(Error::Unknown));
         };
         let _ = self.catalog.abandon(disk, deadline).await;
         match error {

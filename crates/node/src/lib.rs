@@ -8,9 +8,10 @@ mod cluster;
 mod control;
 mod create;
 mod status;
+mod survey;
 mod upkeep;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub struct Node {
     stopping: Cell<bool>,
     /// Bytes a second that recovery has lately brought in.
     recovery_speed: Cell<u64>,
+    /// If this node is the surveyor, the disks that it last found wanting.
+    harmed_disks: RefCell<Vec<String>>,
 }
 
 /// A node that has loaded its folder and is yet to find its cluster.
@@ -102,10 +105,12 @@ impl Node {
             catalog,
             stopping: Cell::new(false),
             recovery_speed: Cell::new(0),
+            harmed_disks: RefCell::default(),
         });
         peers.serve(&node, Self::report);
         peers.serve(&node, Self::find_leaks);
         peers.serve(&node, Self::salvage);
+        peers.serve(&node, Self::survey);
         Ok((Opening(node), heartbeats))
     }
 

@@ -42,6 +42,7 @@ pub(crate) struct NodeReport {
     pub keeper: KeeperReport,
     shards: Vec<LogId>,
     problems: Vec<String>,
+    harmed_disks: Vec<String>,
     writes_lack_space: bool,
     recovery_speed: u64,
     attached_disks: u64,
@@ -59,6 +60,7 @@ impl Node {
             keeper: self.keeper.report(&request.absent),
             shards: self.catalog.served(),
             problems: self.membership.problems(),
+            harmed_disks: self.harmed_disks.borrow().clone(),
             writes_lack_space: self.gateway.lacks_space(),
             recovery_speed: self.recovery_speed.get(),
             attached_disks: metrics.attached_disks,
@@ -87,9 +89,13 @@ impl Node {
     }
 
     pub(crate) async fn gather_status(&self) -> Status {
-        let view = self.peers.view();
+        self.assess(&self.peers.view(), true).await
+    }
+
+    /// Without `with_losses`, it speaks only of the copies that exist.
+    pub(crate) async fn assess(&self, view: &View, with_losses: bool) -> Status {
         // While agreement is halted, a node that is down may well be back. The operator must see that.
-        let reports = self.reports(&view, |member| member.state != State::Out, &[]).await;
+        let reports = self.reports(view, |member| member.state != State::Out, &[]).await;
         let answered = || {
             view.members.iter().zip(&reports).filter_map(|(member, report)| Some((member, report.as_ref()?)))
         };
@@ -102,7 +108,7 @@ impl Node {
             answered().flat_map(|(_, report)| report.keeper.stranded.clone()).collect();
         if !silent.is_empty() && view.members.len() - answered().count() >= 2 {
             let again = self
-                .reports(&view, |member| member.state == State::Up && !silent.contains(&member.id), &silent)
+                .reports(view, |member| member.state == State::Up && !silent.contains(&member.id), &silent)
                 .await;
             stranded.extend(again.into_iter().flatten().flat_map(|report| report.keeper.stranded));
         }
@@ -125,9 +131,19 @@ impl Node {
                 stranded.len()
             ));
         }
+        let kept: BTreeSet<_> = answered().flat_map(|(_, report)| &report.keeper.shards).collect();
+        if let unkept @ 1.. = SHARDS.saturating_sub(kept.len() as u64) {
+            problems.push(format!(
+                "no node that answers has the log of {unkept} of the catalog's {SHARDS} shards, so their disks \
+                 can't be found"
+            ));
+        }
         let unavailable = !problems.is_empty();
-        problems.extend(absences(&view, &silent));
-        problems.extend(shortcomings(&view, &answered().collect::<Vec<_>>()));
+        if with_losses && view.losses.is_grave() {
+            problems.push(loss(answered().flat_map(|(_, report)| &report.harmed_disks)));
+        }
+        problems.extend(absences(view, &silent));
+        problems.extend(shortcomings(view, &answered().collect::<Vec<_>>()));
 
         let sum = |figure: fn(&NodeReport) -> u64| answered().map(|(_, report)| figure(report)).sum::<u64>();
         let (objects_left, bytes_per_second) = (sum(|r| r.holder.objects_left), sum(|r| r.recovery_speed));
@@ -201,12 +217,26 @@ impl Node {
 
 /// A few names, and how many more there are.
 fn name_some<'a>(members: impl Iterator<Item = &'a Member>) -> Option<String> {
-    let mut names: Vec<_> = members.map(|member| member.name.as_str()).collect();
+    list_some(members.map(|member| &member.name))
+}
+
+fn list_some<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
+    let mut names: Vec<_> = names.map(String::as_str).collect();
     names.sort_unstable();
     match names.len() {
         0 => None,
         1..=6 => Some(names.join(", ")),
         count => Some(format!("{} and {} more", names[..5].join(", "), count - 5)),
+    }
+}
+
+fn loss<'a>(harmed_disks: impl Iterator<Item = &'a String>) -> String {
+    match list_some(harmed_disks) {
+        Some(names) => format!(
+            "data is lost or out of reach in: {names}; `kelpie check` shows where. Overwrite or delete it, \
+             or see `kelpie cluster dismiss-loss`"
+        ),
+        None => "some data may have no copy left; every disk is looked over once recovery has ended".into(),
     }
 }
 

@@ -34,6 +34,7 @@ impl Node {
         self.rt().spawn(self.clone().review_logs());
         self.rt().spawn(self.clone().watch_drive());
         self.rt().spawn(self.clone().do_catalog_chores());
+        self.rt().spawn(self.clone().account_for_losses());
     }
 
     async fn adopt_orphans(self: Rc<Self>) {

@@ -42,6 +42,7 @@ pub enum Kind {
     Report = 60,
     FindLeaks = 61,
     Salvage = 62,
+    Survey = 63,
 }
 
 /// A request, and the type of its reply.

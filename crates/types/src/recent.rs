@@ -22,8 +22,10 @@ pub enum Novelty {
     Fresh,
     /// This very command has been carried out.
     Repeat,
-    /// Another on the same subject has been since the client looked, or too many to tell.
+    /// Another on the same subject has been since the client looked.
     Superseded,
+    /// There have been too many since to tell. It must not be carried out, yet may have been.
+    Forgotten,
 }
 
 impl Recent {
@@ -36,7 +38,9 @@ impl Recent {
         let (subject, newer) = (hash(subject), self.last.iter().rev().take(since));
         if newer.clone().any(|&command| command == (id, subject)) {
             Novelty::Repeat
-        } else if since > self.last.len() || newer.clone().any(|&(_, other)| other == subject) {
+        } else if since > self.last.len() {
+            Novelty::Forgotten
+        } else if newer.clone().any(|&(_, other)| other == subject) {
             Novelty::Superseded
         } else {
             Novelty::Fresh
@@ -70,6 +74,6 @@ mod tests {
         assert_eq!(recent.judge(1, 0, "b"), Novelty::Fresh);
         assert_eq!(recent.judge(3, 1, "a"), Novelty::Fresh);
         (0..REMEMBERED).for_each(|_| recent.record(9, "c"));
-        assert_eq!(recent.judge(1, 0, "a"), Novelty::Superseded);
+        assert_eq!(recent.judge(2, 0, "a"), Novelty::Forgotten);
     }
 }

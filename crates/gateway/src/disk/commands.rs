@@ -54,13 +54,14 @@ impl Disk {
         session.writer.lease().await?;
         let (mut meta, base) = (session.head.borrow().clone(), session.base.borrow().clone());
         meta.root = base.meta.root;
+        let pending = session.tail.borrow().back().map_or(Position::ZERO, |step| step.position);
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.writer.commit(session.last_command.get()).await?;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
         if meta.deleted {
             session.catalog_informed(meta.unlisted).await?;
         }
-        Ok(Reply::Described(Box::new(Description { meta, settled: base.through, attached_to })))
+        Ok(Reply::Described(Box::new(Description { meta, settled: base.through, pending, attached_to })))
     }
 
     async fn act(&self, session: &Session, ticket: u64, seen: u64, action: Action) -> Result<Reply, Deposed> {
@@ -77,6 +78,9 @@ impl Disk {
             self.wait_for_absent_gateway(session).await?;
         }
         session.writer.lease().await?;
+        if session.head.borrow().has_forgotten(ticket, seen, &action) {
+            return Ok(Reply::Forgotten);
+        }
         let mut outcome = is_due();
         let user = self.has_client().then(|| self.gateway.peers.me()).or(user);
         if let Some(node) = user.filter(|_| outcome == Ok(true) && needs_vacancy) {

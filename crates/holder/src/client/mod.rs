@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
-use kelpie_types::{NodeId, ObjectId, Position};
+use kelpie_types::{COPIES, NodeId, ObjectId, Position};
 pub use read::ReadError;
 pub use stage::{Staging, Stagings};
 use tokio::sync::Semaphore;
@@ -22,6 +22,7 @@ use crate::messages::{Doubt, Free, Garbage, Inspect};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(1);
+const INSPECTIONS_PER_MESSAGE: usize = 1024;
 const FREES_PER_MESSAGE: usize = 128;
 
 #[derive(Clone)]
@@ -38,6 +39,8 @@ pub struct Inspection {
     pub good: usize,
     /// The others, and what is wrong with each.
     pub faults: Vec<(NodeId, &'static str)>,
+    /// How many of those didn't answer.
+    pub silent: usize,
     pub bytes_read: u64,
 }
 
@@ -84,6 +87,7 @@ impl Objects {
         let mut inspection = Inspection::default();
         for (&home, reply) in homes.iter().zip(join_all(calls).await) {
             inspection.bytes_read += reply.as_ref().map_or(0, |(_, bytes)| *bytes);
+            inspection.silent += usize::from(reply.is_err());
             match reply.map(|(mut copies, _)| copies.pop().flatten()) {
                 Err(_) => inspection.faults.push((home, "doesn't answer")),
                 Ok(None) => inspection.faults.push((home, "has no copy")),
@@ -95,6 +99,38 @@ impl Objects {
             }
         }
         inspection
+    }
+
+    /// Those of the objects that no home is seen to have an undamaged copy of, at the version given.
+    /// No drive is read.
+    pub async fn missing(&self, mut objects: BTreeMap<ObjectId, Position>) -> BTreeMap<ObjectId, Position> {
+        let view = self.peers.view();
+        for rank in 0..COPIES {
+            let mut by_home: BTreeMap<NodeId, Vec<ObjectId>> = BTreeMap::new();
+            for (count, &object) in objects.keys().enumerate() {
+                if let Some(&home) = view.homes(object.partition()).get(rank) {
+                    by_home.entry(home).or_default().push(object);
+                }
+                if count % INSPECTIONS_PER_MESSAGE == 0 {
+                    kelpie_env::yield_now().await;
+                }
+            }
+            let messages = by_home.iter().flat_map(|(&home, objects)| {
+                objects.chunks(INSPECTIONS_PER_MESSAGE).map(move |objects| (home, objects.to_vec()))
+            });
+            let calls = stream::iter(messages).map(|(home, objects)| {
+                self.peers.call_while_alive(home, Inspect { objects, verify: false }, PATIENCE, SILENCE)
+            });
+            let mut replies = calls.buffer_unordered(16);
+            while let Some(reply) = replies.next().await {
+                for copy in reply.unwrap_or_default().0.into_iter().flatten().filter(|copy| !copy.damaged) {
+                    if objects.get(&copy.object).is_some_and(|&version| copy.coverage.version() >= version) {
+                        objects.remove(&copy.object);
+                    }
+                }
+            }
+        }
+        objects
     }
 
     /// Has the object's holders, and the nodes next in line, make sure that its homes have all they have.

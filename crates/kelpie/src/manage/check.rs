@@ -1,5 +1,7 @@
 //! `kelpie check`: every disk in turn, and then every node for leaks.
 
+use std::collections::BTreeSet;
+
 use futures::StreamExt;
 use kelpie_api::Client;
 use kelpie_front::{CheckReport, Refusal};
@@ -16,8 +18,6 @@ const FINDINGS_MAX: usize = 200;
 struct Summary {
     ok: bool,
     disks: u64,
-    /// Disks that could not be checked. Nothing is known of them, so they fail the check.
-    unchecked: u64,
     #[serde(flatten)]
     total: CheckReport,
 }
@@ -27,6 +27,8 @@ impl Summary {
         self.total.objects += report.objects;
         self.total.bytes_read += report.bytes_read;
         self.total.degraded += report.degraded;
+        self.total.awaiting_holders += report.awaiting_holders;
+        self.total.unchecked += report.unchecked;
         self.total.lost += report.lost;
         self.total.leaked += report.leaked;
         self.total.repaired += report.repaired;
@@ -40,7 +42,7 @@ impl Summary {
     }
 
     fn describe(&self) -> String {
-        let CheckReport { objects, bytes_read, degraded, lost, leaked, repaired, findings } = &self.total;
+        let CheckReport { objects, bytes_read, degraded, lost, leaked, repaired, findings, .. } = &self.total;
         let (disks, objects) = (count(self.disks, "disk"), count(*objects, "object"));
         let mut lines = findings.clone();
         lines.push(format!("Checked {objects} of {disks}, reading {}.", Size(*bytes_read)));
@@ -50,25 +52,36 @@ impl Summary {
 }
 
 pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
-    let disks = client.disks().await?;
-    let bar = count_bar("Checking", disks.len() as u64);
-    let mut summary = Summary::default();
-    let mut reports = futures::stream::iter(&disks)
-        .map(|disk| async { (&disk.name, client.check_disk(&disk.name, repair).await) })
-        .buffer_unordered(DISKS_AT_ONCE);
-    while let Some((name, report)) = reports.next().await {
-        match report {
-            Ok(report) => {
-                summary.disks += 1;
-                summary.add(report);
+    let (bar, mut summary, mut seen) = (count_bar("Checking", 0), Summary::default(), BTreeSet::new());
+    // What a disk had when the check began may live on in a clone made since, though the disk, or
+    // its name, is gone by its turn. So the list is read again until none has gone.
+    let mut disks = client.disks().await?;
+    while !disks.is_empty() {
+        seen.extend(disks.iter().map(|disk| disk.id));
+        bar.inc_length(disks.len() as u64);
+        let mut reports = futures::stream::iter(&disks)
+            .map(|disk| async { (&disk.name, client.check_disk(&disk.name, repair).await) })
+            .buffer_unordered(DISKS_AT_ONCE);
+        while let Some((name, report)) = reports.next().await {
+            match report {
+                Ok(report) => {
+                    summary.disks += 1;
+                    summary.add(report);
+                }
+                Err(deleted) if deleted.refusal() == Some(&Refusal::NoSuchDisk) => {}
+                Err(error) => {
+                    summary.total.unchecked += 1;
+                    summary.find(format!("Disk {name} could not be checked: {error}."));
+                }
             }
-            Err(deleted) if deleted.refusal() == Some(&Refusal::NoSuchDisk) => {}
-            Err(error) => {
-                summary.unchecked += 1;
-                summary.find(format!("Disk {name} could not be checked: {error}."));
-            }
+            bar.inc(1);
         }
-        bar.inc(1);
+        drop(reports);
+        let mut listed = client.disks().await?;
+        let ids: BTreeSet<_> = listed.iter().map(|disk| disk.id).collect();
+        let some_went = disks.iter().any(|disk| !ids.contains(&disk.id));
+        listed.retain(|disk| some_went && !seen.contains(&disk.id));
+        disks = listed;
     }
     bar.set_message("looking for leaks");
     // Leaks don't fail the check, so neither does being unable to look for them.
@@ -78,9 +91,12 @@ pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
     }
     drop(bar);
 
-    let verdict = match (summary.total.lost, summary.total.degraded, summary.unchecked) {
+    let verdict = match (summary.total.lost, summary.total.degraded, summary.total.unchecked) {
         (0, 0, 0) => Ok(()),
         (1.., ..) => Err("some data has no good copy; bring back any missing node and check again"),
+        (_, degraded @ 1.., _) if degraded == summary.total.awaiting_holders => {
+            Err("some holders don't answer; bring them back, or wait for recovery, and check again")
+        }
         (_, 1.., _) if !repair => Err("some data has too few good copies; `kelpie check --repair` mends it"),
         (_, 1.., _) => Err("some data still has too few good copies; see `kelpie status`"),
         _ => Err("some disks could not be checked; see `kelpie status`"),

@@ -1,7 +1,7 @@
 //! `kelpie member` and `kelpie cluster`.
 
 use kelpie_api::Client;
-use kelpie_front::{ClusterCommand, NodeState, Refusal};
+use kelpie_front::{ClusterCommand, Health, NodeState, Refusal};
 use serde_json::json;
 
 use super::{POLL, status};
@@ -115,19 +115,28 @@ pub enum LastResort {
         #[arg(long)]
         yes: bool,
     },
+    /// Let health be ok again although data is lost; `kelpie check` still shows the loss
+    DismissLoss,
 }
 
 impl LastResort {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let Self::AcceptLoss { yes } = self;
+        let Self::AcceptLoss { yes } = self else {
+            client.administer(ClusterCommand::DismissLoss).await?;
+            return output.done("Health no longer counts lost data, until a check finds it again.");
+        };
         let status = client.status().await?;
         // With a majority of the voters gone, no epoch can mark the dead as down.
         let missing = status.nodes.iter().filter(|node| node.state != NodeState::Up || !node.reporting);
         let lost: Vec<_> = missing.map(|node| node.name.clone()).collect();
-        if lost.is_empty() {
+        // Nodes that came back with empty folders are up, yet what they had is gone.
+        if lost.is_empty() && status.health == Health::Ok {
             return Err(Error::failed("no node is known to be missing, so there is no loss to accept"));
         }
-        let mut stakes = vec![format!("These nodes would be given up for good: {}.", lost.join(", "))];
+        let mut stakes = vec![match lost.is_empty() {
+            true => "No node is missing. Whatever none of them has would be given up for good.".into(),
+            false => format!("These nodes would be given up for good: {}.", lost.join(", ")),
+        }];
         if status.stranded.is_empty() {
             stakes.push("No log is known to have lost a majority of its keepers.".into());
         } else {

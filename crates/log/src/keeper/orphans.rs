@@ -25,6 +25,8 @@ pub struct KeeperReport {
     pub unsettled: u64,
     /// Some of the logs that lack a majority of their keepers.
     pub stranded: Vec<LogId>,
+    /// The catalog's logs that are kept here.
+    pub shards: Vec<LogId>,
 }
 
 #[derive(PartialEq)]
@@ -143,6 +145,9 @@ impl Keeper {
             report.unsettled += u64::from(need == Need::Move || (need == Need::Writer && !has_writer));
         });
         report.logs = self.logs.borrow().values().filter(|kept| kept.duty.tenure.is_some()).count() as u64;
+        let logs = self.logs.borrow();
+        let shards = logs.values().take_while(|kept| kept.log.disk().is_none());
+        report.shards = shards.filter(|kept| kept.duty.tenure.is_some()).map(|kept| kept.log).collect();
         report.stranded = self.stranded(absent);
         report.stranded.truncate(1000);
         report

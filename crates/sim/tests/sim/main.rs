@@ -3,6 +3,7 @@
 mod drives;
 mod failover;
 mod lineage;
+mod losses;
 mod recovery;
 mod regressions;
 mod resting;

@@ -44,6 +44,26 @@ fn a_late_copy_of_a_refused_delete_does_nothing() {
 }
 
 #[test]
+fn a_command_repeated_after_it_has_been_forgotten_is_neither_refused_nor_done_again() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let server = cluster.server(1);
+        let ticket = server.call(async |node| node.ticket("disk").await).await.unwrap().unwrap();
+        let take = async move |node: Rc<Node>| {
+            node.execute("disk", DiskCommand::CreateSnapshot { snapshot: "s".into() }, ticket).await
+        };
+        assert_eq!(server.call(take).await, Some(Ok(())));
+        for _ in 0..300 {
+            execute(&cluster, "disk", DiskCommand::SetLimits { limits: Default::default() }).await;
+        }
+        assert_eq!(server.call(take).await, Some(Err(Error::Unknown)));
+        execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "s".into() }).await;
+        assert_eq!(server.call(take).await, Some(Err(Error::Unknown)));
+        assert_eq!(server.call(async |node| node.snapshots("disk").await).await, Some(Ok(Vec::new())));
+    });
+}
+
+#[test]
 fn write_back_that_lands_after_its_object_was_freed_is_cleared_away() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
@@ -168,7 +188,7 @@ fn repeats_of_a_create_leave_no_logs_behind_for_long() {
 }
 
 #[test]
-fn health_is_not_ok_when_every_keeper_has_lost_the_catalog() {
+fn health_is_unavailable_when_every_keeper_has_lost_the_catalog() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         for index in 0..5 {
             let machine = cluster.machine(index);
@@ -182,8 +202,8 @@ fn health_is_not_ok_when_every_keeper_has_lost_the_catalog() {
         }
         (0..5).for_each(|index| cluster.start(index));
         cluster.sleep(secs(60)).await;
-        let problems = cluster.server(0).status().await.unwrap().problems;
-        assert!(matches!(&problems[..], [only] if only.contains("no owner")), "{problems:?}");
+        let status = cluster.server(0).status().await.unwrap();
+        assert_eq!(status.health, kelpie_front::Health::Unavailable, "{:?}", status.problems);
     });
 }
 

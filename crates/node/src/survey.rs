@@ -1,0 +1,137 @@
+//! Finding out whether losses have left anything without a copy, which recovery can't notice.
+//!
+//! The epoch lists what has been given up since all was well. One node, the surveyor, empties that
+//! list once all is well again. If it may have cost every copy of something, the surveyor first has
+//! each disk's inodes compared with the copies, and until then health isn't ok.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::{State, View};
+use kelpie_front::{Error, Health, Refusal};
+use kelpie_inode::Action;
+use kelpie_membership::Request;
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::check::Inventory;
+
+const INTERVAL: Duration = Duration::from_secs(2);
+/// Disks that were found harmed are looked at again this often, for the operator may have seen to them.
+const HARMED_INTERVAL: Duration = Duration::from_secs(10);
+const DISKS_PER_NODE: usize = 2;
+const DISKS_AT_ONCE_MAX: usize = 256;
+const PATIENCE: Duration = Duration::from_secs(600);
+const SILENCE: Duration = Duration::from_secs(2);
+const NAMES_MAX: usize = 1000;
+
+/// Has a node look over one disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey(DiskId);
+
+impl Call for Survey {
+    const KIND: Kind = Kind::Survey;
+    type Reply = Verdict;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// Everything in it has a copy.
+    Sound,
+    Harmed,
+    /// What it had may live on in a clone that is newer than the list of disks.
+    Deleted,
+}
+
+/// What the surveyor has found since the epoch's losses last changed.
+#[derive(Default)]
+struct Findings {
+    serial: u64,
+    sound: BTreeSet<u64>,
+    /// One list of the disks has been gone through, and none of them was harmed or deleted.
+    all_sound: bool,
+}
+
+impl Node {
+    pub(crate) async fn account_for_losses(self: Rc<Self>) {
+        let (mut views, mut findings) = (self.peers.views(), Findings::default());
+        loop {
+            let view = views.borrow_and_update().clone();
+            let surveyor = view.voters.iter().find(|&&voter| view.is_up(voter));
+            let is_due = surveyor == Some(&self.peers.me()) && !view.losses.is_empty();
+            if !is_due || findings.serial != view.losses.serial {
+                findings = Findings { serial: view.losses.serial, ..Findings::default() };
+                self.harmed_disks.take();
+            }
+            if is_due && view.members.iter().all(|member| member.state != State::Down) {
+                self.try_to_clear(&view, &mut findings).await;
+                let is_harmed = !self.harmed_disks.borrow().is_empty();
+                self.rt().sleep(if is_harmed { HARMED_INTERVAL } else { INTERVAL }).await;
+            } else if views.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
+        let status = self.assess(view, false).await;
+        if view.losses.is_grave() && !findings.all_sound {
+            // Lost data can itself keep health from being ok, so this waits only for the copying.
+            if status.health == Health::Unavailable || status.recovery.objects_left > 0 {
+                return;
+            }
+            self.survey_all(view, findings).await;
+        }
+        // Having a copy isn't enough, or the next loss would count as the first and take that copy.
+        if status.health == Health::Ok && (findings.all_sound || !view.losses.is_grave()) {
+            let _ = self.membership.request(Request::ClearLosses { serial: findings.serial }).await;
+        }
+    }
+
+    /// Deals out to all nodes the disks that aren't yet known to be sound.
+    async fn survey_all(&self, view: &View, findings: &mut Findings) {
+        let Ok(mut disks) = self.catalog.list(self.deadline()).await else { return };
+        disks.retain(|disk| !findings.sound.contains(&disk.id));
+        let nodes: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
+        let calls = disks.into_iter().zip(nodes.iter().cycle()).map(async |(disk, node)| {
+            let survey = Survey(DiskId(disk.id));
+            (disk, self.peers.call_while_alive(node.id, survey, PATIENCE, SILENCE).await)
+        });
+        let at_once = (nodes.len() * DISKS_PER_NODE).min(DISKS_AT_ONCE_MAX);
+        let mut replies = stream::iter(calls).buffer_unordered(at_once);
+        let (mut harmed, mut all_sound) = (Vec::new(), true);
+        while let Some((disk, verdict)) = replies.next().await {
+            all_sound &= matches!(verdict, Ok(Verdict::Sound));
+            match verdict {
+                Ok(Verdict::Sound) => drop(findings.sound.insert(disk.id)),
+                Ok(Verdict::Harmed) => harmed.push(disk.name),
+                Ok(Verdict::Deleted) | Err(_) => {}
+            }
+        }
+        harmed.truncate(NAMES_MAX);
+        findings.all_sound = all_sound;
+        self.harmed_disks.replace(harmed);
+    }
+
+    pub(crate) async fn survey(self: Rc<Self>, _: NodeId, Survey(disk): Survey) -> Verdict {
+        match self.is_sound(disk).await {
+            Ok(true) => Verdict::Sound,
+            Err(Error::Refused(Refusal::NoSuchDisk)) => Verdict::Deleted,
+            Ok(false) | Err(_) => Verdict::Harmed,
+        }
+    }
+
+    async fn is_sound(&self, disk: DiskId) -> Result<bool, Error> {
+        let Inventory { meta, named, is_whole, is_behind } = self.inventory(disk).await?;
+        let mut missing = self.gateway.objects().missing(named).await;
+        self.drop_unnamed(disk, &mut missing).await?;
+        if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
+            self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
+        }
+        Ok(is_whole && !is_behind && missing.is_empty())
+    }
+}

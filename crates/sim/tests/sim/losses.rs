@@ -1,0 +1,152 @@
+//! More losses than promised: health and `check` must say so, and there must be a way back to ok.
+
+use kelpie_front::{CacheMode, CheckReport, ClusterCommand, Control, DiskCommand, Health};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const SLOTS: u64 = 40;
+/// Of five nodes, the three that hold this slot also hold a part of the inode. Those of the next don't.
+const BESIDE_INODE: u64 = 0;
+const APART_FROM_INODE: u64 = 1;
+
+async fn check(cluster: &Cluster) -> CheckReport {
+    let report = cluster.any_server().await.call(async |node| node.check_disk("disk", false).await).await;
+    report.unwrap().unwrap()
+}
+
+async fn holders(cluster: &Cluster, slot: u64) -> Vec<usize> {
+    let found =
+        cluster.any_server().await.call(async move |node| node.locate("disk", slot * SLOT).await).await;
+    let mut holders: Vec<_> =
+        found.unwrap().unwrap().holders.iter().map(|name| cluster.index_of(name)).collect();
+    holders.sort();
+    holders
+}
+
+/// Fills a disk, and gives the holders of one slot and all the slots that have just those.
+async fn fill(cluster: &Cluster, slot: u64) -> (Vec<usize>, Vec<u64>) {
+    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+    cluster.sleep(2 * QUIET).await;
+    let (doomed, mut slots) = (holders(cluster, slot).await, Vec::new());
+    for slot in 0..SLOTS {
+        slots.extend((holders(cluster, slot).await == doomed).then_some(slot));
+    }
+    (doomed, slots)
+}
+
+/// Destroys three of five hosts, adds one, and accepts the loss.
+async fn lose(cluster: &Cluster, doomed: &[usize]) {
+    doomed.iter().for_each(|&index| cluster.destroy(index));
+    cluster.sleep(secs(10)).await;
+    cluster.start(cluster.add(5));
+    let lost = doomed.iter().map(|&index| cluster.member(index).name.clone()).collect();
+    administer(cluster, ClusterCommand::AcceptLoss { lost }).await;
+}
+
+/// Watches for two minutes that health is never ok, and that it ends up naming the disk.
+async fn expect_named_as_harmed(cluster: &Cluster) {
+    let mut problems = Vec::new();
+    for _ in 0..240 {
+        let status = cluster.any_server().await.status().await.unwrap();
+        assert_ne!(status.health, Health::Ok);
+        problems = status.problems;
+        cluster.sleep(secs(1) / 2).await;
+    }
+    assert!(problems[0].contains("lost or out of reach in: disk;"), "{problems:?}");
+}
+
+#[test]
+fn lost_data_counts_against_health_until_it_is_overwritten() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (doomed, slots) = fill(&cluster, APART_FROM_INODE).await;
+        lose(&cluster, &doomed).await;
+        expect_named_as_harmed(&cluster).await;
+        assert_eq!(check(&cluster).await.lost, slots.len() as u64);
+
+        let guest = open(&cluster, "disk").await;
+        assert!(guest.read(slots[0] * SLOT, BLOCK).await.is_err());
+        for slot in slots {
+            guest.write(slot * SLOT, block(1)).await.unwrap();
+        }
+        drop(guest);
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+    });
+}
+
+#[test]
+fn a_loss_can_be_dismissed_until_a_check_finds_it_and_ends_with_its_disk() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (doomed, _) = fill(&cluster, BESIDE_INODE).await;
+        lose(&cluster, &doomed).await;
+        expect_named_as_harmed(&cluster).await;
+        administer(&cluster, ClusterCommand::DismissLoss).await;
+        cluster.until_healthy(RECOVERY).await;
+        let report = check(&cluster).await;
+        assert_eq!((report.objects, report.lost), (1, 1), "{report:?}");
+        cluster.sleep(secs(1)).await;
+        expect_named_as_harmed(&cluster).await;
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+#[test]
+fn three_drives_replaced_faster_than_recovery_are_noticed_without_an_operator() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (doomed, _) = fill(&cluster, 0).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        for index in doomed {
+            cluster.destroy(index);
+            cluster.start(index);
+            cluster.sleep(secs(30)).await;
+        }
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        expect_named_as_harmed(&cluster).await;
+    });
+}
+
+#[test]
+fn losses_with_recovery_between_them_never_raise_the_alarm() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        fill(&cluster, 0).await;
+        for index in 1..6 {
+            cluster.destroy(index);
+            cluster.start(index);
+            for _ in 0..300 {
+                let problems = cluster.server(0).status().await.unwrap().problems;
+                assert!(problems.iter().all(|problem| !problem.contains("no copy left")), "{problems:?}");
+                cluster.sleep(secs(1) / 10).await;
+            }
+            cluster.until_healthy(secs(1)).await;
+        }
+    });
+}
+
+#[test]
+fn a_check_waits_for_slow_write_back_and_does_not_pass_without_it() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let set_bandwidth =
+            |rate| (0..5).for_each(|index| cluster.machine(index).drive().set_bandwidth(rate));
+        for slot in 0..SLOTS {
+            guest.write(slot * SLOT, block(1).repeat(4)).await.unwrap();
+        }
+        set_bandwidth(200 << 10);
+        let report = check(&cluster).await;
+        assert!(report.objects > SLOTS && report.unchecked == 0, "{report:?}");
+
+        set_bandwidth(1 << 30);
+        for drive in (0..5).map(|index| cluster.machine(index).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        for number in 0.. {
+            if guest.write(number * 8 * BLOCK as u64, block(2).repeat(8)).await.is_err() {
+                break;
+            }
+        }
+        assert_eq!(check(&cluster).await.unchecked, 1);
+    });
+}
