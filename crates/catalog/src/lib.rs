@@ -8,7 +8,7 @@ mod owner;
 mod shard;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -117,6 +117,18 @@ impl Catalog {
         let mut disks: Vec<_> = futures::future::try_join_all(shards).await?.into_iter().flatten().collect();
         disks.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(disks)
+    }
+
+    /// Such names of these disks as some keeper's checkpoint gives in time. It needs no majority.
+    pub async fn recall_names(&self, disks: &[DiskId], deadline: Instant) -> BTreeMap<DiskId, String> {
+        let shards: BTreeSet<_> = disks.iter().map(|&disk| shard_of_disk(disk)).collect();
+        let names = shards.into_iter().map(async |log| {
+            let mark = self.peers.rt().deadline(deadline, self.logs.read_mark(log)).await.ok()?.ok()?;
+            let shard: Shard = codec::decode(&mark.state).ok()?;
+            let named = disks.iter().filter_map(|&disk| Some((disk, shard.name_of(disk)?.to_owned())));
+            Some(named.collect::<Vec<_>>())
+        });
+        futures::future::join_all(names).await.into_iter().flatten().flatten().collect()
     }
 
     pub async fn fate(&self, disk: DiskId, deadline: Instant) -> Result<Fate, Unanswered> {

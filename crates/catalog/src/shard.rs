@@ -221,6 +221,10 @@ impl Shard {
         self.in_doubt.extend(reserved.map(|(disk, _)| disk..DiskId(disk.0 + 1)));
     }
 
+    pub fn name_of(&self, disk: DiskId) -> Option<&str> {
+        self.entries.get(&disk).map(|entry| entry.summary.name.as_str())
+    }
+
     pub fn chores(&self) -> impl Iterator<Item = Chore> {
         self.entries.iter().filter_map(|(&disk, entry)| match (entry.phase, &entry.summary.parent) {
             (Phase::Creating, _) => Some(Chore::Creating(disk)),

@@ -81,7 +81,7 @@ pub struct Status {
     pub recovery: Recovery,
     /// What is wrong and what is at risk, in plain sentences. Empty exactly when health is ok.
     pub problems: Vec<String>,
-    /// Logs that have lost a majority of their keepers: disks by id, and catalog shards.
+    /// Logs that have lost a majority of their keepers: disks, and catalog shards.
     pub stranded: Vec<String>,
     /// Guest traffic, summed over all gateways.
     pub traffic: Traffic,
@@ -112,6 +112,7 @@ pub struct NodeStatus {
 pub struct Recovery {
     pub objects_left: u64,
     pub bytes_copied: u64,
+    /// Zero until it has been measured, which takes a few seconds.
     pub bytes_per_second: u64,
     pub seconds_left: Option<u64>,
     pub rate_limit: Option<u64>,

@@ -83,6 +83,7 @@ impl Holder {
         peers.serve(&holder, Self::free);
         peers.serve(&holder, Self::take_doubts);
         peers.serve(&holder, Self::inspect);
+        peers.serve(&holder, Self::outrun);
         peers.serve(&holder, Self::compare);
         peers.serve(&holder, Self::consider_offer);
         peers.serve(&holder, Self::fetch);

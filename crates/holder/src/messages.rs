@@ -88,6 +88,14 @@ pub(crate) struct Inspect {
 }
 call!(Inspect -> (Vec<Option<CopyInfo>>, u64), Lane::Repair);
 
+/// Asks whether later changes have replaced any of these blocks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outrun {
+    pub object: ObjectId,
+    pub pins: Vec<Pin>,
+}
+call!(Outrun -> bool, Lane::Repair);
+
 /// Digests of partitions. The reply says which are the same.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare(pub Vec<(Partition, u64)>);

@@ -8,7 +8,7 @@ use kelpie_store::{CopyInfo, ReadError, Space, WriteError};
 use kelpie_types::{BlockData, NodeId, ObjectId, Position, Slot};
 
 use crate::Holder;
-use crate::messages::{Doubt, Free, Garbage, Inspect, Merge, NotStored, Read, Stage};
+use crate::messages::{Doubt, Free, Garbage, Inspect, Merge, NotStored, Outrun, Read, Stage};
 
 /// For this long after a guest's request, background work holds back.
 const GUEST_MEMORY: Duration = Duration::from_secs(20);
@@ -81,6 +81,10 @@ impl Holder {
 
     pub(crate) async fn take_doubts(self: Rc<Self>, _: NodeId, Doubt(partitions): Doubt) {
         partitions.into_iter().for_each(|partition| self.doubt(partition));
+    }
+
+    pub(crate) async fn outrun(self: Rc<Self>, _: NodeId, outrun: Outrun) -> bool {
+        self.store.has_outrun(outrun.object, &outrun.pins).await
     }
 
     pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> (Vec<Option<CopyInfo>>, u64) {

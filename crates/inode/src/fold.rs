@@ -106,7 +106,10 @@ impl<P: Pages> Folder<'_, P> {
         let action = step.op.action();
         let ends_live_inode = matches!(action, Some(Action::Rollback { .. } | Action::Delete { .. }));
         if ends_live_inode
-            || matches!(action, Some(Action::Snapshot { .. } | Action::Flattened | Action::Freeze))
+            || matches!(
+                action,
+                Some(Action::Snapshot { .. } | Action::Flattened | Action::Freeze | Action::Salvaged)
+            )
         {
             self.seal().await;
         }

@@ -26,6 +26,8 @@ pub struct Meta {
     pub rolled_back: Position,
     /// Nor do objects born before this, because some are lost: a write to one could never be read.
     pub frozen: Position,
+    /// When its log was last salvaged, if ever.
+    pub salvaged: Option<Position>,
     /// Oldest first, hidden ones included.
     pub snapshots: Vec<Snapshot>,
     pub attached: Option<Attached>,
@@ -74,6 +76,7 @@ impl Meta {
             inherits: false,
             rolled_back: Position::ZERO,
             frozen: Position::ZERO,
+            salvaged: None,
             snapshots: Vec::new(),
             attached: None,
             recent: Recent::default(),
@@ -237,6 +240,7 @@ impl Meta {
                 self.root.take_if(|root| root.disk != self.disk);
             }
             Action::Freeze => self.frozen = position,
+            Action::Salvaged => (self.frozen, self.salvaged) = (position, Some(position)),
             Action::Refused => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }

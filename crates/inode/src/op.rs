@@ -75,6 +75,8 @@ pub enum Action {
     Refused,
     /// Later writes go to new objects.
     Freeze,
+    /// The log was salvaged, so objects may have blocks from records that are lost. It also freezes.
+    Salvaged,
 }
 
 /// One record, decoded.
@@ -129,7 +131,7 @@ impl Action {
             Self::Resize { .. } => Some("size".into()),
             Self::Delete { .. } => Some("delete".into()),
             Self::Refused => Some("refusal".into()),
-            Self::Flattened | Self::Listed(_) | Self::Freeze => None,
+            Self::Flattened | Self::Listed(_) | Self::Freeze | Self::Salvaged => None,
         }
     }
 }

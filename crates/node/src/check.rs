@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_epoch::State;
 use kelpie_front::{CheckReport, Error};
 use kelpie_holder::{Garbage, Inspection};
-use kelpie_inode::{Census, Meta};
+use kelpie_inode::{Census, Meta, Suspect};
 use kelpie_membership::Request;
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{COPIES, DiskId, NodeId, ObjectId, Position};
@@ -40,6 +40,7 @@ type Named = BTreeMap<ObjectId, Position>;
 
 pub(crate) struct Inventory {
     pub meta: Meta,
+    as_of: Position,
     pub named: Named,
     /// If not, an inode page can't be read, and `named` is just that page.
     pub is_whole: bool,
@@ -61,7 +62,7 @@ impl Node {
         repair: bool,
     ) -> Result<CheckReport, Error> {
         let mut report = CheckReport::default();
-        let Inventory { named, is_whole, is_behind, .. } = self.inventory(disk).await?;
+        let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk).await?;
         if is_behind {
             report.unchecked = 1;
             note(&mut report, || {
@@ -92,9 +93,17 @@ impl Node {
             return Err(Error::Unavailable);
         }
         report.repaired = (found - faulty.len()) as u64;
+        let outrun = if meta.salvaged.is_some() { self.outrun(disk).await? } else { Vec::new() };
+        for object in &outrun {
+            faulty.remove(object);
+            report.lost += 1;
+            note(&mut report, || {
+                format!("{name}: object {object} has blocks that went with the end of its log")
+            });
+        }
         let view = self.peers.view();
         let is_lost = |(_, inspection): &(_, Inspection)| inspection.good + inspection.silent == 0;
-        if faulty.values().any(is_lost) && !view.losses.found {
+        if (faulty.values().any(is_lost) || !outrun.is_empty()) && !view.losses.found {
             // So that health shows it. If the voters can't be had, health isn't ok anyway.
             let _ = self.membership.request(Request::ReportLoss).await;
         }
@@ -134,7 +143,34 @@ impl Node {
                 Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
                 Err(page) => (Named::from([(page.0, page.0.birth)]), false),
             };
-            return Ok(Inventory { meta, named, is_whole, is_behind });
+            return Ok(Inventory { meta, as_of, named, is_whole, is_behind });
+        }
+    }
+
+    /// The objects of a salvaged disk in which records that were lost have replaced blocks that it names.
+    pub(crate) async fn outrun(&self, disk: DiskId) -> Result<Vec<ObjectId>, Error> {
+        let mut found = None;
+        // The disk is live, so they count only if its inodes still name the same blocks afterwards.
+        loop {
+            let Inventory { meta, as_of, named, is_whole, .. } = self.inventory(disk).await?;
+            let Some(salvaged) = meta.salvaged.filter(|_| is_whole) else { return Ok(Vec::new()) };
+            let is_suspect = |object: &ObjectId| {
+                object.birth <= salvaged
+                    && !object.slot.is_inode()
+                    && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(object))
+            };
+            let suspects: Vec<_> = named.into_keys().filter(is_suspect).map(Suspect::whole).collect();
+            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let Ok(pins) = census.pins(&suspects).await else { continue };
+            if found.as_ref() == Some(&pins) {
+                return Ok(pins.into_keys().collect());
+            }
+            let looks = stream::iter(pins).map(async |(object, pins)| {
+                let is_outrun = self.gateway.objects().is_outrun(object, &pins).await;
+                Ok::<_, Error>(is_outrun.ok_or(Error::Unavailable)?.then_some((object, pins)))
+            });
+            let outrun: Vec<_> = looks.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
+            found = Some(outrun.into_iter().flatten().collect());
         }
     }
 

@@ -7,6 +7,7 @@ mod check;
 mod cluster;
 mod control;
 mod create;
+mod speed;
 mod status;
 mod survey;
 mod upkeep;
@@ -60,8 +61,8 @@ pub struct Node {
     catalog: Rc<Catalog>,
     gateway: Rc<Gateway>,
     stopping: Cell<bool>,
-    /// Bytes a second that recovery has lately brought in.
-    recovery_speed: Cell<u64>,
+    /// Of what recovery brings in.
+    recovery_speed: RefCell<speed::Speed>,
     /// If this node is the surveyor, the disks that it last found wanting.
     harmed_disks: RefCell<Vec<String>>,
 }
@@ -104,7 +105,7 @@ impl Node {
             logs,
             catalog,
             stopping: Cell::new(false),
-            recovery_speed: Cell::new(0),
+            recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),
         });
         peers.serve(&node, Self::report);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_catalog::SHARDS;
+use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::*;
 use kelpie_holder::HolderReport;
@@ -19,6 +20,7 @@ use crate::Node;
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// What is left of the two seconds for asking again which logs the silent nodes have stranded.
 const SECOND_PATIENCE: Duration = Duration::from_millis(400);
+const ALL_PATIENCE: Duration = Duration::from_millis(1950);
 const BUSIEST: usize = 10;
 /// A drive with less than this free is as good as full.
 const NEARLY_FULL: u64 = 1 << 20;
@@ -44,7 +46,7 @@ pub(crate) struct NodeReport {
     problems: Vec<String>,
     harmed_disks: Vec<String>,
     writes_lack_space: bool,
-    recovery_speed: u64,
+    recovery_speed: Option<u64>,
     attached_disks: u64,
     traffic: Traffic,
     busiest: Vec<DiskLoad>,
@@ -62,7 +64,7 @@ impl Node {
             problems: self.membership.problems(),
             harmed_disks: self.harmed_disks.borrow().clone(),
             writes_lack_space: self.gateway.lacks_space(),
-            recovery_speed: self.recovery_speed.get(),
+            recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
             attached_disks: metrics.attached_disks,
             traffic: metrics.traffic,
             busiest: self.gateway.busiest(BUSIEST),
@@ -94,6 +96,7 @@ impl Node {
 
     /// Without `with_losses`, it speaks only of the copies that exist.
     pub(crate) async fn assess(&self, view: &View, with_losses: bool) -> Status {
+        let began = self.rt().now();
         // While agreement is halted, a node that is down may well be back. The operator must see that.
         let reports = self.reports(view, |member| member.state != State::Out, &[]).await;
         let answered = || {
@@ -146,7 +149,11 @@ impl Node {
         problems.extend(shortcomings(view, &answered().collect::<Vec<_>>()));
 
         let sum = |figure: fn(&NodeReport) -> u64| answered().map(|(_, report)| figure(report)).sum::<u64>();
-        let (objects_left, bytes_per_second) = (sum(|r| r.holder.objects_left), sum(|r| r.recovery_speed));
+        let objects_left = sum(|r| r.holder.objects_left);
+        // While many of the nodes that copy have only just begun, the others' sum says nothing.
+        let is_measured = sum(|r| r.recovery_speed.is_none().into())
+            <= sum(|r| r.recovery_speed.is_some_and(|speed| speed > 0).into()) / 4;
+        let bytes_per_second = if is_measured { sum(|r| r.recovery_speed.unwrap_or(0)) } else { 0 };
         let bytes_left =
             objects_left.saturating_mul(sum(|r| r.holder.used_bytes) / sum(|r| r.holder.objects).max(1));
         let mut busiest_disks: Vec<_> = answered().flat_map(|(_, report)| report.busiest.clone()).collect();
@@ -178,16 +185,22 @@ impl Node {
                 scrub_rate_limit: view.settings.scrub_rate,
             },
             problems,
-            stranded: (stranded.into_iter())
-                .map(|log| {
-                    log.disk()
-                        .map_or_else(|| format!("catalog shard {}", log.0), |disk| format!("disk {}", disk.0))
-                })
-                .collect(),
+            stranded: self.name_logs(stranded, began + ALL_PATIENCE).await,
             traffic: answered()
                 .fold(Traffic::default(), |total, (_, report)| add_traffic(total, &report.traffic)),
             busiest_disks,
         }
+    }
+
+    async fn name_logs(&self, logs: BTreeSet<LogId>, deadline: Instant) -> Vec<String> {
+        let disks: Vec<_> = logs.iter().filter_map(|log| log.disk()).collect();
+        let names = self.catalog.recall_names(&disks, deadline).await;
+        let name = |log: LogId| match log.disk().map(|disk| names.get(&disk)) {
+            Some(Some(name)) => format!("disk {name}"),
+            Some(None) => format!("the disk with id {}", log.0),
+            None => format!("catalog shard {}", log.0),
+        };
+        logs.into_iter().map(name).collect()
     }
 
     pub(crate) fn own_metrics(&self) -> NodeMetrics {

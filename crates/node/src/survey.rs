@@ -126,12 +126,13 @@ impl Node {
     }
 
     async fn is_sound(&self, disk: DiskId) -> Result<bool, Error> {
-        let Inventory { meta, named, is_whole, is_behind } = self.inventory(disk).await?;
+        let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk).await?;
         let mut missing = self.gateway.objects().missing(named).await;
         self.drop_unnamed(disk, &mut missing).await?;
         if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
             self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
         }
-        Ok(is_whole && !is_behind && missing.is_empty())
+        let has_copies = is_whole && !is_behind && missing.is_empty();
+        Ok(has_copies && (meta.salvaged.is_none() || self.outrun(disk).await?.is_empty()))
     }
 }

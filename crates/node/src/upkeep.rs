@@ -33,6 +33,7 @@ impl Node {
         self.rt().spawn(self.clone().adopt_orphans());
         self.rt().spawn(self.clone().review_logs());
         self.rt().spawn(self.clone().watch_drive());
+        self.rt().spawn(self.clone().measure_recovery());
         self.rt().spawn(self.clone().do_catalog_chores());
         self.rt().spawn(self.clone().account_for_losses());
     }
@@ -86,12 +87,9 @@ impl Node {
 
     /// A log that looks well from here may have been deleted or moved while this node wasn't listening.
     async fn review_logs(self: Rc<Self>) {
-        let (mut previous, mut copied) = (LogId(0), self.holder.bytes_copied());
+        let mut previous = LogId(0);
         loop {
             self.rt().sleep(REVIEW_INTERVAL).await;
-            let total = self.holder.bytes_copied();
-            self.recovery_speed
-                .set((total - std::mem::replace(&mut copied, total)) / REVIEW_INTERVAL.as_secs());
             // Only the living cost a wait, or dead logs could come faster than they go.
             while let Some(log) = self.keeper.disk_log_below(previous)
                 && let Some(disk) = log.disk()
@@ -102,6 +100,13 @@ impl Node {
                 }
                 self.keeper.destroy(log);
             }
+        }
+    }
+
+    async fn measure_recovery(self: Rc<Self>) {
+        loop {
+            self.recovery_speed.borrow_mut().sample(self.rt().now(), self.holder.bytes_copied());
+            self.rt().sleep(Duration::from_secs(1)).await;
         }
     }
 

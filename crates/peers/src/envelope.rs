@@ -33,6 +33,7 @@ pub enum Kind {
     Resend = 38,
     Inspect = 39,
     Stage = 40,
+    Outrun = 45,
 
     Catalog = 50,
     Disk = 51,

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_types::{BLOCK_SIZE, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Position};
+use kelpie_types::{BLOCK_SIZE, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Pin, Position};
 
 use crate::breath::Breath;
 use crate::map::{Entry, Kind};
@@ -38,6 +38,13 @@ impl Store {
             _ => Err(ReadError::Damaged),
         };
         self.blocks(object, &entries).await.into_iter().map(data).collect()
+    }
+
+    /// Whether a read of some pinned block would be answered with [`ReadError::Gone`].
+    pub async fn has_outrun(&self, object: ObjectId, pins: &[Pin]) -> bool {
+        let Ok((info, map)) = self.copy(object).await else { return false };
+        let mut covered = pins.iter().filter(|pin| pin.version <= info.coverage.version());
+        covered.any(|pin| pin.blocks.iter().any(|index| rules::visible(&map, index, pin.version).is_err()))
     }
 
     /// The blocks from `from` on, in order of index and position, but for those that `except` accounts for.

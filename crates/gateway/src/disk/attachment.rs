@@ -75,6 +75,9 @@ impl Attachment {
         // What lies before the last ATTACH is an earlier attachment's, with serials of its own.
         let own = tail.iter().rev().take_while(|step| !matches!(step.op, Op::Attach { .. }));
         let lost: Vec<_> = own.filter(|step| step.op.serial() > attached.serial).collect();
+        if !lost.is_empty() && new.must_leap() {
+            return false;
+        }
         let acknowledged = |position| position <= old.last_acknowledged.get();
         // A snapshot that the old session had before any of them is rightly without them.
         let came_first = |snapshot: &Snapshot| {

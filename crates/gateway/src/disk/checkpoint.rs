@@ -35,6 +35,8 @@ impl Session {
                 None => prompted.await,
                 Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
                 Some(_) if self.checkpoint(gateway).await.is_err() => return,
+                // The next session begins with the leap that this one couldn't make.
+                Some(_) if self.must_leap() && self.writer.is_trimmed() => return,
                 Some(_) => {}
             }
         }
@@ -53,7 +55,7 @@ impl Session {
         }
     }
 
-    async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
+    pub(super) async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
         let through = self.writer.last();
         self.writer.commit(through).await?;
         let began = self.rt.now();
@@ -198,17 +200,6 @@ impl Session {
 
     pub fn has_garbage(&self) -> bool {
         !self.suspects.borrow().is_empty() || !self.retired.borrow().is_empty()
-    }
-
-    /// After a salvage: a checkpoint, and then a jump past every position that lost records may have had.
-    pub async fn leap(&self, gateway: &Gateway) -> Result<(), Deposed> {
-        if !self.head.borrow().is_dead() {
-            while !self.writer.is_trimmed() {
-                self.while_writer(self.checkpoint(gateway)).await??;
-            }
-            self.writer.leap().await?;
-        }
-        Ok(())
     }
 }
 

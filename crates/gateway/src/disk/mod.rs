@@ -9,6 +9,7 @@ mod chores;
 mod commands;
 mod handover;
 mod io;
+mod salvage;
 mod session;
 mod staging;
 
@@ -121,7 +122,10 @@ impl Disk {
         writer.allow_rest();
         let session = Session::new(&self.gateway, writer, replay);
         if salvage {
-            session.leap(&self.gateway).await.map_err(|_| TakeoverError::Unavailable)?;
+            session.note_salvage();
+        }
+        if session.must_leap() {
+            Box::pin(session.try_to_leap(&self.gateway)).await.map_err(|_| TakeoverError::Unavailable)?;
         }
         let previous = self.session.replace(Some(session.clone()));
         if let Some(attachment) = self.attachment()

@@ -185,6 +185,9 @@ impl Session {
     /// Waits until the disk may hold `bytes` more. Near its bound it is slowed to the pace of
     /// write-back, so that it seldom has to stop.
     pub async fn admit(&self, gateway: &Gateway, bytes: u64) -> Result<(), Deposed> {
+        if self.must_leap() {
+            return self.while_writer(std::future::pending()).await;
+        }
         let fullness = self.share.fullness();
         if fullness < SLOW_AT {
             return Ok(());

@@ -12,13 +12,13 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
-use kelpie_types::{COPIES, NodeId, ObjectId, Position};
+use kelpie_types::{COPIES, NodeId, ObjectId, Pin, Position};
 pub use read::ReadError;
 pub use stage::{Staging, Stagings};
 use tokio::sync::Semaphore;
 pub use write_back::{StoreError, Terms};
 
-use crate::messages::{Doubt, Free, Garbage, Inspect};
+use crate::messages::{Doubt, Free, Garbage, Inspect, Outrun};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(1);
@@ -131,6 +131,14 @@ impl Objects {
             }
         }
         objects
+    }
+
+    /// Whether some home has replaced a pinned block by a later one. `None` if none answers.
+    pub async fn is_outrun(&self, object: ObjectId, pins: &[Pin]) -> Option<bool> {
+        let calls = self.peers.view().homes(object.partition()).into_iter().map(|home| {
+            self.peers.call_while_alive(home, Outrun { object, pins: pins.to_vec() }, PATIENCE, SILENCE)
+        });
+        join_all(calls).await.into_iter().flatten().max()
     }
 
     /// Has the object's holders, and the nodes next in line, make sure that its homes have all they have.

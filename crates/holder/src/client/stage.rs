@@ -3,17 +3,18 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::Nodes;
+use kelpie_epoch::{Nodes, State};
 use kelpie_peers::Kind;
 use kelpie_types::{BlockData, BlockMask, COPIES, Change, Content, Map, NodeId, ObjectId, Position};
 
 use super::read::NEAR_NODES;
 use super::{Objects, PATIENCE, SILENCE};
-use crate::messages::{Resend, Stage};
+use crate::messages::{Inspect, Resend, Stage};
 use crate::recovery::RESEND_BLOCKS;
 
 /// A holder that answers nothing for this long is given up on, and the log is used instead.
@@ -63,7 +64,7 @@ impl Objects {
     }
 
     /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
-    /// Says no if some can't be had just now.
+    /// Says no if some can't be had just now. Those that are gone for good become damaged.
     pub async fn load_staged(&self, change: &mut Change) -> bool {
         let object = change.object;
         let staged_in =
@@ -78,24 +79,51 @@ impl Objects {
             let mut mask = BlockMask::default();
             blocks.iter().for_each(|block| mask.insert(block.index..block.index + 1));
             let wanted: Vec<_> = blocks.iter().map(|block| (block.index, block.position)).collect();
-            let contents = match self.read(ObjectId { birth, ..object }, birth, &mask).await {
+            let staged = ObjectId { birth, ..object };
+            let contents: Vec<_> = match self.read(staged, birth, &mask).await {
                 Ok(data) => mask
                     .iter()
                     .zip(data)
                     .map(|(index, data)| Content::Data(BlockData::new(object, index, data.bytes)))
                     .collect(),
-                Err(_) => match self.promoted(object, &wanted).await {
-                    Some(contents) => contents,
-                    None => return false,
-                },
+                Err(_) => {
+                    // In this order, so that blocks which are being moved into their object are seen.
+                    let is_lost = self.is_gone_for_good(staged).await;
+                    let found = self.promoted(object, &wanted).await;
+                    if found.contains(&None) && !is_lost {
+                        return false;
+                    }
+                    found.into_iter().map(|content| content.unwrap_or(Content::Damaged)).collect()
+                }
             };
             blocks.iter_mut().zip(contents).for_each(|(block, content)| block.content = content);
         }
         true
     }
 
+    /// Whether an operator has given up the nodes that are out, and all the others say that they have no copy.
+    async fn is_gone_for_good(&self, object: ObjectId) -> bool {
+        let view = self.peers.view();
+        if !view.losses.accepted {
+            return false;
+        }
+        let lacks = async |node| {
+            let reply =
+                self.peers.call(node, Inspect { objects: vec![object], verify: false }, SILENCE).await;
+            reply.is_ok_and(|(copies, _)| copies.iter().all(Option::is_none))
+        };
+        // Twice, since recovery may hand a copy from a node that is asked late to one that was asked early.
+        for _ in 0..2 {
+            let members = view.members.iter().filter(|member| member.state != State::Out);
+            if join_all(members.map(|member| lacks(member.id))).await.contains(&false) {
+                return false;
+            }
+        }
+        self.peers.view().number == view.number
+    }
+
     /// An earlier writer's write-back may have moved the blocks into their object already.
-    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> Option<Vec<Content>> {
+    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> Vec<Option<Content>> {
         let mut found: Vec<Option<Content>> = vec![None; wanted.len()];
         for node in self.peers.view().first_up(object.partition(), NEAR_NODES) {
             let resend = Resend { object, blocks: wanted.to_vec() };
@@ -114,7 +142,7 @@ impl Objects {
                 break;
             }
         }
-        found.into_iter().collect()
+        found
     }
 }
 

@@ -49,6 +49,7 @@ pub fn describe(status: &Status) -> String {
 pub fn recovery(recovery: &Recovery) -> String {
     let mut text = match recovery.objects_left {
         0 => "nothing to copy".to_owned(),
+        left if recovery.bytes_per_second == 0 => format!("{} to copy", count(left, "object")),
         left => format!("{} to copy, at {}/s", count(left, "object"), Size(recovery.bytes_per_second)),
     };
     if let Some(seconds @ 1..) = recovery.seconds_left {

@@ -143,7 +143,7 @@ fn an_operator_can_accept_the_loss_of_most_voters_and_keepers() {
     cluster.await_status("stranded logs", |status| status["health"] == "unavailable");
     let stakes = cluster.try_run("cluster accept-loss").exits(1).says("--yes").json();
     assert_eq!(stakes["lost"], serde_json::json!(["n1", "n2", "n4", "n5"]));
-    assert!(stakes["stranded"].to_string().contains("disk "), "{stakes}");
+    assert!(stakes["stranded"].to_string().contains("disk"), "{stakes}");
     assert_eq!(cluster.run("status")["health"], "unavailable");
 
     cluster.run("cluster accept-loss --yes");

@@ -286,6 +286,11 @@ impl Writer {
         self.shared.wait(&self.shared.seating, |state| stored(state).then_some(())).await
     }
 
+    /// Whether there has been a [`leap`](Self::leap) since this position.
+    pub fn has_leapt_since(&self, position: Position) -> bool {
+        self.last().0 >= position.0 + LEAP
+    }
+
     /// Ends the turn, and waits briefly until the keepers know, so that another writer can start at once.
     pub async fn close(&self) {
         self.tasks.take();

@@ -1,7 +1,8 @@
 //! More losses than promised: health and `check` must say so, and there must be a way back to ok.
 
 use kelpie_front::{CacheMode, CheckReport, ClusterCommand, Control, DiskCommand, Health};
-use kelpie_sim::{Cluster, Layout};
+use kelpie_node::StagingPolicy;
+use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
@@ -35,11 +36,11 @@ async fn fill(cluster: &Cluster, slot: u64) -> (Vec<usize>, Vec<u64>) {
     (doomed, slots)
 }
 
-/// Destroys three of five hosts, adds one, and accepts the loss.
+/// Destroys three hosts, adds one, and accepts the loss.
 async fn lose(cluster: &Cluster, doomed: &[usize]) {
     doomed.iter().for_each(|&index| cluster.destroy(index));
     cluster.sleep(secs(10)).await;
-    cluster.start(cluster.add(5));
+    cluster.start(cluster.add(cluster.size()));
     let lost = doomed.iter().map(|&index| cluster.member(index).name.clone()).collect();
     administer(cluster, ClusterCommand::AcceptLoss { lost }).await;
 }
@@ -149,4 +150,99 @@ fn a_check_waits_for_slow_write_back_and_does_not_pass_without_it() {
         }
         assert_eq!(check(&cluster).await.unchecked, 1);
     });
+}
+
+#[test]
+fn a_staged_write_that_is_gone_for_good_is_an_error_until_it_is_overwritten() {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(1, Layout { staging, ..Layout::of(7) }, async |cluster| {
+        let (doomed, slots) = fill(&cluster, APART_FROM_INODE).await;
+        // One slot that had data before, and one that is new.
+        let mut fresh = SLOTS;
+        while holders(&cluster, fresh).await != doomed {
+            fresh += 1;
+        }
+        let guest = cluster.server(doomed[0]).open("disk").await.unwrap();
+        for slot in [slots[0], fresh] {
+            guest.write(slot * SLOT, block(2).repeat(64)).await.unwrap();
+        }
+        lose(&cluster, &doomed).await;
+        expect_named_as_harmed(&cluster).await;
+
+        let guest = open(&cluster, "disk").await;
+        for slot in [slots[0], fresh] {
+            assert!(guest.read(slot * SLOT + BLOCK as u64, BLOCK).await.is_err());
+            guest.write(slot * SLOT, block(3)).await.unwrap();
+            cluster.sleep(QUIET).await;
+            assert!(guest.read(slot * SLOT + BLOCK as u64, BLOCK).await.is_err());
+        }
+        for &slot in slots.iter().chain([&fresh]) {
+            guest.write(slot * SLOT, block(4).repeat(64)).await.unwrap();
+        }
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        assert_eq!(read_number(&guest, fresh * SLOT + BLOCK as u64).await, 4);
+    });
+}
+
+/// Cuts the gateway `from` off from some keepers, so that the write is on the others.
+async fn write_apart(cluster: &Cluster, guest: &Guest, from: usize, cut_off: &[usize], offset: u64) {
+    cut_off.iter().for_each(|&node| cluster.world.cut(&cluster.machine(from), &cluster.machine(node)));
+    guest.write(offset, block(2)).await.unwrap();
+}
+
+/// A snapshot keeps the older inode alive.
+#[test]
+fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        guest.write(0, block(1)).await.unwrap();
+        snapshot(&cluster, "disk", "old").await;
+        drop(guest);
+        let (mut keepers, holders) = locate(&cluster, "disk").await;
+        keepers.sort_by_key(|keeper| holders.contains(keeper));
+        let (doomed, unaware) = keepers.split_at(3);
+        let guest = cluster.server(doomed[0]).open("disk").await.unwrap();
+        cluster.sleep(QUIET).await;
+        write_apart(&cluster, &guest, doomed[0], &doomed[1..], BLOCK as u64).await;
+        cluster.world.heal();
+        write_apart(&cluster, &guest, doomed[0], unaware, 0).await;
+        cluster.sleep(QUIET).await;
+        cluster.machine(doomed[0]).kill();
+        cluster.world.heal();
+        lose(&cluster, doomed).await;
+        expect_named_as_harmed(&cluster).await;
+        assert_eq!(check(&cluster).await.lost, 1);
+        // In the same object, this would make the lost write look like part of the disk.
+        write_and_settle(&cluster, BLOCK as u64, 3).await;
+        assert!(open(&cluster, "disk").await.read(0, BLOCK).await.is_err());
+
+        write_and_settle(&cluster, 0, 4).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 1, 4).await;
+        expect_slots(&open(&cluster, "disk@old").await, 1, 1).await;
+    });
+}
+
+/// A record survives, but not the inode that it must be folded into.
+#[test]
+fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_deleted() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (doomed, _) = fill(&cluster, BESIDE_INODE).await;
+        let guest = cluster.server(doomed[0]).open("disk").await.unwrap();
+        write_apart(&cluster, &guest, doomed[0], &doomed[1..], SLOT).await;
+        lose(&cluster, &doomed).await;
+        expect_named_as_harmed(&cluster).await;
+        let guest = open(&cluster, "disk").await;
+        assert_eq!(read_number(&guest, SLOT).await, 2);
+        assert!(guest.read(0, BLOCK).await.is_err() && guest.write(0, block(4)).await.is_err());
+        drop(guest);
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+async fn write_and_settle(cluster: &Cluster, offset: u64, number: u64) {
+    open(cluster, "disk").await.write(offset, block(number)).await.unwrap();
+    cluster.sleep(2 * QUIET).await;
 }

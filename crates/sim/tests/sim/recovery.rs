@@ -68,6 +68,7 @@ fn accepting_the_loss_of_three_of_five_brings_the_disks_back() {
         cluster.sleep(secs(10)).await;
         let status = cluster.any_server().await.status().await.unwrap();
         assert!(status.health == Health::Unavailable && status.stranded.len() == 17, "{status:?}");
+        assert_eq!(status.stranded[16], "disk disk");
 
         let lost = lost.iter().map(|&index| cluster.member(index).name.clone()).collect();
         // Nothing can commit on two hosts, and no node can join until the loss is accepted.

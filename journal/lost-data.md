@@ -1,0 +1,28 @@
+# Health when data has no copy left
+
+**The problem.** Five hosts, three destroyed, one added, `accept-loss`: `check` found two objects lost, and `status` said
+"Everything has three copies". Recovery and health both start from the copies that exist.
+
+**The rule.** Everything is on three hosts at each `ok`, so nothing can be lost until three hosts' folders have gone since.
+The epoch lists those folders, in the same step that gives them up, so there is no moment at which health could say ok by
+mistake. Only a list of three hosts costs a survey of the inodes. `docs/objects.md` has the details.
+
+**Only thought about.**
+
+- Suspecting just the partitions whose three homes are all on the list. It isn't sound: write-back passes over late
+  holders, and copies that are being moved aren't at their homes yet.
+- Never emptying the list but by a survey. It is simpler, but every third ordinary failure would raise the alarm.
+- Surveying from the keepers' marks, which needs no writer. A keeper's mark may be old, and says nothing of staged writes.
+
+**What else turned up.**
+
+- Overwriting a lost block didn't bring it back: the write became a patch on an object with no base. Freezing the disk,
+  which is what a rollback already did, sends it to a new object.
+- After a salvage, a write to an object raised its version past the lost records, and so showed whichever of them a
+  holder happened to have. Freezing ends that too.
+- A salvage waited for a checkpoint while holding the disk's takeover lock. With the inode lost, `accept-loss` couldn't
+  finish and the disk couldn't be deleted.
+- A command whose ticket had fallen out of the 256 that are remembered was refused as superseded, and the client then
+  repeated it with a new ticket. Its outcome is now unknown.
+
+**Not measured:** how long a survey takes on a large cluster. It has every idle disk's log taken over once, as `check` does.
