@@ -31,6 +31,8 @@ pub struct Disk {
 
 pub struct State {
     pub disks: BTreeMap<String, Disk>,
+    /// What the next listing gives instead, as if the disks changed just after it.
+    pub stale_listing: Option<Vec<DiskSummary>>,
     pub status: Status,
     pub report: CheckReport,
     pub administered: Vec<ClusterCommand>,
@@ -60,6 +62,7 @@ impl Pretend {
         };
         let node = Self(Arc::new(Mutex::new(State {
             disks: BTreeMap::new(),
+            stale_listing: None,
             status,
             report: CheckReport::default(),
             administered: Vec::new(),
@@ -144,7 +147,8 @@ impl Control for Pretend {
     }
 
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {
-        Ok(self.state().disks.values().map(|disk| disk.summary.clone()).collect())
+        let stale = self.state().stale_listing.take();
+        Ok(stale.unwrap_or_else(|| self.state().disks.values().map(|disk| disk.summary.clone()).collect()))
     }
 
     async fn disk(&self, disk: &str) -> Result<DiskDetails, Error> {
@@ -183,7 +187,8 @@ impl Control for Pretend {
         self.state().status.clone()
     }
 
-    async fn check_disk(&self, _: &str, _: bool) -> Result<CheckReport, Error> {
+    async fn check_disk(&self, disk: &str, _: bool) -> Result<CheckReport, Error> {
+        self.with(disk, |_| ())?;
         Ok(CheckReport { leaked: 0, ..self.state().report.clone() })
     }
 

@@ -123,6 +123,20 @@ fn check_fails_on_losses_but_not_on_leaks() {
     assert_eq!(rig.json("check --json")["leaked"], 4);
     rig.node.state().report.degraded = 1;
     assert!(rig.run(1, "check").contains("--repair"));
+    rig.node.state().report.awaiting_holders = 1;
+    assert!(!rig.run(1, "check").contains("--repair"));
+    rig.node.state().report.lost = 1;
+    assert!(rig.run(1, "check").contains("no good copy"));
+}
+
+#[test]
+fn check_follows_the_data_of_a_disk_that_goes_before_its_turn() {
+    let rig = Rig::new();
+    rig.run(0, "disk create a --size 1M");
+    let listing = vec![rig.node.state().disks["a"].summary.clone()];
+    let story = "snapshot create a@s; disk clone a@s b; disk delete a --with-snapshots";
+    story.split("; ").for_each(|line| _ = rig.run(0, line));
+    rig.node.state().stale_listing = Some(listing);
     rig.node.state().report.lost = 1;
     assert!(rig.run(1, "check").contains("no good copy"));
 }
