@@ -39,6 +39,8 @@ async fn fill(cluster: &Cluster, slot: u64) -> (Vec<usize>, Vec<u64>) {
 /// Destroys three hosts, adds one, and accepts the loss.
 async fn lose(cluster: &Cluster, doomed: &[usize]) {
     doomed.iter().for_each(|&index| cluster.destroy(index));
+    // Or an inode might outlive its holders in some survivor's cache.
+    (0..cluster.size()).filter(|index| !doomed.contains(index)).for_each(|index| cluster.start(index));
     cluster.sleep(secs(10)).await;
     cluster.start(cluster.add(cluster.size()));
     let lost = doomed.iter().map(|&index| cluster.member(index).name.clone()).collect();
@@ -230,6 +232,8 @@ fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_delete
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (doomed, _) = fill(&cluster, BESIDE_INODE).await;
         let guest = cluster.server(doomed[0]).open("disk").await.unwrap();
+        // Until a checkpoint, the survivors may lack the ATTACH record, and a salvage stops at a hole.
+        cluster.sleep(QUIET).await;
         write_apart(&cluster, &guest, doomed[0], &doomed[1..], SLOT).await;
         lose(&cluster, &doomed).await;
         expect_named_as_harmed(&cluster).await;
