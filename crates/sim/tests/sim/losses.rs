@@ -213,11 +213,11 @@ fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
         cluster.machine(doomed[0]).kill();
         cluster.world.heal();
         lose(&cluster, doomed).await;
-        expect_named_as_harmed(&cluster).await;
-        assert_eq!(check(&cluster).await.lost, 1);
         // In the same object, this would make the lost write look like part of the disk.
         write_and_settle(&cluster, BLOCK as u64, 3).await;
         assert!(open(&cluster, "disk").await.read(0, BLOCK).await.is_err());
+        expect_named_as_harmed(&cluster).await;
+        assert_eq!(check(&cluster).await.lost, 1);
 
         write_and_settle(&cluster, 0, 4).await;
         cluster.until_healthy(RECOVERY).await;
