@@ -11,7 +11,6 @@ mod serve;
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 pub use client::{Inspection, Objects, ReadError, Staging, Stagings, StoreError, Terms};
 use kelpie_env::{Instant, Pacer, Signal};
@@ -40,8 +39,6 @@ pub struct Holder {
     /// This node has been away, and hasn't since been through its copies for ones that died meanwhile.
     may_hold_garbage: Cell<bool>,
     returned: Signal,
-    /// How many merges are under way, and when they last made progress.
-    merging: Cell<(u32, Instant)>,
     scrubbed_bytes: Cell<u64>,
 }
 
@@ -71,7 +68,6 @@ impl Holder {
             last_guest: Cell::default(),
             may_hold_garbage: Cell::new(true),
             returned: Signal::default(),
-            merging: Cell::default(),
             scrubbed_bytes: Cell::new(0),
             peers: peers.clone(),
             store,
@@ -111,12 +107,6 @@ impl Holder {
         if self.store.count(partition) > 0 {
             self.doubts.raise(partition);
         }
-    }
-
-    /// For how long write-back has been waiting for the drive with none getting through.
-    pub fn stall(&self) -> Duration {
-        let (count, since) = self.merging.get();
-        if count == 0 { Duration::ZERO } else { self.peers.rt().now() - since }
     }
 
     /// What recovery has brought to this node since it started.

@@ -31,11 +31,8 @@ impl Holder {
         self.last_guest.set(self.peers.rt().now());
         let partitions: Vec<_> = merge.changes.iter().map(|change| change.object.partition()).collect();
         let changes = merge.changes.into_iter().map(Rc::unwrap_or_clone).collect();
-        let now = || self.peers.rt().now();
-        self.merging.update(|(count, since)| (count + 1, if count == 0 { now() } else { since }));
         let stored =
             self.store.merge(changes, if merge.use_reserve { Space::Reserve } else { Space::Normal }).await;
-        self.merging.update(|(count, _)| (count - 1, now()));
         // If the sender went by another epoch, some holder may have been left out, or this node be none.
         let view = self.peers.view();
         for partition in partitions {

@@ -55,6 +55,7 @@ pub struct ShutdownError;
 pub struct Node {
     membership: Membership,
     peers: Peers,
+    wal: Wal,
     keeper: Rc<Keeper>,
     logs: Logs,
     holder: Rc<Holder>,
@@ -91,7 +92,8 @@ impl Node {
         let logs = Logs::new(peers.clone(), identity.life);
         let catalog = Catalog::start(peers.clone(), logs.clone());
         let node = Rc::new(Self {
-            keeper: Keeper::start(peers.clone(), identity, wal, recovered),
+            keeper: Keeper::start(peers.clone(), identity, wal.clone(), recovered),
+            wal,
             holder: Holder::start(peers.clone(), store),
             gateway: Gateway::start(
                 peers.clone(),

@@ -116,8 +116,10 @@ impl Node {
         let mut stalled_looks = 0;
         loop {
             self.rt().sleep(DRIVE_STALL).await;
+            // Both, because gateways send no write-back to a node that has left an append unanswered.
+            let stall = self.wal.stall().max(self.holder.store().stall());
             // Twice in a row, because a node that was paused finds a stall that isn't the drive's.
-            stalled_looks = if self.holder.stall() >= DRIVE_STALL { stalled_looks + 1 } else { 0 };
+            stalled_looks = if stall >= DRIVE_STALL { stalled_looks + 1 } else { 0 };
             if stalled_looks == 2 {
                 tracing::warn!("the drive has stalled; asking to be marked down until it answers");
             }

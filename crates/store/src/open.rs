@@ -76,6 +76,7 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
         flawed: Default::default(),
         unreadable: Default::default(),
         forgotten: Default::default(),
+        busy_since: Default::default(),
         work: Default::default(),
     });
     let mut allocator = Allocator::new(shared.clone(), spare, totals);

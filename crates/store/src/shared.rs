@@ -1,9 +1,9 @@
 //! What the writer and the callers of a store have in common.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kelpie_env::{Rt, Signal};
+use kelpie_env::{Instant, Rt, Signal};
 use kelpie_types::{Change, ObjectId, Pin, Position};
 use tokio::sync::oneshot;
 
@@ -32,6 +32,8 @@ pub struct Shared {
     /// Copies whose map the drive didn't give when last asked, and how often in a row it gave other things.
     pub unreadable: RefCell<BTreeMap<ObjectId, u32>>,
     pub forgotten: RefCell<Vec<ObjectId>>,
+    /// When the writer began its present round, unless it is idle.
+    pub busy_since: Cell<Option<Instant>>,
     /// Wakes the writer.
     pub work: Signal,
 }

@@ -1,6 +1,7 @@
 //! The handle to a store: changing copies, and asking what there is. Reading is in `read.rs`.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_env::{Folder, Rt, Task};
 use kelpie_types::{BLOCKS_PER_OBJECT, Block, Change, Content, Coverage, ObjectId, Partition, Pin, Position};
@@ -171,6 +172,11 @@ impl Store {
     /// The copies dropped since the last call because their block map was ruined.
     pub fn take_forgotten(&self) -> Vec<ObjectId> {
         self.shared.forgotten.take()
+    }
+
+    /// For how long the present batch of changes has been waiting for the drive.
+    pub fn stall(&self) -> Duration {
+        self.shared.busy_since.get().map_or(Duration::ZERO, |since| self.shared.rt.now() - since)
     }
 
     pub fn usage(&self) -> Usage {

@@ -52,6 +52,7 @@ impl Writer {
         let shared = self.shared.clone();
         loop {
             let woken = shared.work.notified();
+            shared.busy_since.set(Some(shared.rt.now()));
             self.allocator.settle().await;
             let shed = self.allocator.shed().await;
             self.pass = self.pass.or_else(|| Pass::due(&shared));
@@ -64,8 +65,10 @@ impl Writer {
                 shared.data.sync().await;
                 shared.log.sync().await;
             } else if self.is_at_rest() {
+                shared.busy_since.set(None);
                 woken.await;
             } else if !shed {
+                shared.busy_since.set(None);
                 shared.rt.timeout(TICK, woken).await.ok();
             }
         }

@@ -21,6 +21,7 @@ mod writer;
 
 use std::ops::RangeInclusive;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
@@ -138,6 +139,11 @@ impl Wal {
     /// Whether a put with this many bytes of head and body can be taken now.
     pub fn room(&self, bytes: usize) -> Room {
         space::room(&self.shared.state.borrow(), bytes as u64, self.shared.folder.free_space())
+    }
+
+    /// For how long the frame that is being written has been waiting for the drive.
+    pub fn stall(&self) -> Duration {
+        self.shared.state.borrow().writing_since.map_or(Duration::ZERO, |since| self.shared.rt.now() - since)
     }
 
     /// The size of all heads and bodies, as of the last operation that is durable.

@@ -54,6 +54,8 @@ pub struct State {
     /// As the manifest has it.
     pub sealed_before: u64,
     pub last_commit: Instant,
+    /// When the frame that is being written was begun.
+    pub writing_since: Option<Instant>,
     /// Segments before this number are to be closed early.
     pub close_before: u64,
     /// Segments before this number may hold damage, and are to be emptied.
@@ -77,6 +79,7 @@ impl State {
             next_serial,
             sealed_before: 0,
             last_commit: Instant::default(),
+            writing_since: None,
             close_before: repair_before,
             repair_before,
             squeeze_before: 0,

@@ -39,7 +39,9 @@ pub async fn run(shared: Rc<Shared>) {
         }
         let commit = begin(&shared);
         if let Some(mut commit) = commit {
+            shared.state.borrow_mut().writing_since = Some(shared.rt.now());
             shared.or_halt((&mut commit.write).await).await;
+            shared.state.borrow_mut().writing_since = None;
             finish(&shared, commit);
         } else {
             // Either there was nothing to write after all, or there is no space for it.

@@ -182,7 +182,7 @@ fn change_format(cluster: &Cluster, node: usize, change: i32) {
 }
 
 #[test]
-fn a_folder_of_a_newer_format_is_refused_and_left_alone() {
+fn a_folder_of_another_format_is_refused_and_left_alone() {
     let mut cluster = Cluster::start(3);
     let image = cluster.fill("vm", MIB);
     cluster.stop(2);
@@ -191,7 +191,12 @@ fn a_folder_of_a_newer_format_is_refused_and_left_alone() {
     assert_refused(&mut cluster, 2, "upgrade kelpie");
     cluster.shell("diff -r n2 before");
 
-    change_format(&cluster, 2, -1);
+    change_format(&cluster, 2, -2);
+    cluster.shell("cp -a n2 older");
+    assert_refused(&mut cluster, 2, "has format 1, and this program reads only format 2");
+    cluster.shell("diff -r n2 older");
+
+    change_format(&cluster, 2, 1);
     cluster.revive(&[2]);
     cluster.assert_heals(&[("vm", &image)]);
 }

@@ -1,7 +1,9 @@
 //! Drives that stall, or read badly for a while or for good.
 
+use std::time::Duration;
+
 use kelpie_fake::Drive;
-use kelpie_front::{CacheMode, Control, Health};
+use kelpie_front::{CacheMode, Control, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -96,4 +98,28 @@ fn blocks_on_bad_sectors_are_fetched_from_peers() {
 #[test]
 fn a_copy_with_both_mirrors_of_its_map_on_bad_sectors_is_fetched_from_peers() {
     bad_sectors_are_repaired("store-log");
+}
+
+#[test]
+fn a_node_whose_drive_stalls_is_marked_down_until_the_drive_answers() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let state = async || cluster.server(0).status().await.unwrap().nodes[4].state;
+        cluster.machine(4).drive().set_latency(secs(60)..=secs(60));
+        let (began, mut number) = (cluster.rt().now(), 0);
+        while cluster.rt().now() - began < secs(55) {
+            number += 1;
+            write_slots(&guest, 20, number).await;
+            cluster.sleep(secs(1)).await;
+            if cluster.rt().now() - began > secs(20) {
+                assert_eq!(state().await, NodeState::Down);
+            }
+        }
+        cluster.machine(4).drive().set_latency(Duration::from_micros(20)..=Duration::from_micros(300));
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!((state().await, cluster.member(4).exit_reason()), (NodeState::Up, None));
+        expect_slots(&guest, 20, number).await;
+        cluster.sleep(QUIET).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
 }
