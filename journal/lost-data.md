@@ -25,4 +25,5 @@ mistake. Only a list of three hosts costs a survey of the inodes. `docs/objects.
 - A command whose ticket had fallen out of the 256 that are remembered was refused as superseded, and the client then
   repeated it with a new ticket. Its outcome is now unknown.
 
-**Not measured:** how long a survey takes on a large cluster. It has every idle disk's log taken over once, as `check` does.
+**The cost.** In the simulator's storm at 200 nodes, health was ok 54.8 s after a rack of ten went out, against 52.8 s with the
+survey switched off, and there was one more epoch. That is one run each. Many thousands of idle disks weren't tried: a survey has every idle disk's log taken over once, as `check` does.
