@@ -16,5 +16,6 @@ The figures are in [docs/scale.md](../docs/scale.md). Nothing here has been fixe
   showed such a node as not answering; its log said nothing. Our first guess was plain overload, but halving the rate didn't end it.
   The next guess, untested, is that its leases lapse together and their takeovers keep it busy, as in the collapse on one machine.
 - **A lasting cut between a few pairs of nodes blocks the end of repair.** Nobody is down, so nothing moves elsewhere, and 10 seats and
-  250 partitions waited for over three minutes. Guests were served throughout.
+  250 partitions waited for over three minutes. Guests were served throughout. [Since fixed](broken-links.md), in the simulator.
 - **Health flickers under load** between ok and degraded, every few seconds, as a write-back leaves a late holder to recovery.
+  That was a guess, and [the scrubber turned out to be a second cause](broken-links.md#health-that-flickered).

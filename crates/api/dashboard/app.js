@@ -51,13 +51,13 @@ async function refresh(get) {
 }
 
 function drawHealth() {
-  const { health, nodes, problems } = status;
+  const { health, nodes, problems, warnings } = status;
   const total = (name) => nodes.reduce((sum, node) => sum + node[name], 0);
   document.title = `${VERDICTS[health]} · Kelpie`;
   byId("health").className = `card ${health}`;
   byId("verdict").textContent = VERDICTS[health];
   const lines = problems.length ? problems : ["Everything has three copies. Any two nodes may be lost."];
-  byId("problems").replaceChildren(...lines.map((line) => el("li", {}, line)));
+  byId("problems").replaceChildren(...[...lines, ...warnings].map((line) => el("li", {}, line)));
   byId("totals").replaceChildren(
     figure("Nodes up", `${nodes.filter((node) => node.state === "up").length} / ${nodes.length}`),
     figure("Disks attached", total("attached_disks").toLocaleString("en")),

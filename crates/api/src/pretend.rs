@@ -56,6 +56,7 @@ impl Pretend {
             nodes: Vec::new(),
             recovery: Default::default(),
             problems: Vec::new(),
+            warnings: Vec::new(),
             stranded: Vec::new(),
             traffic: Default::default(),
             busiest_disks: Vec::new(),

@@ -81,6 +81,8 @@ pub struct Status {
     pub recovery: Recovery,
     /// What is wrong and what is at risk, in plain sentences. Empty exactly when health is ok.
     pub problems: Vec<String>,
+    /// What should be mended, but is being worked around and puts no data at risk: broken links.
+    pub warnings: Vec<String>,
     /// Logs that have lost a majority of their keepers: disks, and catalog shards.
     pub stranded: Vec<String>,
     /// Guest traffic, summed over all gateways.

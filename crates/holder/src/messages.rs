@@ -81,7 +81,7 @@ pub(crate) struct Doubt(pub Vec<Partition>);
 call!(Doubt -> (), Lane::Control);
 
 /// Asks about copies. With `verify`, they are read from the drive first.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inspect {
     pub objects: Vec<ObjectId>,
     pub verify: bool,

@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Pacer;
-use kelpie_types::{BLOCK_SIZE, ObjectId};
+use kelpie_store::CopyInfo;
+use kelpie_types::{BLOCK_SIZE, NodeId, ObjectId};
 
 use crate::messages::{Match, Offer};
 use crate::{Auditor, Holder};
@@ -15,6 +16,9 @@ const SCRUB_RATE_BUSY: u64 = 4 << 20;
 const VISIT_COST: u64 = 64 * BLOCK_SIZE as u64;
 /// One object in this many has its homes asked whether they have it too.
 const SPOT_CHECK_EVERY: u64 = 16;
+/// Write-back that is under way explains a home that is behind. One that stays behind this long has no excuse.
+const LOOKS_MAX: u32 = 4;
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
 
 const AUDIT_RATE: u64 = 100;
@@ -62,18 +66,21 @@ impl Holder {
         for home in
             view.homes(object.partition()).into_iter().filter(|&n| n != self.peers.me() && view.is_up(n))
         {
-            let reply =
-                self.peers.call(home, Offer(vec![(object, copy.coverage.clone())]), Duration::from_secs(5));
-            let lacks =
-                reply.await.is_ok_and(|reply| matches!(reply.matches[..], [Match::Behind | Match::Absent]));
-            // Write-back that was under way explains a difference; one that lasts has no excuse.
-            if lacks {
-                self.peers.rt().sleep(Duration::from_secs(2)).await;
-                if self.store.info(object).as_ref() == Some(&copy) {
-                    self.doubt(object.partition());
+            let mut looks = 0;
+            while self.store.info(object).as_ref() == Some(&copy) && self.lacks(home, &copy).await {
+                looks += 1;
+                if looks == LOOKS_MAX {
+                    return self.doubt(object.partition());
                 }
+                self.peers.rt().sleep(BETWEEN_LOOKS).await;
             }
         }
+    }
+
+    async fn lacks(&self, home: NodeId, copy: &CopyInfo) -> bool {
+        let offer = Offer(vec![(copy.object, copy.coverage.clone())]);
+        let reply = self.peers.call(home, offer, Duration::from_secs(5)).await;
+        reply.is_ok_and(|reply| matches!(reply.matches[..], [Match::Behind | Match::Absent]))
     }
 
     /// Writers free what dies, but only as far as they live to and can reach. This finds the rest.

@@ -75,6 +75,16 @@ impl Leases {
     fn send(&self, node: NodeId, batch: Vec<(Rc<Shared>, Authority, Wish)>) {
         let sent = self.peers.rt().now();
         let renew = Renew(batch.iter().map(|&(_, authority, wish)| (authority, wish)).collect());
+        // A keeper that only a relay reaches must know that the log has a writer, and be able to refuse it.
+        // Its consent doesn't count, so a writer that is cut off from most of its keepers loses the log.
+        if let Some(call) = self.peers.call_if_relayed(node, &renew, PATIENCE) {
+            let batch = batch.clone();
+            self.peers.rt().spawn(async move {
+                for ((writer, authority, _), reply) in batch.into_iter().zip(call.await.unwrap_or_default()) {
+                    reply.unwrap_or_else(|refusal| writer.refused(authority.seat, refusal));
+                }
+            });
+        }
         let call = self.peers.call(node, renew, PATIENCE);
         self.peers.rt().spawn(async move {
             let mut replies = call.await.unwrap_or_default().into_iter();

@@ -71,6 +71,10 @@ pub(crate) struct Held {
 impl Call for Ask {
     const KIND: Kind = Kind::Ask;
     type Reply = Standing;
+
+    fn may_be_relayed(&self) -> bool {
+        self.taker.is_none()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,6 +145,10 @@ pub(crate) enum Wish {
 impl Call for Renew {
     const KIND: Kind = Kind::Renew;
     type Reply = Vec<Result<(), Refusal>>;
+
+    fn may_be_relayed(&self) -> bool {
+        false
+    }
 }
 
 /// Reads records back. Those that the keeper can't supply are left out.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_env::Instant;
 use kelpie_epoch::Nodes;
-use kelpie_peers::{Call, CallError};
+use kelpie_peers::Call;
 use kelpie_types::{LogId, NodeId};
 
 use crate::messages::ReadMark;
@@ -50,7 +50,7 @@ impl Logs {
         deadline: Instant,
     ) -> Result<T, Unanswered> {
         let mut unanswered = Unanswered { maybe_done: false };
-        let (mut unreachable, mut trust_resting) = (None, true);
+        let mut trust_resting = true;
         let mut pause = Duration::from_millis(4);
         while self.rt().now() < deadline {
             let hint = self.0.owner_hints.borrow().get(&log).copied();
@@ -62,17 +62,13 @@ impl Logs {
                     None => break,
                 },
             };
-            let around = unreachable.take() == Some(owner);
-            match self.call_one(owner, request.clone(), deadline, around).await {
-                Ok(Some(reply)) => {
-                    remember(&self.0.owner_hints, log, owner);
-                    return Ok(reply);
-                }
-                // An owner that is deposed halfway says "not me" too.
-                Ok(None) => {}
-                Err(_) if around => {}
-                Err(_) => unreachable = Some(owner),
+            let patience = deadline - self.rt().now();
+            let call = self.peers().call_while_alive(owner, request.clone(), patience, OWNER_SILENCE);
+            if let Ok(Some(reply)) = call.await {
+                remember(&self.0.owner_hints, log, owner);
+                return Ok(reply);
             }
+            // An owner that is deposed halfway says "not me" too.
             unanswered.maybe_done = true;
             self.0.owner_hints.borrow_mut().remove(&log);
             if hint.is_none() {
@@ -81,21 +77,6 @@ impl Logs {
             }
         }
         Err(unanswered)
-    }
-
-    async fn call_one<C: Call>(
-        &self,
-        node: NodeId,
-        request: C,
-        deadline: Instant,
-        around: bool,
-    ) -> Result<C::Reply, CallError> {
-        let patience = deadline - self.rt().now();
-        if around {
-            self.peers().call_around(node, request, patience.min(OWNER_SILENCE)).await
-        } else {
-            self.peers().call_while_alive(node, request, patience, OWNER_SILENCE).await
-        }
     }
 
     /// The nodes that keep the log at present.

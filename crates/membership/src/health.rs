@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kelpie_types::NodeId;
+
 use crate::node::{Node, Phase};
 use crate::seats;
 
@@ -9,6 +11,11 @@ use crate::seats;
 const STALLED: Duration = Duration::from_secs(3);
 
 impl Node {
+    pub fn suspects(&self) -> Vec<NodeId> {
+        let ledger = self.ledger();
+        self.findings.borrow().suspects.iter().copied().filter(|&suspect| ledger.is_up(suspect)).collect()
+    }
+
     pub fn problems(&self) -> Vec<String> {
         let (ledger, findings, me) = (self.ledger(), self.findings.borrow(), &self.config.name);
         if self.phase.get() != Phase::Running {
@@ -27,9 +34,6 @@ impl Node {
         }
         if findings.deaf {
             problems.push(format!("{me} hears no heartbeats; check that UDP gets through"));
-        }
-        for &suspect in findings.suspects.iter().filter(|&&suspect| ledger.is_up(suspect)) {
-            problems.push(format!("{me} gets no answer from {}", ledger.name_of(suspect)));
         }
         if self.rival.get().is_some() {
             problems.push(format!("two different epochs have the number {}", ledger.number));

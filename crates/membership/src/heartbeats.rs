@@ -76,7 +76,7 @@ impl Plan {
 pub struct Findings {
     pub epoch: u64,
     pub suspects: Vec<NodeId>,
-    /// Most neighbours answer, so this node would not be marked down.
+    /// At least half of the neighbours answer, so this node would not be marked down.
     pub well_heard: bool,
     /// Nobody answers.
     pub deaf: bool,
@@ -270,7 +270,7 @@ impl Watcher {
         let findings = Findings {
             epoch: self.plan.stamp.number,
             suspects: suspects.filter(|id| !deaf && misses(&self.watches[id]) >= MISSES_SUSPECT).collect(),
-            well_heard: 2 * heard > neighbours.len() || neighbours.is_empty(),
+            well_heard: 2 * heard >= neighbours.len(),
             deaf: self.beats_deaf > MISSES_HEARD,
             rival: self.rival.take(),
         };

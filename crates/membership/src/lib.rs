@@ -181,7 +181,17 @@ impl Membership {
         self.0.request(change).await
     }
 
-    /// What this node knows to be wrong with the membership, in plain words.
+    /// Where the node was last met, if that isn't its address in the epoch. It may have left again.
+    pub fn moved_to(&self, node: NodeId) -> Option<Address> {
+        self.0.moved.borrow().get(&node).cloned()
+    }
+
+    /// The neighbours that are up, but don't answer this node's heartbeats.
+    pub fn suspects(&self) -> Vec<NodeId> {
+        self.0.suspects()
+    }
+
+    /// What else this node knows to be wrong with the membership, in plain words.
     pub fn problems(&self) -> Vec<String> {
         self.0.problems()
     }

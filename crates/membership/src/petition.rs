@@ -5,6 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use kelpie_env::Address;
 use kelpie_epoch::{Member, State};
 use tokio::sync::mpsc;
@@ -20,6 +21,9 @@ const RETRY: Duration = Duration::from_millis(200);
 const RIVAL_HEAD_START: Duration = Duration::from_secs(5);
 /// A node that hears nobody looks for its cluster once in this many heartbeats.
 const SEARCH_EVERY: u64 = 4;
+/// How long the voters get to record a new address, before the node tells everybody itself, and again.
+const ANNOUNCE_PAUSE: Duration = Duration::from_secs(3);
+const GREETINGS_AT_ONCE: usize = 32;
 
 impl Node {
     /// Puts `wish` to one voter, and waits a moment for its effect. Gives the reason if it is refused.
@@ -91,6 +95,20 @@ impl Node {
                 self.wish(wish, turn).await;
                 turn = if self.ledger().number == ledger.number { turn + 1 } else { 0 };
             }
+        }
+    }
+
+    /// While agreement is halted, being met is the only way for a node that has moved to be found.
+    pub async fn announce_address(self: Rc<Self>) {
+        loop {
+            self.env.rt.sleep(ANNOUNCE_PAUSE).await;
+            let (ledger, me) = (self.ledger(), self.identity.node);
+            if ledger.member(me).is_none_or(|listed| listed.address == self.config.address) {
+                return;
+            }
+            let others = ledger.members.iter().filter(|member| member.id != me && member.state != State::Out);
+            let greet = async |member| drop(self.greet(&self.address_of(member)).await);
+            stream::iter(others).for_each_concurrent(GREETINGS_AT_ONCE, greet).await;
         }
     }
 

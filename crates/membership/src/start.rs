@@ -100,6 +100,7 @@ impl Node {
         self.env.rt.spawn(self.clone().follow_hints(inbox.hints));
         self.env.rt.spawn(self.clone().report_findings(inbox.findings));
         self.env.rt.spawn(self.clone().petition());
+        self.env.rt.spawn(self.clone().announce_address());
         self.env.rt.spawn(self.clone().chair());
         Ok(())
     }

@@ -25,7 +25,7 @@ const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(20);
 const LEAK_PAGE: usize = 512;
 
 /// Has a node go through some more of its copies. The reply is the leaks, and where to go on from.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindLeaks {
     after: Option<ObjectId>,
     repair: bool,
@@ -212,7 +212,7 @@ impl Node {
         let on_one = async |node: NodeId| {
             let (mut leaks, mut after) = (Vec::new(), None);
             loop {
-                let call = self.peers.call_while_alive(
+                let call = self.peers.call_by_any_way(
                     node,
                     FindLeaks { after, repair },
                     Duration::from_secs(300),

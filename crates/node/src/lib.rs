@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_catalog::Catalog;
-use kelpie_env::{Env, Instant, Local, Rt, Service};
+use kelpie_env::{Address, Env, Instant, Local, Rt, Service};
 use kelpie_gateway::{Gateway, PATIENCE};
 pub use kelpie_gateway::{Handle, StagingPolicy};
 use kelpie_holder::Holder;
@@ -26,6 +26,7 @@ use kelpie_log::{Keeper, Logs};
 use kelpie_membership::{Heartbeats, Membership};
 use kelpie_peers::Peers;
 use kelpie_store::Store;
+use kelpie_types::NodeId;
 use kelpie_wal::Wal;
 
 /// Other nodes that are stopping at the same moment may still need this one as a keeper.
@@ -83,11 +84,8 @@ impl Node {
         if recovered.damaged {
             membership.forget_lineage().await;
         }
-        let (identity, watcher) = (membership.identity().clone(), membership.clone());
-        let peers =
-            Peers::new(env.rt, identity.node, env.network, membership.views(), move |number, from| {
-                watcher.heard_of(number, from);
-            });
+        let (identity, views) = (membership.identity().clone(), membership.views());
+        let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
         peers.serve_pings();
         let logs = Logs::new(peers.clone(), identity.life);
         let catalog = Catalog::start(peers.clone(), logs.clone());
@@ -149,6 +147,19 @@ impl Opening {
         node.holder.run(node.clone());
         node.start_upkeep();
         Ok(node)
+    }
+}
+
+/// The membership, as calls between nodes see it.
+struct Members(Membership);
+
+impl kelpie_peers::Membership for Members {
+    fn heard_of(&self, number: u64, from: &Address) {
+        self.0.heard_of(number, from);
+    }
+
+    fn moved_to(&self, node: NodeId) -> Option<Address> {
+        self.0.moved_to(node)
     }
 }
 

@@ -45,6 +45,8 @@ pub(crate) struct NodeReport {
     shards: Vec<LogId>,
     problems: Vec<String>,
     harmed_disks: Vec<String>,
+    /// The nodes that it reaches only by way of a third.
+    relayed: Vec<NodeId>,
     writes_lack_space: bool,
     recovery_speed: Option<u64>,
     attached_disks: u64,
@@ -56,12 +58,21 @@ impl Node {
     pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
         let mut metrics = NodeMetrics::default();
         self.gateway.measure(&mut metrics);
+        let (view, relayed, mut problems) =
+            (self.peers.view(), self.peers.relayed(), self.membership.problems());
+        // A neighbour that answers by a relay is alive. Any other may be about to be marked down.
+        for suspect in self.membership.suspects().into_iter().filter(|node| !relayed.contains(node)) {
+            self.peers.miss(suspect);
+            let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
+            problems.push(format!("{me} gets no answer from {suspect}"));
+        }
         NodeReport {
             epoch: self.holder.epoch(),
             holder: self.holder.report(),
             keeper: self.keeper.report(&request.absent),
             shards: self.catalog.served(),
-            problems: self.membership.problems(),
+            problems,
+            relayed,
             harmed_disks: self.harmed_disks.borrow().clone(),
             writes_lack_space: self.gateway.lacks_space(),
             recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
@@ -185,6 +196,7 @@ impl Node {
                 scrub_rate_limit: view.settings.scrub_rate,
             },
             problems,
+            warnings: broken_links(view, answered()),
             stranded: self.name_logs(stranded, began + ALL_PATIENCE).await,
             traffic: answered()
                 .fold(Traffic::default(), |total, (_, report)| add_traffic(total, &report.traffic)),
@@ -311,6 +323,17 @@ fn shortcomings(view: &View, reports: &[(&Member, &NodeReport)]) -> Vec<String> 
     ];
     let own: BTreeSet<_> = reports.iter().flat_map(|(_, report)| &report.problems).collect();
     problems.into_iter().flatten().chain(own.into_iter().take(10).cloned()).collect()
+}
+
+fn broken_links<'a>(view: &View, reports: impl Iterator<Item = (&'a Member, &'a NodeReport)>) -> Vec<String> {
+    let mut cut_off: Vec<_> = reports.filter(|(_, report)| !report.relayed.is_empty()).collect();
+    // A node that has lost many links is the likeliest culprit.
+    cut_off.sort_by_key(|(member, report)| (std::cmp::Reverse(report.relayed.len()), &member.name));
+    let describe = |(member, report): (&Member, &NodeReport)| {
+        let names = name_some(report.relayed.iter().filter_map(|&node| view.member(node)))?;
+        Some(format!("{} reaches {names} only by way of other nodes; check the network", member.name))
+    };
+    cut_off.into_iter().filter_map(describe).take(10).collect()
 }
 
 fn node_status(member: &Member, report: Option<&NodeReport>) -> NodeStatus {

@@ -54,6 +54,12 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
     fn lane(&self) -> Lane {
         Lane::Control
     }
+
+    /// Whether it may go by way of a third node. Calls that win a lease may not: a gateway that is cut
+    /// off from a log's keepers must lose the log.
+    fn may_be_relayed(&self) -> bool {
+        true
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,16 +84,8 @@ pub(crate) struct Header {
 pub(crate) enum Rejection {
     WrongNode,
     Unreadable,
-}
-
-pub(crate) trait Encode {
-    fn encode(&self) -> Bytes;
-}
-
-impl<T: Serialize> Encode for T {
-    fn encode(&self) -> Bytes {
-        codec::encode(self)
-    }
+    /// A relay got no answer.
+    NoWay,
 }
 
 pub(crate) fn reply(epoch: u64, reply: &impl Serialize) -> Bytes {

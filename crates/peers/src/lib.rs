@@ -1,7 +1,9 @@
 //! Typed calls between nodes, and how promptly each node has been answering.
 //!
 //! Every message carries its sender's epoch number, which is how a node learns that it is behind.
+//! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
 
+mod detours;
 mod envelope;
 mod promptness;
 
@@ -11,11 +13,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use detours::{Detours, Way};
 pub use envelope::{Call, Kind};
 use envelope::{Header, Rejection};
 use futures::FutureExt;
 use kelpie_env::{Address, Instant, Lane, Local, NetError, Network, Rt, race};
-use kelpie_epoch::{State, View, Views};
+use kelpie_epoch::{View, Views};
 use kelpie_types::{Map, NodeId, codec};
 use promptness::Promptness;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
@@ -37,11 +40,21 @@ type Handler<C> = Rc<dyn Fn(NodeId, C) -> Local<'static, <C as Call>::Reply>>;
 type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Bytes>>;
 /// One handler twice: typed for this node's own calls, and wrapped in the codec for others'.
 type Handlers = (Box<dyn Any>, WireHandler);
-type OnNewerEpoch = Box<dyn Fn(u64, &Address)>;
+type Transmission = Local<'static, Result<Bytes, NetError>>;
 
-/// How long a relay waits for the node that it passes a call to.
-const RELAY_PATIENCE: Duration = Duration::from_secs(10);
 const BROADCASTS_MAX: usize = 4;
+/// How long a relay waits for the node that it passes a call to. The slowest calls are given a minute.
+const RELAY_PATIENCE: Duration = Duration::from_secs(60);
+/// A relay gives up sooner if that node answers nothing at all, so that requests don't pile up in it.
+const RELAY_SILENCE: Duration = Duration::from_secs(3);
+
+/// What calls need of the membership, besides its epochs.
+pub trait Membership {
+    /// The peer at `from` has a newer epoch than this node's.
+    fn heard_of(&self, number: u64, from: &Address);
+    /// Where the node was last met, if that isn't its address in the epoch.
+    fn moved_to(&self, node: NodeId) -> Option<Address>;
+}
 
 /// This node's window on the others.
 #[derive(Clone)]
@@ -52,7 +65,8 @@ struct Inner {
     me: NodeId,
     network: Rc<dyn Network>,
     views: Views,
-    on_newer_epoch: OnNewerEpoch,
+    membership: Box<dyn Membership>,
+    detours: Detours,
     handlers: RefCell<Map<u8, Handlers>>,
     promptness: Promptness,
     broadcasts: Semaphore,
@@ -66,7 +80,7 @@ impl Peers {
         me: NodeId,
         network: Rc<dyn Network>,
         views: Views,
-        on_newer_epoch: impl Fn(u64, &Address) + 'static,
+        membership: impl Membership + 'static,
     ) -> Self {
         Self(Rc::new(Inner {
             promptness: Promptness::new(rt.clone()),
@@ -74,7 +88,8 @@ impl Peers {
             me,
             network,
             views,
-            on_newer_epoch: Box::new(on_newer_epoch),
+            membership: Box::new(membership),
+            detours: Detours::new(),
             handlers: RefCell::default(),
             broadcasts: Semaphore::new(BROADCASTS_MAX),
             bytes_sent: Cell::new(0),
@@ -158,17 +173,34 @@ impl Peers {
         Box::pin(handler(header.from, request.slice_ref(body)).inspect(move |reply| this.count_sent(reply)))
     }
 
-    fn relay(&self, request: Bytes) -> Local<'static, Bytes> {
-        let view = self.view();
-        let header = codec::decode_prefix::<Header>(&request).ok().map(|(header, _)| header);
-        let Some(member) = header.and_then(|header| view.member(header.to)) else {
-            return envelope::reject(Rejection::WrongNode);
+    /// Passes a request on, always directly, so that none can go round in circles.
+    fn relay(&self, message: Bytes) -> Local<'static, Bytes> {
+        let Ok((lane, request)) = codec::decode_prefix::<Lane>(&message) else {
+            return envelope::reject(Rejection::Unreadable);
         };
-        let (call, rt) = (self.0.network.call(&member.address, Lane::Bulk, request), self.rt().clone());
+        let Ok((header, _)) = codec::decode_prefix::<Header>(request) else {
+            return envelope::reject(Rejection::Unreadable);
+        };
+        let call = self.transmit(self.address(header.to), lane, message.slice_ref(request));
+        let Some(call) = call else { return envelope::reject(Rejection::NoWay) };
+        let this = self.clone();
         Box::pin(async move {
-            match rt.timeout(RELAY_PATIENCE, call).await {
-                Ok(Ok(reply)) => reply,
-                _ => envelope::reject(Rejection::WrongNode).await,
+            // A ping that goes unanswered is no reason to send more of them.
+            let is_ping = header.kind == Kind::Ping as u8;
+            let given_up = async {
+                this.rt().sleep(RELAY_SILENCE).await;
+                if !is_ping {
+                    let silent = this.until_silent(header.to, RELAY_SILENCE);
+                    let _ = this.rt().timeout(RELAY_PATIENCE, silent).await;
+                }
+                None
+            };
+            match race(call.map(Result::ok), given_up).await {
+                Some(reply) => {
+                    this.count_sent(&reply);
+                    reply
+                }
+                None => envelope::reject(Rejection::NoWay).await,
             }
         })
     }
@@ -180,8 +212,26 @@ impl Peers {
         request: C,
         patience: Duration,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
-        let timing = self.0.promptness.begin(to, C::KIND);
-        self.call_untimed(to, request, patience).inspect(|reply| timing.end(reply.is_ok()))
+        // A call that is bound to a link known to be broken says nothing about the node.
+        let is_telling = request.may_be_relayed() || !self.is_relayed(to);
+        let timing = is_telling.then(|| self.0.promptness.begin(to, C::KIND));
+        self.call_untimed(to, request, patience).inspect(|reply| {
+            if let Some(timing) = timing {
+                timing.end(reply.is_ok());
+            }
+        })
+    }
+
+    /// If `to` is reached by a relay, sends it a request that way which [`call`](Self::call) wouldn't.
+    pub fn call_if_relayed<C: Call>(
+        &self,
+        to: NodeId,
+        request: &C,
+        patience: Duration,
+    ) -> Option<impl Future<Output = Option<C::Reply>> + use<C>> {
+        let way = Some(self.way_to(to)).filter(|way| matches!(way, Way::Relay(_)))?;
+        let (reply, rt) = (self.send(way, to, request), self.rt().clone());
+        Some(async move { rt.timeout(patience, reply).await.ok()?.ok() })
     }
 
     /// Like [`call`](Self::call), for one that is long by nature and says nothing of the node's promptness.
@@ -195,11 +245,20 @@ impl Peers {
         let reply = if to == self.me() {
             self.call_myself(request).left_future()
         } else {
-            self.send::<C>(to, to, request.lane(), &(self.header(C::KIND, to), &request)).right_future()
+            let way = match self.way_to(to) {
+                Way::Relay(_) if !request.may_be_relayed() => Way::Listed,
+                way => way,
+            };
+            self.send(way, to, &request).right_future()
         };
-        let rt = self.rt().clone();
-        let deadline = rt.now() + patience;
-        async move { rt.deadline(deadline, reply).await.unwrap_or(Err(CallError::TimedOut)) }
+        let (this, deadline) = (self.clone(), self.rt().now() + patience);
+        async move {
+            let reply = this.rt().deadline(deadline, reply).await.unwrap_or(Err(CallError::TimedOut));
+            if reply.is_err() {
+                this.miss(to);
+            }
+            reply
+        }
     }
 
     /// Like [`call`](Self::call), but gives up as soon as the node has answered nothing at all for
@@ -215,35 +274,53 @@ impl Peers {
         race(self.call_untimed(to, request, patience), self.until_silent(to, silence).map(Err)).await
     }
 
-    /// Ends when the node has answered nothing at all for `silence`.
+    /// Like [`call_while_alive`](Self::call_while_alive), for a caller that has no other node to turn to
+    /// and won't try again: if it is only the link that is broken, waits for a detour and takes it.
+    pub async fn call_by_any_way<C: Call + Clone>(
+        &self,
+        to: NodeId,
+        request: C,
+        patience: Duration,
+        silence: Duration,
+    ) -> Result<C::Reply, CallError> {
+        let way = self.way_to(to);
+        match self.call_while_alive(to, request.clone(), patience, silence).await {
+            Err(_) if self.has_other_way(to, &way).await => {
+                self.call_while_alive(to, request, patience, silence).await
+            }
+            reply => reply,
+        }
+    }
+
+    /// Ends when the node has answered nothing at all for `silence`, by the way that calls take now.
     pub async fn until_silent(&self, node: NodeId, silence: Duration) -> CallError {
+        let way = self.way_to(node);
         loop {
             self.rt().sleep(silence / 4).await;
             // A node answers a ping at once, however long its other work takes.
-            if self.call(node, envelope::Ping, silence).await.is_err() && self.silence(node) >= silence {
+            let is_silent = if self.way_to(node) == way {
+                self.call(node, envelope::Ping, silence).await.is_err() && self.silence(node) >= silence
+            } else {
+                // That the new way works is no help to a call that went by the old one.
+                !self.ping_by(way.clone(), node, silence).await
+            };
+            if is_silent {
                 return CallError::TimedOut;
             }
         }
     }
 
-    /// Calls a node by way of a third, drawn at random: for when only this node can't reach it.
+    /// Calls a node by way of a third, for a caller that can't wait to learn whether a link is broken.
     pub async fn call_around<C: Call>(
         &self,
         to: NodeId,
         request: C,
         patience: Duration,
     ) -> Result<C::Reply, CallError> {
-        let view = self.view();
-        let others: Vec<_> = (view.members.iter())
-            .filter(|other| other.state == State::Up && other.id != to && other.id != self.me())
-            .filter(|other| self.silence(other.id) < patience)
-            .collect();
-        if others.is_empty() || to == self.me() {
+        let Some(via) = self.draw_relay(to, &Way::Listed) else {
             return self.call(to, request, patience).await;
-        }
-        let via = others[self.rt().random() as usize % others.len()].id;
-        let message = (self.header(Kind::Relay, via), self.header(C::KIND, to), &request);
-        let reply = self.send::<C>(via, to, Lane::Bulk, &message);
+        };
+        let reply = self.send(Way::Relay(via), to, &request);
         self.rt().timeout(patience, reply).await.unwrap_or(Err(CallError::TimedOut))
     }
 
@@ -290,28 +367,51 @@ impl Peers {
 
     fn send<C: Call>(
         &self,
-        next_hop: NodeId,
+        way: Way,
         to: NodeId,
-        lane: Lane,
-        message: &dyn envelope::Encode,
+        request: &C,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
-        let call = self.view().member(next_hop).map(|member| {
-            let bytes = message.encode();
-            self.count_sent(&bytes);
-            self.0.network.call(&member.address, lane, bytes)
-        });
+        let (lane, message) = (request.lane(), (self.header(C::KIND, to), request));
+        // That a relay is gone says nothing about the node.
+        let absent = if way == Way::Listed { CallError::NoSuchNode } else { NetError::Unreachable.into() };
+        let call = match way {
+            Way::Listed => self.transmit(self.listed_address(to), lane, codec::encode(&message)),
+            Way::Moved(address) => self.transmit(Some(address), lane, codec::encode(&message)),
+            Way::Relay(via) => {
+                let message = (self.header(Kind::Relay, via), lane, message);
+                self.transmit(self.address(via), lane, codec::encode(&message))
+            }
+        };
         let this = self.clone();
         async move {
-            let bytes = call.ok_or(CallError::NoSuchNode)?.await?;
+            let bytes = call.ok_or(absent)?.await?;
             match codec::decode_shared::<Result<(u64, C::Reply), Rejection>>(&bytes) {
                 Ok(Ok((epoch, reply))) => {
                     this.notice_epoch(epoch, to);
                     Ok(reply)
                 }
-                Ok(Err(Rejection::WrongNode)) => Err(CallError::NoSuchNode),
+                Ok(Err(Rejection::WrongNode)) => Err(absent),
+                Ok(Err(Rejection::NoWay)) => Err(NetError::Unreachable.into()),
                 Ok(Err(Rejection::Unreadable)) | Err(_) => Err(CallError::Rejected),
             }
         }
+    }
+
+    fn listed_address(&self, node: NodeId) -> Option<Address> {
+        self.0.views.borrow().member(node).map(|member| member.address.clone())
+    }
+
+    fn address(&self, node: NodeId) -> Option<Address> {
+        match self.way_to(node) {
+            Way::Moved(address) => Some(address),
+            Way::Listed | Way::Relay(_) => self.listed_address(node),
+        }
+    }
+
+    fn transmit(&self, to: Option<Address>, lane: Lane, bytes: Bytes) -> Option<Transmission> {
+        let to = to?;
+        self.count_sent(&bytes);
+        Some(self.0.network.call(&to, lane, bytes))
     }
 
     fn count_sent(&self, bytes: &Bytes) {
@@ -321,11 +421,12 @@ impl Peers {
     fn notice_epoch(&self, number: u64, from: NodeId) {
         let view = self.view();
         if number > view.number {
+            // A relay has heard of the epoch too, and can be asked for it.
+            let from = if let Way::Relay(via) = self.way_to(from) { via } else { from };
             // A sender that joined after our epoch has no address that we know.
-            let source =
-                view.member(from).or_else(|| view.voters.iter().find_map(|&voter| view.member(voter)));
+            let source = self.address(from).or_else(|| view.voters.iter().find_map(|&id| self.address(id)));
             if let Some(source) = source {
-                (self.0.on_newer_epoch)(number, &source.address);
+                self.0.membership.heard_of(number, &source);
             }
         }
     }

@@ -109,6 +109,10 @@ impl Promptness {
         if silence > FAILURE_COST { own.max(silence) } else { own }
     }
 
+    pub fn answered_within(&self, node: NodeId, period: Duration) -> bool {
+        self.0.nodes.borrow().get(&node).is_some_and(|node| self.0.rt.now() - node.last_answer < period)
+    }
+
     pub fn silence(&self, node: NodeId) -> Duration {
         let now = self.0.rt.now();
         self.0.nodes.borrow().get(&node).and_then(|node| node.silence(now)).unwrap_or_default()

@@ -117,6 +117,7 @@ async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
             nodes: Vec::new(),
             recovery: Default::default(),
             problems: vec![format!("node {} has not joined its cluster yet", link.about().name)],
+            warnings: Vec::new(),
             stranded: Vec::new(),
             traffic: Default::default(),
             busiest_disks: Vec::new(),

@@ -187,11 +187,7 @@ impl Disk {
         };
         let (request, patience) = (Yield { disk: self.id, resuming }, 2 * DEPARTURE_WAIT);
         // A holder that is dead must not use up the time in which its lease runs out.
-        let mut reply = peers.call_while_alive(holder, request.clone(), patience, RETRY_MAX).await;
-        if reply.is_err() && peers.view().is_up(holder) && peers.silence(holder) > kelpie_log::LEASE {
-            reply = peers.call_around(holder, request, patience).await;
-        }
-        match reply {
+        match peers.call_while_alive(holder, request, patience, RETRY_MAX).await {
             Ok(Yielded::Gone) => self.acquire(false).await.map_err(|_| Setback::Delay),
             Ok(Yielded::InUse) => Err(Setback::InUse(holder)),
             Ok(Yielded::Superseded) => Err(Setback::Superseded),

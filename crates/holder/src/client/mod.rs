@@ -77,7 +77,7 @@ impl Objects {
     pub async fn inspect(&self, object: ObjectId, version: Position) -> Inspection {
         let homes = self.peers.view().homes(object.partition());
         let calls = homes.iter().map(|&home| {
-            self.peers.call_while_alive(
+            self.peers.call_by_any_way(
                 home,
                 Inspect { objects: vec![object], verify: true },
                 6 * PATIENCE,

@@ -77,7 +77,7 @@ impl Objects {
             if let Some(node) = next {
                 delay = (self.peers.expected(node, Kind::Read) * 4).clamp(HEDGE_MIN, HEDGE_MAX);
                 delay *= 1 + wanted.blocks.len() as u32 / 64;
-                calls.push(self.read_from(node, wanted, false));
+                calls.push(self.read_from(node, wanted));
             }
             match rt.timeout(delay, calls.next()).await {
                 Ok(Some(Ok(blocks))) => return Ok(blocks),
@@ -92,19 +92,10 @@ impl Objects {
         }
     }
 
-    async fn read_from(
-        &self,
-        node: NodeId,
-        wanted: Wanted<'_>,
-        around: bool,
-    ) -> Result<Vec<BlockData>, ReadError> {
+    async fn read_from(&self, node: NodeId, wanted: Wanted<'_>) -> Result<Vec<BlockData>, ReadError> {
         let Wanted { object, version, blocks } = wanted;
         let read = Read { object, version, blocks: blocks.clone() };
-        let reply = match around {
-            true => Box::pin(self.peers.call_around(node, read, SILENCE)).await,
-            false => self.peers.call(node, read, READ_PATIENCE).await,
-        };
-        match reply {
+        match self.peers.call(node, read, READ_PATIENCE).await {
             Ok(Ok(data))
                 if data.len() == blocks.len()
                     && blocks.iter().zip(&data).all(|(index, block)| block.is_intact(object, index)) =>
@@ -116,8 +107,7 @@ impl Objects {
         }
     }
 
-    /// No holder served the read. The copy may be on a former holder, in pieces on several nodes,
-    /// or on a node that only this one can't reach.
+    /// No holder served the read. The copy may be on a former holder, or in pieces on several nodes.
     async fn search(&self, wanted: Wanted<'_>) -> Result<Vec<BlockData>, ReadError> {
         let (view, object) = (self.peers.view(), wanted.object);
         let mut near = view.first_up(object.partition(), NEAR_NODES).into_vec();
@@ -129,15 +119,6 @@ impl Objects {
             all.version() >= wanted.version
         };
         if !is_enough(&copies) {
-            for home in view
-                .homes(object.partition())
-                .into_iter()
-                .filter(|&n| self.peers.silence(n) > SEARCH_PATIENCE / 2)
-            {
-                if let Ok(blocks) = self.read_from(home, wanted, true).await {
-                    return Ok(blocks);
-                }
-            }
             let far =
                 view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
             if let Some(_leave) = self.peers.broadcast(answered, near.len()) {
@@ -158,7 +139,7 @@ impl Objects {
                 .call_while_alive(best, Fetch { object, coverage, source, urgent: true }, PATIENCE, SILENCE)
                 .await;
         }
-        self.read_from(best, wanted, false).await
+        self.read_from(best, wanted).await
     }
 
     /// The coverage of each of these nodes that has a copy, and how many answered.

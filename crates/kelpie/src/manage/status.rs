@@ -18,6 +18,7 @@ pub fn describe(status: &Status) -> String {
     };
     let mut lines = vec![format!("Health    {verdict}")];
     lines.extend(status.problems.iter().map(|problem| format!("          - {problem}")));
+    lines.extend(status.warnings.iter().map(|warning| format!("Warning   {warning}")));
     let nodes = &status.nodes;
     if nodes.is_empty() {
         return lines.join("\n");

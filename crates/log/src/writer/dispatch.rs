@@ -177,7 +177,8 @@ impl Shared {
         }
         messages.extend(ranking.0.iter().zip(batches).map(|(&(_, _, seat), (records, _))| (seat, records)));
         for (seat, records) in messages.into_iter().filter(|(_, records)| !records.is_empty()) {
-            let renews = state.append_renews(seat, now);
+            // As with renewals, only a keeper that is reached directly counts towards the lease.
+            let renews = !self.logs.peers().is_relayed(seat.node) && state.append_renews(seat, now);
             self.send_append(Append { authority: self.authority(seat), records, background, renews }, now);
         }
     }

@@ -353,7 +353,7 @@ impl Shared {
         }
     }
 
-    fn refused(&self, seat: Seat, refusal: Refusal) {
+    pub(crate) fn refused(&self, seat: Seat, refusal: Refusal) {
         match refusal {
             Refusal::Fenced(by) => {
                 self.logs.saw(by);

@@ -221,7 +221,7 @@ impl Cluster {
     }
 
     pub fn problems(&self) -> Vec<String> {
-        self.running().into_iter().flat_map(|index| self.membership(index).problems()).collect()
+        self.running().into_iter().flat_map(|index| complaints(&self.membership(index))).collect()
     }
 
     fn describe(&self) -> String {
@@ -231,7 +231,7 @@ impl Cluster {
                 let voters: Vec<_> = view.voters.iter().map(|&voter| view.name_of(voter)).collect();
                 let absent = view.members.iter().filter(|member| member.state != State::Up);
                 let absent: Vec<_> = absent.map(|member| &member.name).collect();
-                let problems = membership.problems();
+                let problems = complaints(membership);
                 format!(
                     "n{index}: epoch {}, voters {voters:?}, not up {absent:?}, {problems:?}\n",
                     view.number
@@ -253,4 +253,9 @@ impl History {
             self.forks.push(number);
         }
     }
+}
+
+fn complaints(membership: &Membership) -> Vec<String> {
+    let suspects = membership.suspects().into_iter().map(|node| format!("no answer from {node:?}"));
+    suspects.chain(membership.problems()).collect()
 }

@@ -140,6 +140,7 @@ impl Nemesis {
         cluster.sleep(random.duration(&(Duration::ZERO..=Duration::from_secs(4)))).await;
         for _ in 0..plan.episodes {
             stage.calm_since.set(NEVER);
+            self.keep_cut();
             for nth in 0..=random.below(4) {
                 self.back_up();
                 self.strike(*random.pick(&plan.faults), nth == 0).await;
@@ -242,6 +243,8 @@ impl Nemesis {
         let index = victim(&stage);
         let machine = cluster.machine(index);
         let is_allowed = match fault {
+            // To a takeover, the far end of a cut is one more silent node.
+            OlderVolume if stage.plan.lasting_cut.is_some() => false,
             OlderVolume => is_first || self.unaware,
             _ if !self.unaware => true,
             Restart | Blackout | Destroy | OlderCopy | Rot => true,
@@ -434,11 +437,23 @@ impl Nemesis {
         });
     }
 
+    /// Three hosts can't bear a loss as well: the two that are left must hear each other to be a majority.
+    fn keep_cut(&self) {
+        let is_bearable = (self.hosts.len() > 3 && self.hosts_without(None).len() > 3)
+            || (self.harmed.is_empty() && self.rotten.is_empty());
+        if let Some((one, other, one_way)) = self.stage.plan.lasting_cut.filter(|_| is_bearable) {
+            let (world, one, other) =
+                (&self.cluster.world, self.cluster.machine(one), self.cluster.machine(other));
+            if one_way { world.cut_one_way(&one, &other) } else { world.cut(&one, &other) }
+        }
+    }
+
     fn undo(&mut self) {
         tracing::info!("the faults are undone");
         self.tasks.clear();
         self.terminated.drain(..).for_each(|process| process.kill());
         self.cluster.world.heal();
+        self.keep_cut();
         self.cluster.world.set_conditions(self.stage.plan.weather.clone());
         for machine in self.nodes().map(|index| self.cluster.machine(index)) {
             let drive = machine.drive();

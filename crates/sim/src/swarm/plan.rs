@@ -32,6 +32,8 @@ pub struct Plan {
     pub deeds: Vec<Deed>,
     pub faults: Vec<Fault>,
     pub episodes: u64,
+    /// One link that breaks in the first episode and is never mended: its ends, and whether only one way.
+    pub lasting_cut: Option<(usize, usize, bool)>,
     /// How the network is between faults.
     pub weather: Conditions,
     /// In parts per million, either way.
@@ -45,6 +47,14 @@ fn some_of<T: Copy>(random: &Random, all: &[T], rarity: f64) -> Vec<T> {
         chosen.extend(std::iter::repeat_n(item, *random.pick(&[1, 1, 3])));
     }
     chosen
+}
+
+/// Drawn apart, so that it leaves the rest of a seed's plan as it is.
+fn lasting_cut(seed: u64, nodes: usize) -> Option<(usize, usize, bool)> {
+    let random = Random::new(seed.rotate_left(32) ^ 1);
+    let one = random.below(nodes as u64) as usize;
+    let other = (one + 1 + random.below(nodes as u64 - 1) as usize) % nodes;
+    random.chance(0.15).then(|| (one, other, random.chance(0.5)))
 }
 
 impl Plan {
@@ -83,6 +93,7 @@ impl Plan {
             flush_share: *random.pick(&[0.01, 0.1, 0.2]),
             deeds: [&Deed::USUAL[..], &some_of(&random, &Deed::ALL, 0.5)].concat(),
             faults: some_of(&random, &Fault::ALL, rarity),
+            lasting_cut: lasting_cut(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),
             drift_max: *random.pick(&[0, 100, 30_000]),

@@ -3,6 +3,7 @@
 mod drives;
 mod failover;
 mod lineage;
+mod links;
 mod losses;
 mod recovery;
 mod regressions;

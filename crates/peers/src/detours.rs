@@ -1,0 +1,195 @@
+//! Other ways to a node that doesn't answer at its address in the epoch.
+//!
+//! A call that gets no answer starts a watch on its node. The watch pings it, and only when that has gone
+//! unanswered too does it try a detour. Calls take the detour until the node answers directly again.
+//! A node that is dead costs each caller a few pings, and nothing once the epoch says that it is down.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use futures::FutureExt;
+use kelpie_env::{Address, Signal, race};
+use kelpie_epoch::State;
+use kelpie_types::{Map, NodeId};
+use tokio::sync::Semaphore;
+
+use crate::envelope::Ping;
+use crate::{Kind, Peers};
+
+/// How long the direct way is given before another is tried. A busy node must not be taken for a broken link.
+const DIRECT_PATIENCE: Duration = Duration::from_secs(2);
+/// A node that was stalled or starting may have come round just as the detour was tried.
+const LAST_CHANCE: Duration = Duration::from_millis(500);
+const DETOUR_PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_secs(1);
+const PAUSE_MAX: Duration = Duration::from_secs(8);
+/// When everybody is late, this is all the probing that a node adds.
+const SEARCHES_AT_ONCE: usize = 16;
+/// A relay that answered this recently is likely to be alive, and to have a connection open.
+const RECENT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Way {
+    /// To the address in the epoch.
+    Listed,
+    /// To where the node was last met, which the epoch has yet to say.
+    Moved(Address),
+    Relay(NodeId),
+}
+
+pub(crate) struct Detours {
+    watched: RefCell<Map<NodeId, Watch>>,
+    ways: RefCell<Map<NodeId, Way>>,
+    searches: Semaphore,
+    probed: Signal,
+}
+
+#[derive(Default)]
+struct Watch {
+    /// A call has failed since the last probe.
+    missed: bool,
+    /// That probe found no way at all.
+    in_vain: bool,
+}
+
+impl Detours {
+    pub fn new() -> Self {
+        let (watched, ways, probed) = Default::default();
+        Self { watched, ways, probed, searches: Semaphore::new(SEARCHES_AT_ONCE) }
+    }
+}
+
+impl Peers {
+    /// The nodes that are up, but that this one reaches only by way of a third.
+    pub fn relayed(&self) -> Vec<NodeId> {
+        let (view, ways) = (self.view(), self.0.detours.ways.borrow());
+        let relayed = ways.iter().filter(|&(&node, way)| matches!(way, Way::Relay(_)) && view.is_up(node));
+        relayed.map(|(&node, _)| node).collect()
+    }
+
+    pub fn is_relayed(&self, node: NodeId) -> bool {
+        matches!(self.way_to(node), Way::Relay(_))
+    }
+
+    /// Says that `node` has failed to answer, so that another way to it is looked for. Cheap to repeat.
+    pub fn miss(&self, node: NodeId) {
+        if node == self.me() || !self.may_be_alive(node) {
+            return;
+        }
+        let mut watched = self.0.detours.watched.borrow_mut();
+        if !watched.contains_key(&node) {
+            self.rt().spawn(self.clone().watch(node));
+        }
+        watched.entry(node).or_default().missed = true;
+    }
+
+    /// After a call by the way `failed`: waits for the search, and says whether it has found another.
+    pub(crate) async fn has_other_way(&self, node: NodeId, failed: &Way) -> bool {
+        let detours = &self.0.detours;
+        let outcome = || {
+            let is_due = detours.watched.borrow().get(&node).is_some_and(|it| it.missed && !it.in_vain);
+            if self.way_to(node) != *failed { Some(true) } else { (!is_due).then_some(false) }
+        };
+        detours.probed.until(outcome).await
+    }
+
+    pub(crate) fn way_to(&self, node: NodeId) -> Way {
+        self.0.detours.ways.borrow().get(&node).cloned().unwrap_or(Way::Listed)
+    }
+
+    fn may_be_alive(&self, node: NodeId) -> bool {
+        self.view().is_up(node) || self.0.membership.moved_to(node).is_some()
+    }
+
+    async fn watch(self, node: NodeId) {
+        let detours = &self.0.detours;
+        let mut pause = PAUSE;
+        loop {
+            let before = self.way_to(node);
+            let turn = if before == Way::Listed { detours.searches.acquire().await.ok() } else { None };
+            if !self.may_be_alive(node) {
+                break;
+            }
+            let found = self.probe(node, &before).await;
+            drop(turn);
+            let way = found.clone().unwrap_or(Way::Listed);
+            if way != before {
+                tracing::info!(node = self.view().name_of(node), ?way, "the way to a node has changed");
+            }
+            let has_detour = way != Way::Listed;
+            match has_detour {
+                true => detours.ways.borrow_mut().insert(node, way),
+                false => detours.ways.borrow_mut().remove(&node),
+            };
+            // If a relay has failed, the node is worth another try even though nobody is calling it.
+            let in_vain = found.is_none();
+            detours
+                .watched
+                .borrow_mut()
+                .insert(node, Watch { missed: in_vain && before != Way::Listed, in_vain });
+            detours.probed.notify();
+            self.rt().sleep(self.rt().jitter(if found.is_some() { PAUSE } else { pause })).await;
+            pause = if found.is_some() { PAUSE } else { (pause * 2).min(PAUSE_MAX) };
+            if !has_detour && !detours.watched.borrow()[&node].missed {
+                break;
+            }
+        }
+        detours.ways.borrow_mut().remove(&node);
+        detours.watched.borrow_mut().remove(&node);
+        detours.probed.notify();
+    }
+
+    /// The best way by which the node answers.
+    async fn probe(&self, node: NodeId, present: &Way) -> Option<Way> {
+        let listed = self.ping_by(Way::Listed, node, DIRECT_PATIENCE + 3 * DETOUR_PATIENCE);
+        let listed = async {
+            match listed.await {
+                true => Some(Way::Listed),
+                false => std::future::pending().await,
+            }
+        };
+        let detour = async {
+            if *present == Way::Listed {
+                self.rt().sleep(DIRECT_PATIENCE).await;
+            }
+            let way = self.find_detour(node, present).await?;
+            Some(if self.ping_by(Way::Listed, node, LAST_CHANCE).await { Way::Listed } else { way })
+        };
+        let found = race(listed, detour).await;
+        if found.is_some() {
+            self.0.promptness.begin(node, Kind::Ping).end(true);
+        }
+        found
+    }
+
+    async fn find_detour(&self, node: NodeId, present: &Way) -> Option<Way> {
+        let moved = self.0.membership.moved_to(node).map(Way::Moved);
+        let kept = matches!(present, Way::Relay(_)).then(|| present.clone());
+        let drawn = std::iter::once_with(|| self.draw_relay(node, present).map(Way::Relay)).flatten();
+        for way in moved.into_iter().chain(kept).chain(drawn) {
+            if self.ping_by(way.clone(), node, DETOUR_PATIENCE).await {
+                return Some(way);
+            }
+        }
+        None
+    }
+
+    pub(crate) fn draw_relay(&self, node: NodeId, failed: &Way) -> Option<NodeId> {
+        let view = self.view();
+        let is_possible = |&other: &NodeId| {
+            ![node, self.me()].contains(&other)
+                && Way::Relay(other) != *failed
+                && !self.is_relayed(other)
+                && self.silence(other) < DETOUR_PATIENCE
+        };
+        let up = view.members.iter().filter(|member| member.state == State::Up).map(|member| member.id);
+        let possible: Vec<_> = up.filter(is_possible).collect();
+        let draw = || possible.get(self.rt().random() as usize % possible.len().max(1)).copied();
+        // Not only those that answered lately, since they may all be cut off from the node too.
+        draw().filter(|&other| self.0.promptness.answered_within(other, RECENT)).or_else(draw)
+    }
+
+    pub(crate) fn ping_by(&self, way: Way, node: NodeId, patience: Duration) -> impl Future<Output = bool> {
+        self.rt().timeout(patience, self.send(way, node, &Ping)).map(|reply| matches!(reply, Ok(Ok(()))))
+    }
+}

@@ -1,0 +1,33 @@
+# Broken links between nodes that are up
+
+**The problem.** On 600 nodes, one machine lost its links to six others for good. Nobody was down, so nothing was placed elsewhere, and
+10 keeper seats and some 250 partitions waited until the machine was destroyed. Three callers had each grown their own way of
+trying a relay. Recovery, moves, `status` and `check` had none.
+
+**Chosen:** one mechanism in `peers/src/detours.rs`, below every caller ([the rules](../docs/epochs.md#broken-links)). A healthy call
+pays a look in an empty map. The three special cases went. One that came later stays: asking a
+resting gateway to reclaim its disk can't wait for a search, since silence loses it the disk.
+
+Only thought about: marking one end down, which would re-copy a healthy host for one bad link; and relaying renewals like any other call,
+which would let a gateway that is cut off from its keepers keep its disks. A keeper behind a relay does get a copy of each renewal, whose
+consent is ignored. Without it, it would take the log for an orphan, and the writer would never hear that it had restarted.
+
+**What went wrong on the way**, all in the simulator:
+
+- A node that was starting refused the first ping at once, and answered the relayed one 2 s later. That made detours in a
+  healthy cluster. Now a last direct ping decides.
+- A call that had gone down the broken link was waited for while pings were answered, and the pings had begun to take the relay.
+  An attach hung for its whole 25 s. Pings for a call now go the way that it went.
+- With one lasting cut in 15% of the random seeds, 4 of 3,000 never became healthy. Each had three keepers or voters, one destroyed,
+  and the cut between the other two. **That is not fixed**: it is a stated limit, and the nemesis now mends the cut in that case.
+
+**A new address while agreement is halted** uses the same search: the address where membership last met the node is tried before a relay.
+We didn't simply prefer that address, because a copy of a folder that is started by mistake is met too, just before it is refused.
+
+## Health that flickered
+
+`ok` needs every partition compared, so any needless doubt anywhere shows. Reading the code gave two sources that need no fault.
+Write-back passed over a holder after 250 ms; it now waits 3 s unless somebody is waiting for it. And the scrubber's spot check, on finding a home
+behind, slept 2 s and then raised a doubt without asking again, though write-back in flight was the usual reason. It now asks four times.
+Each has a test in `sim/tests/sim/links.rs`. How much each added on the large cluster is not known. A node that takes over 1.5 s to
+report, or a keeper whose renewals are 2.5 s late, still makes health degraded, as it should.
