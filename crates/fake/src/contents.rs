@@ -184,8 +184,8 @@ pub(crate) struct Inode {
     pub fingerprint: u64,
     pub cached: Contents,
     durable: Contents,
-    /// What leads from `durable` to `cached`, each with its serial number.
-    unsynced: VecDeque<(u64, Edit)>,
+    /// What leads from `durable` to `cached`, each with its serial number, and whether it was synced by itself.
+    unsynced: VecDeque<(u64, Edit, bool)>,
 }
 
 impl Inode {
@@ -195,18 +195,30 @@ impl Inode {
 
     pub fn edit(&mut self, serial: u64, edit: Edit) {
         self.cached.apply(&edit);
-        self.unsynced.push_back((serial, edit));
+        self.unsynced.push_back((serial, edit, false));
     }
 
     pub fn sync_before(&mut self, serial: u64) {
-        while let Some((_, edit)) = self.unsynced.pop_front_if(|(made, _)| *made < serial) {
+        while let Some((_, edit, _)) =
+            self.unsynced.pop_front_if(|(made, _, is_safe)| *made < serial || *is_safe)
+        {
             self.durable.apply(&edit);
         }
     }
 
+    /// Makes only the last edit before `serial` durable.
+    pub fn sync_last_before(&mut self, serial: u64) {
+        if let Some((.., is_safe)) = self.unsynced.iter_mut().rfind(|(made, ..)| *made < serial) {
+            *is_safe = true;
+        }
+        self.sync_before(0);
+    }
+
     pub fn lose_cache(&mut self, random: &Random) {
         if !self.unsynced.is_empty() {
-            self.unsynced.drain(..).for_each(|(_, edit)| self.durable.gamble(&edit, random));
+            for (_, edit, is_safe) in self.unsynced.drain(..) {
+                if is_safe { self.durable.apply(&edit) } else { self.durable.gamble(&edit, random) }
+            }
             self.cached = self.durable.clone();
         }
     }

@@ -76,11 +76,11 @@ impl Mount {
         result
     }
 
-    fn sync_before(&self, inode: &SharedInode, serial: u64) -> Result<(), FileError> {
+    fn sync_by(&self, inode: &SharedInode, sync: impl FnOnce(&mut Inode)) -> Result<(), FileError> {
         self.device.counters.borrow_mut().syncs += 1;
         let result = self.fault(self.device.failing_syncs.get());
         match result {
-            Ok(()) => inode.borrow_mut().sync_before(serial),
+            Ok(()) => sync(&mut inode.borrow_mut()),
             Err(_) => inode.borrow_mut().lose_cache(&self.device.executor.random),
         }
         result
@@ -209,7 +209,7 @@ impl File for OpenFile {
                 (Ok(()), _) => {
                     let serial = mount.device.executor.serial();
                     mount.clone().start(0, move |ending| {
-                        let result = mount.sync_before(&inode, serial);
+                        let result = mount.sync_by(&inode, |inode| inode.sync_last_before(serial));
                         if ending == Ending::Completed {
                             promise.keep(result);
                         }
@@ -222,7 +222,7 @@ impl File for OpenFile {
 
     fn sync(&self) -> Outcome<()> {
         let (inode, serial) = (self.inode.clone(), self.mount.device.executor.serial());
-        self.mount.perform(0, move |mount, _| mount.sync_before(&inode, serial))
+        self.mount.perform(0, move |mount, _| mount.sync_by(&inode, |inode| inode.sync_before(serial)))
     }
 
     fn reserve(&self, offset: u64, length: u64) -> Outcome<()> {

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
+use kelpie_os::yield_turn;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::{Hangup, yield_turn};
+use crate::Hangup;
 
 const BUFFER_SIZE: usize = 64 << 10;
 /// From this size on, a system call of its own costs less than copying the payload.

@@ -53,9 +53,3 @@ impl From<std::io::Error> for Hangup {
         }
     }
 }
-
-/// Has the task run again, but only after the event loop has looked at its other sockets. Simply waking
-/// it would let a busy client take dozens of turns first.
-fn yield_turn(cx: &mut std::task::Context<'_>) {
-    let _ = std::pin::pin!(tokio::task::yield_now()).poll(cx);
-}

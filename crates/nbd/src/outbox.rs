@@ -8,14 +8,15 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use kelpie_front::IoError;
+use kelpie_os::yield_turn;
 use tokio::io::AsyncWrite;
 
+use crate::Hangup;
 use crate::budget::Account;
 use crate::intake::is_unbroken_read;
 use crate::option::ALLOCATION_CONTEXT_ID;
 use crate::piece::{Finished, OVERHEAD, Piece};
 use crate::request::{Agreement, Command, Failure, Request};
-use crate::{Hangup, yield_turn};
 
 const SIMPLE_MAGIC: u32 = 0x6744_6698;
 const CHUNK_MAGIC: u32 = 0x668e_33ef;

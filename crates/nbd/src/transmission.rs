@@ -3,23 +3,28 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{IoError, Volume};
+use kelpie_os::{Vigil, yield_turn};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
+use crate::Hangup;
 use crate::budget::Account;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Next};
 use crate::outbox::Outbox;
 use crate::request::{Agreement, Failure};
-use crate::{Hangup, yield_turn};
 
 /// How long a closing connection waits for a client that isn't taking its replies.
 const LINGER: Duration = Duration::from_secs(5);
+/// A client that sends its next request this soon after the last reply is waiting for each in turn.
+/// It is polled for, and so are its reads, if they are quick too.
+const CLIENT_POLL_MAX: Duration = Duration::from_micros(120);
+const READ_POLL_MAX: Duration = Duration::from_micros(300);
 
 /// Resolves when the server wants the connection to end.
 pub type Dismissal = oneshot::Receiver<()>;
@@ -37,11 +42,13 @@ pub async fn transmit(
     // It first polls its futures in the order given, so requests start in the order received.
     let mut running = FuturesUnordered::new();
     let mut linger: Option<Pin<Box<Sleep>>> = None;
+    let (mut for_client, mut for_reply) = (Vigil::new(CLIENT_POLL_MAX), Vigil::new(READ_POLL_MAX));
 
     let turn = |cx: &mut Context<'_>| {
         if !intake.is_closed() && Pin::new(&mut dismissal).poll(cx).is_ready() {
             intake.close();
         }
+        let was_running = running.len();
         let stopped_at = loop {
             match intake.poll_next(cx, stream, &volume, &mut account, running.len())? {
                 Poll::Ready(Next::Piece(piece, input)) => running.push(piece.run(&volume, input)),
@@ -51,6 +58,9 @@ pub async fn transmit(
         intake.inbox.end_turn();
 
         let before = (running.len(), account.held());
+        if before.0 > was_running {
+            for_client.end(Instant::now());
+        }
         while let Poll::Ready(Some(finished)) = running.poll_next_unpin(cx) {
             match finished.1 {
                 Err(Failure::Volume(IoError::ShuttingDown)) => {
@@ -64,6 +74,18 @@ pub async fn transmit(
         }
         let all_sent = outbox.poll_send(cx, stream, &mut account)?.is_ready();
 
+        let now = Instant::now();
+        if running.len() < before.0 {
+            for_reply.end(now);
+        }
+        let polls = match running.len() {
+            0 => all_sent && for_client.wait(now),
+            1 => for_client.is_kept() && for_reply.wait(now),
+            _ => false,
+        };
+        if polls {
+            yield_turn(cx);
+        }
         match stopped_at {
             Poll::Ready(Next::Closed) if running.is_empty() && all_sent => return Poll::Ready(Ok(())),
             Poll::Ready(Next::Full) if before != (running.len(), account.held()) => yield_turn(cx),

@@ -9,6 +9,7 @@ mod peer;
 mod runtime;
 mod secret;
 mod tls;
+mod vigil;
 
 use std::io;
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ pub use peer::{PeerListener, PeerNetwork, frame};
 pub use runtime::{raise_file_limit, run};
 pub use rustls;
 pub use secret::{Secret, SecretError};
+pub use vigil::{Vigil, yield_turn};
 
 /// A port could not be taken.
 #[derive(Debug, thiserror::Error)]

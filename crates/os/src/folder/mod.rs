@@ -3,6 +3,7 @@
 //! Names and space are always handled on the thread pool. The engines differ in reads, writes and syncs.
 
 mod aligned;
+mod dsync;
 mod file;
 mod pool;
 mod ring;

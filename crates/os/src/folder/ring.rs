@@ -11,6 +11,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use io_uring::{IoUring, opcode, squeue, types};
@@ -21,13 +22,19 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 
 use super::aligned::Aligned;
+use super::dsync::Dsync;
 use super::stored::Stored;
 use super::{file_error, sync_error};
+use crate::{Vigil, yield_turn};
 
 /// The most operations in the kernel at once. The rings have room for them all, so they never overflow.
 const DEPTH: usize = 256;
 /// The most of those for one file, so that a log's write never queues behind a flood of write-back.
 const DEPTH_PER_FILE: usize = 64;
+/// Beside a longer write, the cost of a separate sync doesn't matter.
+const DSYNC_SIZE_MAX: usize = 128 << 10;
+/// A lone read is polled for, on a drive that answers this fast.
+const READ_POLL_MAX: Duration = Duration::from_micros(120);
 
 /// The handle that files hold. The ring closes once this is gone and its operations have ended.
 pub struct Ring(Rc<RefCell<Queues>>);
@@ -37,6 +44,7 @@ struct Queues {
     by_file: FxHashMap<i32, Queue>,
     driver: Option<Waker>,
     closed: bool,
+    dsync: Dsync,
 }
 
 #[derive(Default)]
@@ -48,19 +56,23 @@ struct Queue {
 struct Operation {
     file: Arc<Stored>,
     step: Step,
+    /// For a small synced write: when it began, and whether it has the flag.
+    timed: Option<(Instant, bool)>,
     /// Gets the bytes read, or none.
     caller: oneshot::Sender<Result<Bytes, FileError>>,
 }
 
 enum Step {
     Read(Transfer),
-    /// The sync is a step of its own, though `RWF_DSYNC` is cheaper on a quiet host. That flag leaves
-    /// the flush to a kernel thread tied to one core, which waits milliseconds if a guest is busy there.
-    Write {
-        transfer: Transfer,
-        then_sync: bool,
-    },
+    Write(Transfer, Syncing),
     Sync,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Syncing {
+    None,
+    ByFlag,
+    Afterwards,
 }
 
 struct Transfer {
@@ -78,8 +90,13 @@ impl Ring {
         let queues = Rc::<RefCell<Queues>>::default();
         // SAFETY: the ring owns its descriptor, and is never replaced inside the `AsyncFd`.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        let mut driver =
-            Driver { ring, queues: queues.clone(), running: FxHashMap::default(), last_ticket: 0 };
+        let mut driver = Driver {
+            ring,
+            queues: queues.clone(),
+            running: FxHashMap::default(),
+            last_ticket: 0,
+            vigil: Vigil::new(READ_POLL_MAX),
+        };
         rt.spawn(poll_fn(move |context| driver.poll(context)));
         Ok(Rc::new(Self(queues)))
     }
@@ -90,7 +107,11 @@ impl Ring {
         offset: u64,
         length: usize,
     ) -> Local<'static, Result<Bytes, FileError>> {
-        Box::pin(self.queue(file, Step::Read(Transfer { offset, buffer: Aligned::new(length), done: 0 })))
+        Box::pin(self.queue(
+            file,
+            Step::Read(Transfer { offset, buffer: Aligned::new(length), done: 0 }),
+            None,
+        ))
     }
 
     pub fn write(
@@ -106,13 +127,19 @@ impl Ring {
             buffer[filled..][..part.len()].copy_from_slice(part);
             filled += part.len();
         }
-        let outcome =
-            self.queue(file, Step::Write { transfer: Transfer { offset, buffer, done: 0 }, then_sync });
+        let now = (then_sync && filled <= DSYNC_SIZE_MAX).then(Instant::now);
+        let timed = now.map(|now| (now, self.0.borrow().dsync.is_usable(now)));
+        let syncing = match timed {
+            Some((_, true)) => Syncing::ByFlag,
+            _ if then_sync => Syncing::Afterwards,
+            _ => Syncing::None,
+        };
+        let outcome = self.queue(file, Step::Write(Transfer { offset, buffer, done: 0 }, syncing), timed);
         Box::pin(async { outcome.await.map(drop) })
     }
 
     pub fn sync(&self, file: &Arc<Stored>) -> Local<'static, Result<(), FileError>> {
-        let outcome = self.queue(file, Step::Sync);
+        let outcome = self.queue(file, Step::Sync, None);
         Box::pin(async { outcome.await.map(drop) })
     }
 
@@ -120,9 +147,10 @@ impl Ring {
         &self,
         file: &Arc<Stored>,
         step: Step,
+        timed: Option<(Instant, bool)>,
     ) -> impl Future<Output = Result<Bytes, FileError>> + use<> {
         let (caller, outcome) = oneshot::channel();
-        let operation = Operation { file: file.clone(), step, caller };
+        let operation = Operation { file: file.clone(), step, timed, caller };
         let mut queues = self.0.borrow_mut();
         queues.by_file.entry(operation.descriptor()).or_default().waiting.push_back(operation);
         queues.driver.take().into_iter().for_each(Waker::wake);
@@ -150,9 +178,10 @@ impl Operation {
                 let (address, length, offset) = transfer.rest();
                 opcode::Read::new(file, address, length).offset(offset).build()
             }
-            Step::Write { transfer, .. } => {
+            Step::Write(transfer, syncing) => {
                 let (address, length, offset) = transfer.rest();
-                opcode::Write::new(file, address, length).offset(offset).build()
+                let flags = if *syncing == Syncing::ByFlag { libc::RWF_DSYNC } else { 0 };
+                opcode::Write::new(file, address, length).offset(offset).rw_flags(flags).build()
             }
             Step::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
         }
@@ -160,11 +189,11 @@ impl Operation {
 
     /// Takes the kernel's result, and either answers the caller or returns what is left to do.
     fn advance(self, result: i32) -> Option<Self> {
-        let Self { file, step, caller } = self;
+        let Self { file, step, timed, caller } = self;
         let result = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
         let outcome = match (step, result) {
             (step, Err(error)) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {
-                return Some(Self { file, step, caller });
+                return Some(Self { file, step, timed, caller });
             }
             (Step::Sync, Err(error)) => Err(sync_error(error)),
             (_, Err(error)) => Err(file_error(error)),
@@ -173,24 +202,24 @@ impl Operation {
                 transfer.done += count;
                 let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
                 if !at_end_of_file && transfer.done < transfer.buffer.len() {
-                    return Some(Self { file, step: Step::Read(transfer), caller });
+                    return Some(Self { file, step: Step::Read(transfer), timed, caller });
                 }
                 transfer.buffer[transfer.done..].fill(0);
                 Ok(Bytes::from_owner(transfer.buffer))
             }
-            (Step::Write { transfer, .. }, Ok(0)) if !transfer.buffer.is_empty() => {
+            (Step::Write(transfer, _), Ok(0)) if !transfer.buffer.is_empty() => {
                 Err(file_error(ErrorKind::WriteZero.into()))
             }
-            (Step::Write { mut transfer, then_sync }, Ok(count)) => {
+            (Step::Write(mut transfer, syncing), Ok(count)) => {
                 transfer.done += count;
                 if count > 0 {
                     file.grew_to(transfer.offset + transfer.done as u64);
                 }
                 if transfer.done < transfer.buffer.len() {
-                    return Some(Self { file, step: Step::Write { transfer, then_sync }, caller });
+                    return Some(Self { file, step: Step::Write(transfer, syncing), timed, caller });
                 }
-                if then_sync {
-                    return Some(Self { file, step: Step::Sync, caller });
+                if syncing == Syncing::Afterwards {
+                    return Some(Self { file, step: Step::Sync, timed, caller });
                 }
                 Ok(Bytes::new())
             }
@@ -214,6 +243,7 @@ struct Driver {
     /// Keeps each operation's buffer and file alive while the kernel uses them.
     running: FxHashMap<u64, Operation>,
     last_ticket: u64,
+    vigil: Vigil,
 }
 
 impl Driver {
@@ -236,6 +266,12 @@ impl Driver {
                 Err(error) => panic!("io_uring refused a submission: {error}"),
             }
             self.collect();
+        }
+        let is_read = |operation: &Operation| matches!(operation.step, Step::Read(_));
+        if self.running.len() != 1 || !self.running.values().all(is_read) {
+            self.vigil.end(Instant::now());
+        } else if self.vigil.wait(Instant::now()) {
+            yield_turn(context);
         }
         let mut queues = self.queues.borrow_mut();
         if queues.closed && self.running.is_empty() {
@@ -273,8 +309,11 @@ impl Driver {
             // An emptied queue is kept: descriptors are reused, so there are never many.
             let queue = queues.by_file.entry(operation.descriptor()).or_default();
             queue.running -= 1;
+            let timed = operation.timed;
             if let Some(unfinished) = operation.advance(completion.result()) {
                 queue.waiting.push_front(unfinished);
+            } else if let Some((began, with_flag)) = timed {
+                queues.dsync.note(with_flag, began, Instant::now());
             }
         }
     }

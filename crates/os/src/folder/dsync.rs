@@ -1,0 +1,66 @@
+//! Choosing how a small write is synced: by `RWF_DSYNC`, or by a second operation.
+//!
+//! The flag saves two wake-ups and most of the CPU. But on a drive that needs a flush, it leaves that
+//! to a kernel thread tied to one core, which waits for milliseconds if a guest is busy there. Nothing
+//! tells us so beforehand, so the flag is used for as long as it works, and tried again ever more rarely.
+
+use std::time::{Duration, Instant};
+
+/// A write with the flag has stalled if it takes this much longer than twice one without.
+const STALL: Duration = Duration::from_micros(1500);
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+/// This many prompt writes halve the pause that a stall doubled, so about one in as many may stall.
+const WRITES_TO_FORGIVE: u32 = 1000;
+
+#[derive(Default)]
+pub struct Dsync {
+    /// What a write and a separate sync have lately taken.
+    separate: Duration,
+    pause: Duration,
+    paused_until: Option<Instant>,
+    prompt_writes: u32,
+}
+
+impl Dsync {
+    pub fn is_usable(&self, now: Instant) -> bool {
+        self.paused_until.is_none_or(|until| now >= until)
+    }
+
+    pub fn note(&mut self, with_flag: bool, began: Instant, now: Instant) {
+        let took = now - began;
+        if !with_flag {
+            self.separate = (self.separate * 7 + took) / 8;
+        } else if took < STALL + 2 * self.separate {
+            self.prompt_writes = (self.prompt_writes + 1) % WRITES_TO_FORGIVE;
+            self.pause /= if self.prompt_writes == 0 { 2 } else { 1 };
+        } else if self.is_usable(now) {
+            self.pause = (self.pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
+            self.paused_until = Some(now + self.pause);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of a run of writes use the flag, if those that do take `flagged` microseconds.
+    fn flagged(dsync: &mut Dsync, now: &mut Instant, flagged: u64) -> usize {
+        let writes = (0..200_000).filter(|_| {
+            let (began, with_flag) = (*now, dsync.is_usable(*now));
+            *now += Duration::from_micros(if with_flag { flagged } else { 250 });
+            dsync.note(with_flag, began, *now);
+            with_flag
+        });
+        writes.count()
+    }
+
+    #[test]
+    fn the_flag_is_dropped_while_it_stalls_and_taken_up_again_afterwards() {
+        let (mut dsync, mut now) = (Dsync::default(), Instant::now());
+        assert_eq!(flagged(&mut dsync, &mut now, 150), 200_000);
+        assert!(flagged(&mut dsync, &mut now, 4000) < 20);
+        assert!(flagged(&mut dsync, &mut now, 150) > 150_000);
+    }
+}
