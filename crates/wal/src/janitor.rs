@@ -166,7 +166,12 @@ impl Janitor {
             if space::is_outrun(&self.shared.state.borrow()) {
                 return file.sync().await.map(|()| file);
             }
+            let began = self.shared.rt.now();
             write_zeros(&*file, offset, ZEROS_PER_WRITE).await?;
+            // Back to back, these would be ahead of every append in the drive for as long as they last.
+            if !space::is_running_low(&self.shared.state.borrow()) {
+                self.shared.rt.sleep(self.shared.rt.now() - began).await;
+            }
         }
         Ok(file)
     }

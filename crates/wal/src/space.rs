@@ -149,6 +149,11 @@ pub fn is_outrun(state: &State) -> bool {
     state.queue.cost() > prepared(state) / 2
 }
 
+/// Whether less than half of what should be prepared is.
+pub fn is_running_low(state: &State) -> bool {
+    prepared(state) < state.queue.cost() + SMALL_RESERVE + state.demand.lead() / 2
+}
+
 /// A squeeze rewrites everything once. On a full drive that is the only way to get at garbage that lies
 /// behind live segments. Each must be earned by new garbage, or they would never end.
 pub fn is_squeeze_due(state: &State, drive_free: u64) -> bool {

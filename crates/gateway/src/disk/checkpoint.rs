@@ -44,9 +44,16 @@ impl Session {
 
     fn checkpoint_time(&self) -> Option<Instant> {
         let is_wanted = self.wanted.get() > self.base.borrow().through;
+        // Nothing can be cloned from a snapshot, or read from it, until it is in objects.
+        let has_new_snapshot = self
+            .head
+            .borrow()
+            .snapshots
+            .last()
+            .is_some_and(|last| last.position > self.base.borrow().through);
         if self.head.borrow().is_dead() || (self.writer.is_trimmed() && !is_wanted) {
             None
-        } else if is_wanted || self.share.fullness() >= CHECKPOINT_AT {
+        } else if is_wanted || has_new_snapshot || self.share.fullness() >= CHECKPOINT_AT {
             Some(Instant::default())
         } else {
             // Disks that were attached together shouldn't keep writing back together.
