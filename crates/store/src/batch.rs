@@ -16,7 +16,7 @@ use crate::promote::Sources;
 use crate::record::{Record, State};
 use crate::rules::{self, Arrival, Difference, INCOMING};
 use crate::shared::{Amend, Amendment, Merge, Shared};
-use crate::space::Allocator;
+use crate::space::{Allocator, PUNCHES_MAX};
 use crate::{CopyInfo, ReadError};
 
 /// How many maps are loaded side by side. It bounds the memory that they take beyond the cache.
@@ -258,7 +258,7 @@ impl<'a> Batch<'a> {
                 return Ok(());
             }
             // Without the log nothing can be freed, so it comes before the pages that are kept back.
-            if !self.allocator.shed_down_to(0).await {
+            if !self.allocator.shed_down_to(0, PUNCHES_MAX).await {
                 return Err(Full);
             }
             self.records.truncate(length);

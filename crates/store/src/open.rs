@@ -77,6 +77,7 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
         unreadable: Default::default(),
         forgotten: Default::default(),
         busy_since: Default::default(),
+        last_read: Default::default(),
         work: Default::default(),
     });
     let mut allocator = Allocator::new(shared.clone(), spare, totals);

@@ -26,6 +26,7 @@ impl Store {
         version: Position,
         blocks: &BlockMask,
     ) -> Result<Vec<BlockData>, ReadError> {
+        self.shared.last_read.set(self.shared.rt.now());
         let (info, map) = self.copy(object).await?;
         if info.coverage.version() < version && !broken(Rule::IgnoreVersion) {
             return Err(ReadError::Behind);

@@ -34,6 +34,8 @@ pub struct Shared {
     pub forgotten: RefCell<Vec<ObjectId>>,
     /// When the writer began its present round, unless it is idle.
     pub busy_since: Cell<Option<Instant>>,
+    /// When a block was last read for a guest.
+    pub last_read: Cell<Instant>,
     /// Wakes the writer.
     pub work: Signal,
 }

@@ -30,7 +30,10 @@ const REGIONS_MAX: usize = 160_000;
 pub const IDLE: Duration = Duration::from_secs(4);
 const DEMAND_HALF_LIFE: Duration = Duration::from_secs(60);
 /// Merges wait while holes are punched, so few are punched at a time.
-const PUNCHES_MAX: usize = 16;
+pub const PUNCHES_MAX: usize = 16;
+/// A punch stops every read of its file. Beside guests they go one by one, with pauses this many times as long.
+const PAUSE_PER_PUNCH: u32 = 15;
+const GUEST_MEMORY: Duration = Duration::from_secs(16);
 const RUNS_PER_RECORD: usize = 512;
 
 /// While this is held, no page that is named now will be reused or punched.
@@ -104,6 +107,7 @@ pub struct Allocator {
     demand: (u64, Instant),
     last_write: Instant,
     last_correction: Instant,
+    next_punch: Instant,
 }
 
 impl Allocator {
@@ -122,6 +126,7 @@ impl Allocator {
             demand: (0, now),
             last_write: now,
             last_correction: now,
+            next_punch: now,
         }
     }
 
@@ -280,17 +285,32 @@ impl Allocator {
     pub async fn shed(&mut self) -> bool {
         let budget = self.budget();
         // The slack keeps growing and shedding from taking turns.
-        self.shed_down_to(budget + (budget - KEPT_BACK) / 2).await
+        let (limit, began) = (budget + (budget - KEPT_BACK) / 2, self.shared.rt.now());
+        let has_guests = began - self.last_write.max(self.shared.last_read.get()) < GUEST_MEMORY;
+        if !has_guests || self.is_crowded() || self.shared.gauge.room(Space::Normal) < self.spare_pages() {
+            return self.shed_down_to(limit, PUNCHES_MAX).await;
+        }
+        let shed = began >= self.next_punch && self.shed_down_to(limit, 1).await;
+        if shed {
+            let now = self.shared.rt.now();
+            self.next_punch = now + (now - began) * PAUSE_PER_PUNCH;
+        }
+        shed
     }
 
-    /// Like [`shed`](Self::shed), with a limit of the caller's choosing.
-    pub async fn shed_down_to(&mut self, limit: u64) -> bool {
+    /// When a pause between holes ends, if one is under way.
+    pub fn next_punch(&self) -> Option<Instant> {
+        Some(self.next_punch).filter(|&next| next > self.shared.rt.now())
+    }
+
+    /// Like [`shed`](Self::shed), at once and with limits of the caller's choosing.
+    pub async fn shed_down_to(&mut self, limit: u64, punches: usize) -> bool {
         if self.spare_pages() <= limit && !self.is_crowded() {
             return false;
         }
         self.spare.insert(std::mem::take(&mut self.current));
         let mut runs = Vec::new();
-        while runs.len() < PUNCHES_MAX && count(&runs) < 64 * MIB {
+        while runs.len() < punches && count(&runs) < 64 * MIB {
             if self.is_crowded() {
                 runs.extend(self.spare.pop_worst_region());
             } else if let Some(excess) = self.spare.pages().checked_sub(limit).filter(|&excess| excess > 0)

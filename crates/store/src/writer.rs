@@ -69,7 +69,12 @@ impl Writer {
                 woken.await;
             } else if !shed {
                 shared.busy_since.set(None);
-                shared.rt.timeout(TICK, woken).await.ok();
+                let next_tick = shared.rt.now() + TICK;
+                shared
+                    .rt
+                    .deadline(self.allocator.next_punch().unwrap_or(next_tick).min(next_tick), woken)
+                    .await
+                    .ok();
             }
         }
     }
