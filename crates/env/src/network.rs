@@ -57,6 +57,16 @@ pub trait Network {
     /// The wait may be endless, so callers set their own time limit. Requests may be lost,
     /// repeated, reordered, or delivered long after the future was dropped.
     fn call(&self, to: &Address, lane: Lane, request: Bytes) -> Local<'static, Result<Bytes, NetError>>;
+
+    /// Like [`call`](Self::call), with a request that is `parts` end to end.
+    fn call_in_parts(
+        &self,
+        to: &Address,
+        lane: Lane,
+        parts: Vec<Bytes>,
+    ) -> Local<'static, Result<Bytes, NetError>> {
+        self.call(to, lane, parts.concat().into())
+    }
 }
 
 /// The receiving end of [`Network::call`].

@@ -16,7 +16,7 @@ pub(crate) struct Generation {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Payload {
     pub head: Bytes,
-    #[serde(deserialize_with = "kelpie_types::codec::shared")]
+    #[serde(with = "kelpie_types::codec::shared")]
     pub body: Bytes,
 }
 

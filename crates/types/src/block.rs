@@ -19,7 +19,7 @@ pub fn crc32c(bytes: &[u8]) -> u32 {
 /// One block's bytes, with the checksum that its gateway gave it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockData {
-    #[serde(deserialize_with = "crate::codec::shared")]
+    #[serde(with = "crate::codec::shared")]
     pub bytes: Bytes,
     pub checksum: u32,
 }

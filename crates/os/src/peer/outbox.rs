@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
+use std::iter::once;
 use std::task::Waker;
 
 use bytes::Bytes;
@@ -12,10 +13,26 @@ use super::frame::{self, HEADER_SIZE};
 /// Roughly what keeping track of a message costs, so that tiny ones can't pile up without limit.
 const MESSAGE_OVERHEAD: usize = 256;
 
+pub enum Body {
+    Whole(Bytes),
+    Parts(Vec<Bytes>),
+}
+
+impl Body {
+    fn parts(&self) -> impl Iterator<Item = &[u8]> {
+        let parts = match self {
+            Self::Whole(whole) => std::slice::from_ref(whole),
+            Self::Parts(parts) => parts,
+        };
+        parts.iter().map(|part| &part[..])
+    }
+}
+
 struct Queued {
     call: u64,
     header: [u8; HEADER_SIZE],
-    body: Bytes,
+    body: Body,
+    length: usize,
 }
 
 #[derive(Default)]
@@ -28,10 +45,11 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, call: u64, body: Bytes) {
-        assert!(body.len() <= MESSAGE_SIZE_MAX, "a message of {} bytes is too long", body.len());
-        self.weight += body.len() + MESSAGE_OVERHEAD;
-        self.queue.push_back(Queued { call, header: frame::header(call, body.len() as u32), body });
+    pub fn push(&mut self, call: u64, body: Body) {
+        let length = body.parts().map(<[u8]>::len).sum();
+        assert!(length <= MESSAGE_SIZE_MAX, "a message of {length} bytes is too long");
+        self.weight += length + MESSAGE_OVERHEAD;
+        self.queue.push_back(Queued { call, header: frame::header(call, length as u32), body, length });
         if let Some(writer) = &self.writer {
             writer.wake_by_ref();
         }
@@ -68,10 +86,10 @@ impl Outbox {
     pub fn write_to(&mut self, sink: &mut impl Write, limit: usize) -> io::Result<()> {
         let mut slices = Vec::with_capacity(2 * self.queue.len().min(64));
         let (mut skip, mut room) = (self.written, limit);
-        for part in self.queue.iter().flat_map(|queued| [&queued.header[..], &queued.body]) {
+        for part in self.queue.iter().flat_map(|queued| once(&queued.header[..]).chain(queued.body.parts())) {
             let start = skip.min(part.len());
             let length = room.min(part.len() - start);
-            slices.push(IoSlice::new(&part[start..][..length]));
+            slices.extend((length > 0).then(|| IoSlice::new(&part[start..][..length])));
             (skip, room) = (skip - start, room - length);
             if room == 0 {
                 break;
@@ -79,7 +97,7 @@ impl Outbox {
         }
         self.written += sink.write_vectored(&slices)?;
         while let Some(first) = self.queue.front()
-            && let Some(beyond) = self.written.checked_sub(HEADER_SIZE + first.body.len())
+            && let Some(beyond) = self.written.checked_sub(HEADER_SIZE + first.length)
         {
             self.written = beyond;
             self.remove(0);
@@ -89,7 +107,7 @@ impl Outbox {
 
     fn remove(&mut self, index: usize) {
         if let Some(queued) = self.queue.remove(index) {
-            self.weight -= queued.body.len() + MESSAGE_OVERHEAD;
+            self.weight -= queued.length + MESSAGE_OVERHEAD;
         }
     }
 }
@@ -101,9 +119,9 @@ mod tests {
     #[test]
     fn only_untouched_messages_can_be_withdrawn() {
         let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
-        for (call, body) in [(1, "begun"), (2, "withdrawn"), (3, "")] {
-            outbox.push(call, body.into());
-        }
+        outbox.push(1, Body::Parts(vec!["be".into(), "".into(), "gun".into()]));
+        outbox.push(2, Body::Whole("withdrawn".into()));
+        outbox.push(3, Body::Whole("".into()));
         outbox.write_to(&mut stream, 5).unwrap();
         outbox.withdraw(1);
         outbox.withdraw(2);
