@@ -11,6 +11,7 @@ use quick_cache::unsync::{Cache as Bounded, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 
 use crate::Gateway;
+use crate::slab::{Kept, Slab};
 
 /// What a cached block costs beyond its bytes.
 const BLOCK_OVERHEAD: u64 = 160;
@@ -37,8 +38,8 @@ enum Inode {
 #[derive(Clone)]
 struct Scales;
 
-impl Weighter<BlockKey, Bytes> for Scales {
-    fn weight(&self, _: &BlockKey, _: &Bytes) -> u64 {
+impl Weighter<BlockKey, Kept> for Scales {
+    fn weight(&self, _: &BlockKey, _: &Kept) -> u64 {
         BLOCK_SIZE as u64 + BLOCK_OVERHEAD
     }
 }
@@ -54,7 +55,8 @@ impl Weighter<ObjectId, Inode> for Scales {
 }
 
 pub(crate) struct Cache {
-    blocks: RefCell<Bounded<BlockKey, Bytes, Scales, FxBuildHasher>>,
+    blocks: RefCell<Bounded<BlockKey, Kept, Scales, FxBuildHasher>>,
+    slab: Rc<Slab>,
     inodes: RefCell<Bounded<ObjectId, Inode, Scales, FxBuildHasher>>,
     hits: Cell<u64>,
     misses: Cell<u64>,
@@ -66,20 +68,21 @@ impl Cache {
         Self {
             blocks: RefCell::new(Bounded::with(blocks, Scales, FxBuildHasher, DefaultLifecycle::default())),
             inodes: RefCell::new(Bounded::with(pages, Scales, FxBuildHasher, DefaultLifecycle::default())),
+            slab: Slab::new(blocks),
             hits: Cell::new(0),
             misses: Cell::new(0),
         }
     }
 
     pub fn block(&self, key: &BlockKey) -> Option<Bytes> {
-        let found = self.blocks.borrow().get(key).cloned();
+        let found = self.blocks.borrow().get(key).map(Kept::to_bytes);
         (if found.is_some() { &self.hits } else { &self.misses }).update(|count| count + 1);
         found
     }
 
     /// Copies the bytes, which may be a slice of something much larger.
     pub fn keep_block(&self, key: BlockKey, bytes: &[u8]) {
-        self.blocks.borrow_mut().insert(key, Bytes::copy_from_slice(bytes));
+        self.blocks.borrow_mut().insert(key, self.slab.keep(bytes));
     }
 
     pub fn drop_block(&self, key: &BlockKey) {

@@ -11,6 +11,7 @@ mod disk;
 mod image;
 mod messages;
 mod order;
+mod slab;
 mod volume;
 
 use std::cell::{Cell, RefCell};

@@ -1,5 +1,6 @@
 //! The one binary: a node, a local cluster of them, and the commands that manage a cluster.
 
+mod allocator;
 mod bench;
 mod cli;
 mod error;
@@ -18,10 +19,6 @@ use clap::Parser;
 
 use crate::cli::{Cli, Command};
 use crate::error::Result;
-
-/// The system's allocator took a seventh of a busy node's CPU time.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let cli = Cli::parse();

@@ -30,6 +30,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     let mut stop = pin!(stop_request()?);
     let mut retire = signal(SignalKind::user_defined1()).doing("catch SIGUSR1")?;
     start_logging(settings.log_format)?;
+    rt.spawn(crate::allocator::tend(rt.clone()));
 
     // All that can be refused is taken before anything is changed.
     let secret = read_secret(&settings.secret_file)?;

@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use kelpie_env::ALIGNMENT;
 
-const SPARE_BYTES_MAX: usize = 16 << 20;
+const SPARE_BYTES_MAX: usize = 12 << 20;
 
 /// Global because a buffer that was read into becomes a `Bytes`, which any thread may drop.
 static SPARE: Mutex<Spare> = Mutex::new(Spare { by_pages: BTreeMap::new(), bytes: 0 });
@@ -34,9 +34,8 @@ fn spare() -> MutexGuard<'static, Spare> {
 impl Aligned {
     /// A buffer that holds whatever its last user left.
     pub fn new(length: usize) -> Self {
-        // Four sizes to each doubling: few enough to be reused, and never a quarter too big.
-        let needed = length.div_ceil(ALIGNMENT).max(1);
-        let count = needed.next_multiple_of(1 << needed.ilog2().saturating_sub(2));
+        // With finer sizes the pool often lacks the one wanted, and a new buffer has to be cleared.
+        let count = length.div_ceil(ALIGNMENT).next_power_of_two();
         let mut spare = spare();
         let reused = spare.by_pages.get_mut(&count).and_then(Vec::pop);
         spare.bytes -= reused.as_deref().map_or(0, size_of_val);

@@ -1,0 +1,143 @@
+//! Where memory comes from. `journal/memory.md` has the figures.
+//!
+//! Small things go to mimalloc, since the system's allocator took a seventh of a busy node's CPU time.
+//! Buffers go to the system's: it joins free neighbours whatever their sizes, where mimalloc keeps room
+//! for each size apart, and so held half as much again as was in use.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use kelpie_env::{ALIGNMENT, Rt};
+use mimalloc::MiMalloc;
+
+/// Anything smaller may be a block map, which would live on among the buffers and keep them from joining.
+const BUFFER_SIZE_MIN: usize = 64 << 10;
+const TICK: Duration = Duration::from_secs(1);
+/// Memory goes back once this much of it has gone unused for a whole tick.
+const UNUSED_MAX: usize = 48 << 20;
+/// A node that has taken no buffer for this many ticks gives back all that it can.
+const QUIET_TICKS: u32 = 5;
+
+#[global_allocator]
+static ALLOCATOR: BySize = BySize;
+/// The bytes of buffers in use.
+static USED: AtomicUsize = AtomicUsize::new(0);
+/// The most that they have been on taking one, since the last tick.
+static PEAK: AtomicUsize = AtomicUsize::new(0);
+
+struct BySize;
+
+/// Those for direct I/O are left to mimalloc, whose huge pages the drive takes in fewer segments.
+fn is_buffer(size: usize, align: usize) -> bool {
+    size >= BUFFER_SIZE_MIN && align < ALIGNMENT
+}
+
+// SAFETY: which allocator owns a block depends only on its layout, which callers must repeat.
+unsafe impl GlobalAlloc for BySize {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if is_buffer(layout.size(), layout.align()) {
+            PEAK.fetch_max(USED.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
+            // SAFETY: the caller's promises are passed on.
+            return unsafe { System.alloc(layout) };
+        }
+        // SAFETY: likewise.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if is_buffer(layout.size(), layout.align()) {
+            USED.fetch_sub(layout.size(), Relaxed);
+            // SAFETY: a block with this layout came from there.
+            return unsafe { System.dealloc(block, layout) };
+        }
+        // SAFETY: likewise.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: as for `dealloc`. The caller promises that the new size makes a valid layout, and a
+        // block that changes hands is copied into a distinct one, no further than the shorter goes.
+        unsafe {
+            match [layout.size(), size].map(|size| is_buffer(size, layout.align())) {
+                [true, true] => {
+                    USED.fetch_add(size.wrapping_sub(layout.size()), Relaxed);
+                    System.realloc(block, layout, size)
+                }
+                [false, false] => MiMalloc.realloc(block, layout, size),
+                _ => {
+                    let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, size.min(layout.size()));
+                        self.dealloc(block, layout);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+unsafe extern "C" {
+    safe fn mi_collect(force: bool);
+}
+
+#[cfg(target_env = "gnu")]
+mod system {
+    use std::ffi::c_int;
+
+    const M_TRIM_THRESHOLD: c_int = -1;
+    const M_MMAP_THRESHOLD: c_int = -3;
+
+    unsafe extern "C" {
+        safe fn mallopt(parameter: c_int, value: c_int) -> c_int;
+        safe fn malloc_trim(padding: usize) -> c_int;
+    }
+
+    pub fn keep_free_pages() {
+        mallopt(M_MMAP_THRESHOLD, 16 << 20);
+        mallopt(M_TRIM_THRESHOLD, 256 << 20);
+    }
+
+    pub fn release_free_pages() {
+        malloc_trim(0);
+    }
+}
+
+#[cfg(not(target_env = "gnu"))]
+mod system {
+    pub fn keep_free_pages() {}
+    pub fn release_free_pages() {}
+}
+
+/// Keeps freed memory while it is likely to be wanted again, since that would cost a fault for each page.
+pub async fn tend(rt: Rt) {
+    system::keep_free_pages();
+    let (mut held, mut quiet_ticks) = (0, 0_u32);
+    loop {
+        rt.sleep(TICK).await;
+        let peak = PEAK.swap(0, Relaxed);
+        quiet_ticks = if peak == 0 { quiet_ticks.saturating_add(1) } else { 0 };
+        let needed = peak.max(USED.load(Relaxed));
+        held = needed.max(held);
+        if held - needed > UNUSED_MAX || quiet_ticks == QUIET_TICKS {
+            system::release_free_pages();
+            // It gives memory back by itself only while it is busy.
+            mi_collect(true);
+            held = needed;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn contents_survive_a_move_between_allocators() {
+        let mut numbers = vec![0_u32];
+        (1..100_000).for_each(|number| numbers.push(number));
+        assert!(numbers.iter().copied().eq(0..100_000));
+        numbers.truncate(10);
+        numbers.shrink_to_fit();
+        assert!(numbers.iter().copied().eq(0..10));
+    }
+}
