@@ -23,6 +23,8 @@ const TRANSFER_MAX: u64 = MIB;
 /// Reading this many unwanted pages costs less than a second operation.
 const GAP_MAX: u64 = 8;
 const IN_FLIGHT_MAX: usize = 32;
+/// The pages being written at once. A keeper's append waits in the drive behind all of them.
+const WRITING_MAX: usize = 2 * MIB as usize;
 
 /// Consecutive pages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -162,22 +164,27 @@ impl Pages {
     /// Writes pages, joining neighbours in the list that are neighbours on the drive.
     pub async fn write(&self, pages: &[(u64, Bytes)]) -> Result<(), Full> {
         let (mut in_flight, mut outcome, mut breath) = (VecDeque::new(), Ok(()), Breath::default());
+        let mut writing = 0;
         let runs = pages.chunk_by(|a, b| a.0 + 1 == b.0 && b.0 % self.pages_per_file != 0);
         for piece in runs.flat_map(|run| run.chunks(TRANSFER_MAX as usize)) {
-            if in_flight.len() == IN_FLIGHT_MAX
-                && let Some(oldest) = in_flight.pop_front()
+            while (in_flight.len() == IN_FLIGHT_MAX || writing + piece.len() > WRITING_MAX)
+                && let Some((oldest, length)) = in_flight.pop_front()
             {
+                writing -= length;
                 outcome = outcome.and(self.check(oldest.await).await);
             }
             let parts = piece.iter().map(|(_, bytes)| bytes.clone()).collect();
             match self.file_to_change(piece[0].0).await {
-                Ok(file) => in_flight.push_back(file.write(self.offset(piece[0].0), parts)),
+                Ok(file) => {
+                    writing += piece.len();
+                    in_flight.push_back((file.write(self.offset(piece[0].0), parts), piece.len()));
+                }
                 Err(full) => outcome = Err(full),
             }
             breath.spend(15_000 + 1_000 * piece.len()).await;
         }
         // Even after a failure: a write still under way must not land on a page's next owner.
-        for write in in_flight {
+        for (write, _) in in_flight {
             outcome = outcome.and(self.check(write.await).await);
         }
         outcome

@@ -54,6 +54,12 @@ pub struct Merge {
     pub reply: oneshot::Sender<Result<(), WriteError>>,
 }
 
+impl Merge {
+    pub fn is_staging(&self) -> bool {
+        self.changes.iter().all(|change| change.object.birth >= Position::FIRST_STAGED)
+    }
+}
+
 pub struct Amend {
     pub watch: Watch,
     pub amendment: Amendment,

@@ -31,6 +31,7 @@ pub const IDLE: Duration = Duration::from_secs(4);
 const DEMAND_HALF_LIFE: Duration = Duration::from_secs(60);
 /// Merges wait while holes are punched, so few are punched at a time.
 pub const PUNCHES_MAX: usize = 16;
+const PUNCHED_PAGES_MAX: u64 = 8 * MIB;
 /// A punch stops every read of its file. Beside guests they go one by one, with pauses this many times as long.
 const PAUSE_PER_PUNCH: u32 = 15;
 const GUEST_MEMORY: Duration = Duration::from_secs(16);
@@ -310,7 +311,7 @@ impl Allocator {
         }
         self.spare.insert(std::mem::take(&mut self.current));
         let mut runs = Vec::new();
-        while runs.len() < punches && count(&runs) < 64 * MIB {
+        while runs.len() < punches && count(&runs) < PUNCHED_PAGES_MAX {
             if self.is_crowded() {
                 runs.extend(self.spare.pop_worst_region());
             } else if let Some(excess) = self.spare.pages().checked_sub(limit).filter(|&excess| excess > 0)

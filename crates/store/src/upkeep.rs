@@ -51,22 +51,30 @@ impl Batch<'_> {
     /// Logs the removal of doomed copies and frees their pages, until the batch weighs `limit`.
     pub async fn bury(&mut self, objects: &[ObjectId], limit: usize) {
         let shared = self.shared;
-        for window in objects.chunks(WINDOW) {
-            let states = self.fetch(window).await;
-            let maps =
-                join_all(states.iter().map(async |(_, state)| shared.map_of(state.as_ref()?).await)).await;
-            for ((object, state), map) in states.into_iter().zip(maps) {
-                let map = map.or_else(|| shared.maps.cached(object)).unwrap_or_default();
-                for entry in map.iter().filter(|entry| entry.kind.has_page()) {
-                    self.free(Run { start: entry.page, length: 1 });
+        // Merges wait for each fetch, and every staged write leaves a copy to bury.
+        for stride in objects.chunks(STRIDE) {
+            let mut states = self.fetch(stride).await;
+            while !states.is_empty() {
+                let window: Vec<_> = states.drain(..states.len().min(WINDOW)).collect();
+                let maps = window.iter().map(async |(_, state)| shared.map_of(state.as_ref()?).await);
+                let maps = join_all(maps).await;
+                for ((object, state), map) in window.into_iter().zip(maps) {
+                    let map = map.or_else(|| shared.maps.cached(object)).unwrap_or_default();
+                    for entry in map.iter().filter(|entry| entry.kind.has_page()) {
+                        self.free(Run { start: entry.page, length: 1 });
+                    }
+                    self.free_base(state.and_then(|state| state.base));
+                    Record::Removed(object).append_to(&mut self.records);
+                    self.buries = true;
+                    self.breath.spend(2_000 + 10 * map.len()).await;
                 }
-                self.free_base(state.and_then(|state| state.base));
-                Record::Removed(object).append_to(&mut self.records);
-                self.buries = true;
-                self.breath.spend(2_000 + 10 * map.len()).await;
-            }
-            if self.weight() >= limit {
-                break;
+                if self.weight() >= limit {
+                    // Their records are still needed, so a pass mustn't skip them.
+                    for (object, _) in states {
+                        self.handled.remove(&object);
+                    }
+                    return;
+                }
             }
         }
     }

@@ -16,6 +16,8 @@ use crate::watch::Watch;
 use crate::{ReadError, Space, WriteError};
 
 const BATCH_BYTES_MAX: usize = 32 << 20;
+/// Of those, the most that may be write-back or repair, since a guest's staged write waits for a whole batch.
+const BACKGROUND_BYTES_MAX: usize = 4 << 20;
 const BATCH_JOBS_MAX: usize = 512;
 /// How much of each chore, by [`Batch::weight`], a batch takes on.
 const CHORE_WEIGHT: usize = 64 << 10;
@@ -106,9 +108,15 @@ impl Writer {
         let (mut jobs, mut waiting, mut bytes) = (Jobs::default(), VecDeque::new(), 0);
         // Every job is planned against the map from before the batch, so only merges can share a copy.
         let (mut merged, mut amended) = (Set::default(), Set::default());
+        let mut background_bytes = 0;
         for _ in 0..BATCH_JOBS_MAX {
             match queue.pop_front_if(|_| bytes < BATCH_BYTES_MAX) {
                 None => break,
+                Some(Job::Merge(merge))
+                    if !merge.is_staging() && background_bytes >= BACKGROUND_BYTES_MAX =>
+                {
+                    waiting.push_back(Job::Merge(merge));
+                }
                 Some(Job::Merge(merge)) => {
                     let objects = merge.watches.iter().filter(|w| !w.is_interrupted()).map(|w| w.object);
                     let before = jobs.in_the_way.len();
@@ -117,7 +125,9 @@ impl Writer {
                         waiting.push_back(Job::Merge(merge));
                     } else {
                         merged.extend(objects);
-                        bytes += merge.changes.iter().map(Change::weight).sum::<usize>();
+                        let weight = merge.changes.iter().map(Change::weight).sum::<usize>();
+                        bytes += weight;
+                        background_bytes += if merge.is_staging() { 0 } else { weight };
                         jobs.merges.push(merge);
                     }
                 }

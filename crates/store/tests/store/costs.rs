@@ -1,8 +1,8 @@
 //! What operations ask of the drive.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use kelpie_store::Space;
-use kelpie_types::{BlockMask, Position};
+use kelpie_types::{BlockMask, ObjectId, Position};
 
 use crate::rig::{Rig, object, write};
 
@@ -41,4 +41,18 @@ fn an_idle_store_does_nothing() {
     rig.world.run_for(hour);
     idle.world.run_for(hour);
     assert_eq!(rig.world.trace(), idle.world.trace(), "it differs from one that is frozen");
+}
+
+#[test]
+fn a_staged_write_overtakes_a_backlog_of_write_back() {
+    let rig = Rig::new(0);
+    let staged = ObjectId { birth: Position::FIRST_STAGED, ..object(0) };
+    let merge = |change| rig.store.merge(vec![change], Space::Normal);
+    let backlog = join_all((0..100).map(|slot| merge(write(object(slot), 0..64, 1, 0))));
+    let (_, stored_by_then) = rig.run(join(backlog, async {
+        merge(write(staged, 0..64, staged.birth.0, 0)).await.unwrap();
+        rig.store.usage().objects
+    }));
+    assert!(stored_by_then < 40, "it waited for {stored_by_then}");
+    assert_eq!(rig.store.usage().objects, 101);
 }
