@@ -151,7 +151,8 @@ impl Client {
             }
             _ => Bytes::new(),
         };
-        let stager = (!acknowledge && session.should_stage(middle.len())).then(|| session.clone());
+        let stager = (!acknowledge && session.should_stage(middle.len(), self.disk.writing.get()))
+            .then(|| session.clone());
         let mut pieces = None;
         if let Some(stager) = &stager {
             pieces = Some(

@@ -26,6 +26,8 @@ use crate::Gateway;
 const STAGED_BYTES_MAX: usize = 1 << 20;
 const LOADS_AT_ONCE: usize = 8;
 const BUSY_BURST: Duration = Duration::from_millis(250);
+/// A guest with this many writes under way is waiting for the drives, which staging spares. So each counts as this many.
+const DEEP_QUEUE: usize = 8;
 /// Each committed position has this many births to give. No other session can use that position's.
 const BIRTHS_PER_POSITION: u64 = 1 << 16;
 
@@ -116,10 +118,11 @@ impl Stager {
 }
 
 impl Session {
-    /// Whether a write of this many whole blocks' bytes should be staged.
-    pub(super) fn should_stage(&self, bytes: usize) -> bool {
+    /// Whether a write of this many whole blocks' bytes should be staged, with `writing` under way.
+    pub(super) fn should_stage(&self, bytes: usize, writing: usize) -> bool {
+        let weight = if writing >= DEEP_QUEUE { DEEP_QUEUE } else { 1 };
         bytes as u64 >= self.stager.policy.bytes_min.max(1)
-            && (self.stager.is_busy(bytes, self.rt.now()) || bytes >= STAGED_BYTES_MAX)
+            && (self.stager.is_busy(weight * bytes, self.rt.now()) || bytes >= STAGED_BYTES_MAX)
             && !self.out_of_space.get()
     }
 
