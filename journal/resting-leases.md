@@ -31,3 +31,15 @@ already have some 260 different keepers. Renewing by datagram would save the con
 
 **Found on the way.** A gateway that had just been cut off from its keepers still answered "in use" until its old lease ran out, so
 the first attach elsewhere was refused. It now has to get a new lease first.
+
+**Found in review.** Each was found by reading, and then shown by a scripted test before it was fixed.
+
+- If only the link between a resting gateway and a newcomer was cut, the newcomer got the disk. Its question went round by a third
+  node but waited only 200 ms, and the gateway's request for the log went round only after 2.5 s. Both now go round at once when
+  the direct way fails, by three nodes.
+- Several newcomers after a dead gateway took the log from each other, none keeping it for long enough to give up on the gateway,
+  and all failed. Now the first keeps it.
+- A deaf gateway whose guest woke it early in a rest added a new lease to the last, and a takeover took 5.3 s. Making it be heard
+  first for 3 s of the rest wasn't enough (6.4 s), because a newcomer may be a second late in looking again. It is now 5 s.
+
+Half the simulator's seeds now have lulls, in which faults, commands and attaches are aimed at resting disks.

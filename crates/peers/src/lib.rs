@@ -17,6 +17,7 @@ use detours::{Detours, Way};
 pub use envelope::{Call, Kind};
 use envelope::{Header, Rejection};
 use futures::FutureExt;
+use futures::future::select_ok;
 use kelpie_env::{Address, Instant, Lane, Local, NetError, Network, Rt, race};
 use kelpie_epoch::{View, Views};
 use kelpie_types::codec::encode_in_parts;
@@ -44,6 +45,7 @@ type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Bytes>>;
 type Handlers = (Box<dyn Any>, WireHandler);
 type Transmission = Local<'static, Result<Bytes, NetError>>;
 
+const RELAYS_AT_ONCE: usize = 3;
 const BROADCASTS_MAX: usize = 4;
 /// How long a relay waits for the node that it passes a call to. The slowest calls are given a minute.
 const RELAY_PATIENCE: Duration = Duration::from_secs(60);
@@ -324,6 +326,27 @@ impl Peers {
         };
         let reply = self.send(Way::Relay(via), to, &request);
         self.rt().timeout(patience, reply).await.unwrap_or(Err(CallError::TimedOut))
+    }
+
+    /// Like [`call_while_alive`](Self::call_while_alive), by way of a few others, in case some of them
+    /// can't reach the node either. The request may be carried out once for each.
+    pub async fn call_around_while_alive<C: Call + Clone>(
+        &self,
+        to: NodeId,
+        request: C,
+        patience: Duration,
+        silence: Duration,
+    ) -> Result<C::Reply, CallError> {
+        let silent = async {
+            loop {
+                let pings =
+                    (0..RELAYS_AT_ONCE).map(|_| Box::pin(self.call_around(to, envelope::Ping, silence)));
+                select_ok(pings).await?;
+                self.rt().sleep(silence).await;
+            }
+        };
+        let calls = (0..RELAYS_AT_ONCE).map(|_| Box::pin(self.call_around(to, request.clone(), patience)));
+        race(async { Ok(select_ok(calls).await?.0) }, silent).await
     }
 
     /// Leave to ask every node for something that those `asked` so far didn't have, while it is kept.

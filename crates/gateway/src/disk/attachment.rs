@@ -152,6 +152,10 @@ impl Client {
         self.size.get()
     }
 
+    pub fn is_resting(&self) -> bool {
+        self.disk.live_session().is_some_and(|session| session.writer.is_resting())
+    }
+
     pub fn lacks_space(&self) -> bool {
         self.disk.lacks_space()
     }

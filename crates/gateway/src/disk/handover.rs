@@ -32,6 +32,23 @@ pub(super) enum Absentee {
     Silent,
 }
 
+/// Counts a client as arriving, however that ends.
+pub(super) struct Arrival<'a>(&'a Disk);
+
+impl<'a> Arrival<'a> {
+    pub fn begin(disk: &'a Disk) -> Self {
+        disk.arriving.update(|count| count + 1);
+        Self(disk)
+    }
+}
+
+impl Drop for Arrival<'_> {
+    fn drop(&mut self) {
+        self.0.arriving.update(|count| count - 1);
+        self.0.changed.notify();
+    }
+}
+
 impl Disk {
     /// Lets the node that has the disk attached take the log back, which ends this session.
     pub(super) async fn defer_to_gateway(&self, session: &Session) -> Result<Absentee, Deposed> {
@@ -44,11 +61,10 @@ impl Disk {
         let (mut around, deadline) = (false, rt.now() + LEASE + RECLAIM_TIME);
         let absentee = loop {
             session.last_use.set(rt.now());
+            let (question, patience) = (question.clone(), deadline - rt.now());
             let reply = match around {
-                true => peers.call_around(gateway, question.clone(), RETRY_MAX).await,
-                false => {
-                    peers.call_while_alive(gateway, question.clone(), deadline - rt.now(), RETRY_MAX).await
-                }
+                true => peers.call_around_while_alive(gateway, question, patience, RETRY_MAX).await,
+                false => peers.call_while_alive(gateway, question, patience, RETRY_MAX).await,
             };
             let is_hopeless = !peers.view().is_up(gateway) || peers.silence(gateway) >= GATEWAY_SILENCE;
             match reply {
@@ -96,6 +112,12 @@ impl Gateway {
             let attached = session.head.borrow().attached.map(|attached| attached.id);
             if request.resuming.is_some_and(|id| attached != Some(id)) {
                 return session.writer.commit(session.last_command.get()).await.map(|()| Yielded::Superseded);
+            }
+            if request.resuming.is_none() {
+                // First come, first served. Or newcomers would take the log from each other for ever,
+                // and none keep it for long enough to find that its gateway is dead.
+                let is_decided = || disk.arriving.get() == 0 || disk.has_client();
+                session.while_writer(disk.changed.until(|| is_decided().then_some(()))).await?;
             }
             loop {
                 if !disk.is_vacated().await {

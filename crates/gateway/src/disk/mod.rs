@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use attachment::Attachment;
 pub(crate) use attachment::Client;
+use handover::Arrival;
 pub(crate) use io::Data;
 use kelpie_catalog::Fate;
 use kelpie_env::{Instant, Signal, race};
@@ -52,6 +53,8 @@ pub(crate) struct Disk {
     order: Order,
     /// Guests' writes that have begun and not ended.
     writing: Cell<usize>,
+    /// Clients that this node has the log for, and is yet to admit.
+    arriving: Cell<usize>,
     gave_up_at: Cell<Option<Instant>>,
     takeover: tokio::sync::Mutex<()>,
     last_failure: Cell<TakeoverError>,
@@ -73,6 +76,7 @@ impl Disk {
             changed: Signal::default(),
             order: Order::default(),
             writing: Cell::new(0),
+            arriving: Cell::new(0),
             gave_up_at: Cell::new(None),
             takeover: tokio::sync::Mutex::new(()),
             last_failure: Cell::new(TakeoverError::Unavailable),
@@ -187,7 +191,12 @@ impl Disk {
         };
         let (request, patience) = (Yield { disk: self.id, resuming }, 2 * DEPARTURE_WAIT);
         // A holder that is dead must not use up the time in which its lease runs out.
-        match peers.call_while_alive(holder, request, patience, RETRY_MAX).await {
+        let mut reply = peers.call_while_alive(holder, request.clone(), patience, RETRY_MAX).await;
+        if reply.is_err() && peers.view().is_up(holder) && resuming.is_some() {
+            // The holder may be about to give this node's disk away, so this can't wait for a detour.
+            reply = peers.call_around_while_alive(holder, request, patience, RETRY_MAX).await;
+        }
+        match reply {
             Ok(Yielded::Gone) => self.acquire(false).await.map_err(|_| Setback::Delay),
             Ok(Yielded::InUse) => Err(Setback::InUse(holder)),
             Ok(Yielded::Superseded) => Err(Setback::Superseded),
@@ -219,6 +228,7 @@ impl Disk {
 
     /// Adds a client to this node's attachment, making one if there is none.
     async fn join(self: &Rc<Self>, session: &Session, name: &str) -> Result<Client, Setback> {
+        let _arrival = Arrival::begin(self);
         if self.defer_to_gateway(session).await.is_err() || session.writer.is_deposed() {
             return Err(Setback::Delay);
         }

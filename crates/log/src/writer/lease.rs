@@ -27,6 +27,8 @@ const FRESH: Duration = Duration::from_millis(350);
 const ROUNDS_UNHEARD_MAX: u32 = 3;
 /// After this many rounds in which nothing needed the lease, a writer that may rest lets it lapse.
 const ROUNDS_UNUSED_MAX: u32 = 3;
+/// By this long after a writer's last renewal, anybody who was waiting for the log has taken it.
+const LAPSED_AFTER: Duration = LEASE.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Lease {
@@ -39,7 +41,8 @@ pub(super) struct Lease {
     rounds_unheard: u32,
     rounds_unused: u32,
     pub may_rest: bool,
-    resting: bool,
+    pub resting_since: Option<Instant>,
+    /// When a rest ended that had long outlasted the lease.
     woke_at: Option<Instant>,
 }
 
@@ -95,7 +98,7 @@ impl Shared {
         let state = self.state.borrow();
         let short = || state.lease.granted_at.is_none_or(|at| self.rt().now() + SHORT >= at + USABLE);
         !state.deposed
-            && !state.lease.resting
+            && state.lease.resting_since.is_none()
             && (short()
                 || state.lease.granted_at < state.lease.wanted_since
                 || !state.lease_rests_on_every_set())
@@ -104,11 +107,12 @@ impl Shared {
     /// Notes that the lease is needed, and says whether that ended a rest.
     pub(super) fn use_lease(&self, state: &mut State) -> bool {
         state.lease.rounds_unused = 0;
-        let was_resting = std::mem::take(&mut state.lease.resting);
-        if was_resting {
+        let Some(since) = state.lease.resting_since.take() else { return false };
+        // Otherwise it must be heard first, or a deaf writer could string two leases together.
+        if self.rt().now() - since >= LAPSED_AFTER {
             state.lease.woke_at = Some(self.rt().now());
         }
-        was_resting
+        true
     }
 
     pub(super) fn renew_now(&self) {
@@ -135,7 +139,7 @@ impl Shared {
         if is_round && !self.could_rest(&state) {
             self.use_lease(&mut state);
         }
-        if state.lease.resting || state.deposed {
+        if state.lease.resting_since.is_some() || state.deposed {
             return Vec::new();
         }
         if is_round {
@@ -154,7 +158,7 @@ impl Shared {
             true => Wish::Extend,
             false => Wish::Hear,
         };
-        state.lease.resting = wish == Wish::Rest;
+        state.lease.resting_since = (wish == Wish::Rest).then_some(now);
         let is_due = |member: &Member| match is_round {
             true => wish == Wish::Rest || member.leased_at.is_none_or(|at| now - at >= FRESH),
             false => member.renewals_under_way == 0 && now - member.renewed_at >= URGENT_INTERVAL,
@@ -183,7 +187,14 @@ impl Shared {
         }
         match reply {
             Some(Ok(())) => {
-                self.state.borrow_mut().heard(seat, sent, wish != Wish::Hear);
+                let (state, now) = (&mut *self.state.borrow_mut(), self.rt().now());
+                let could_extend = state.may_extend(now);
+                state.heard(seat, sent, wish != Wish::Hear);
+                if !could_extend && state.may_extend(now) {
+                    // A guest may be waiting, so the real request follows without the usual pause.
+                    state.members.iter_mut().for_each(|(_, member)| member.renewed_at = Instant::default());
+                    self.logs.0.leases.hurry();
+                }
                 self.progress.notify();
             }
             Some(Err(refusal)) => self.refused(seat, refusal),

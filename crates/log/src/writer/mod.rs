@@ -222,6 +222,10 @@ impl Writer {
         self.shared.state.borrow_mut().lease.may_rest = true;
     }
 
+    pub fn is_resting(&self) -> bool {
+        self.shared.state.borrow().lease.resting_since.is_some()
+    }
+
     /// Has the lease kept up again, and says whether it had been left to lapse.
     pub fn rouse(&self) -> bool {
         let woke = self.shared.use_lease(&mut self.shared.state.borrow_mut());

@@ -141,3 +141,48 @@ fn a_shutdown_saves_cached_writes_and_hands_the_disk_over_at_once() {
         assert!(cluster.rt().now() - began < secs(1));
     });
 }
+
+/// Each must wait for the old gateway while it has the log, and mustn't keep taking that from the others.
+#[test]
+fn one_of_several_rivals_takes_a_disk_over_within_five_seconds() {
+    for seed in 0..24 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let old = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&old, 2, 1).await;
+            cluster.sleep(crate::resting::REST * (seed % 2) as u32).await;
+            cluster.machine(0).set_isolated(true);
+            let began = cluster.rt().now();
+            let attach = async |node| {
+                let outcome = cluster.server(node).open("disk").await;
+                outcome.map(|guest| (guest, cluster.rt().now() - began))
+            };
+            let outcomes = futures::future::join_all((1..3 + seed as usize % 3).map(attach)).await;
+            let winners: Vec<_> = outcomes.into_iter().flatten().collect();
+            assert_eq!(winners.len(), 1, "seed {seed}");
+            assert!(winners[0].1 < secs(5), "seed {seed} took {:?}", winners[0].1);
+            expect_slots(&winners[0].0, 2, 1).await;
+        });
+    }
+}
+
+/// Its last renewal is still running when its guest wakes it, and it goes on to ask for more.
+#[test]
+fn a_deaf_gateway_that_wakes_cant_put_off_the_takeover() {
+    for seed in 0..50 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let old = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&old, 1, 1).await;
+            crate::resting::until_resting(&cluster, &old).await;
+            let (gateway, began) = (cluster.machine(0), cluster.rt().now());
+            (1..7).for_each(|other| cluster.world.cut_one_way(&cluster.machine(other), &gateway));
+            let wake = async {
+                cluster.sleep(Duration::from_millis(100 * seed)).await;
+                let _ = old.read(0, BLOCK).await;
+                std::future::pending().await
+            };
+            kelpie_env::race(cluster.server(1).open("disk"), wake).await.unwrap();
+            let took = cluster.rt().now() - began;
+            assert!(took < secs(5), "seed {seed} took {took:?}");
+        });
+    }
+}

@@ -6,12 +6,20 @@ use futures::future::join_all;
 use kelpie_env::Lane;
 use kelpie_fake::Conditions;
 use kelpie_front::{CacheMode, Control, DiskCommand, Error, Refusal};
-use kelpie_sim::{Cluster, Layout};
+use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
 /// Long enough after the last request for the lease to have lapsed.
 pub const REST: Duration = secs(30);
+
+pub async fn until_resting(cluster: &Cluster, guest: &Guest) {
+    let deadline = cluster.rt().now() + REST;
+    while !guest.is_resting() {
+        assert!(cluster.rt().now() < deadline, "the disk never rests");
+        cluster.sleep(Duration::from_millis(10)).await;
+    }
+}
 
 fn control_bytes(cluster: &Cluster, node: usize) -> u64 {
     cluster.machine(node).sent().lane_bytes(Lane::Control)
@@ -94,6 +102,39 @@ fn a_disk_that_was_left_moves_at_once_though_its_gateway_has_died() {
     });
 }
 
+#[test]
+fn the_first_read_is_prompt_however_short_the_rest() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 1, 1).await;
+        for tenths in 0..60 {
+            until_resting(&cluster, &guest).await;
+            cluster.sleep(Duration::from_millis(100 * tenths)).await;
+            let began = cluster.rt().now();
+            expect_slots(&guest, 1, 1).await;
+            let took = cluster.rt().now() - began;
+            assert!(took < Duration::from_millis(10), "{took:?} after {tenths} tenths of a second");
+        }
+    });
+}
+
+/// The gateway and its rival both reach everybody else.
+#[test]
+fn a_resting_gateway_keeps_its_disk_from_a_node_that_cant_reach_it() {
+    for seed in 0..20 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+            write_slots(&guest, 2, 1).await;
+            cluster.sleep(REST).await;
+            cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
+            cluster.sleep(secs(seed % 2 * 10)).await;
+            let refusal = cluster.server(1).open("disk").await.err();
+            assert_eq!(refusal, Some(Error::Refused(Refusal::InUse { node: "n0".into() })), "seed {seed}");
+            expect_slots(&guest, 2, 1).await;
+        });
+    }
+}
+
 /// An overloaded cluster is one in which everything is late.
 #[test]
 fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
@@ -108,7 +149,7 @@ fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
             let (before, end) = (control_bytes(&cluster, 0), cluster.rt().now() + secs(20));
             let read_until_end = async |guest| {
                 while cluster.rt().now() < end {
-                    let _ = cluster.rt().deadline(end, kelpie_sim::Guest::read(guest, 0, BLOCK)).await;
+                    let _ = cluster.rt().deadline(end, Guest::read(guest, 0, BLOCK)).await;
                     cluster.sleep(secs(1)).await;
                 }
             };
