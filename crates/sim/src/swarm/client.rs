@@ -12,7 +12,7 @@ use kelpie_node::Handle;
 
 use super::stage::Stage;
 use crate::Server;
-use crate::judge::{Era, History, Reader, SECTOR, Stamp, Write, ZEROS, fill, stamps};
+use crate::judge::{Era, History, Reader, SECTOR, Stamp, Tick, Write, ZEROS, fill, stamps};
 
 /// The promised 25 and 30 seconds, by a clock that may be a few percent off.
 const ERROR_AFTER: Duration = Duration::from_secs(24);
@@ -44,6 +44,10 @@ pub struct Client {
     pub superseded: Cell<bool>,
     /// A request has failed.
     pub troubled: Cell<bool>,
+    /// It is to begin no more requests for now.
+    pub idle: Cell<bool>,
+    /// When its latest request that succeeded was issued, or else when it began.
+    served: Cell<Tick>,
 }
 
 /// The stamps that a volume holds in `sectors`.
@@ -63,18 +67,33 @@ impl Client {
         history: Rc<RefCell<History>>,
         writeback: bool,
     ) -> Rc<Self> {
-        Rc::new(Self {
+        let era = stage.tick();
+        let client = Rc::new(Self {
             stage: stage.clone(),
             name: name.into(),
             server,
             handles: handles.into_iter().map(|handle| (handle, Cell::new(false))).collect(),
             history,
-            era: stage.tick(),
+            era,
             writeback,
             unsaved: RefCell::default(),
             superseded: Cell::new(false),
             troubled: Cell::new(false),
-        })
+            idle: Cell::new(false),
+            served: Cell::new(era),
+        });
+        stage.clients.borrow_mut().retain(|other| other.strong_count() > 0);
+        stage.clients.borrow_mut().push(Rc::downgrade(&client));
+        client
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.server.process.is_alive() && !self.superseded.get() && self.handles[0].0.is_resting()
+    }
+
+    /// Whether it has had the disk, and nothing has gone wrong since.
+    pub fn is_healthy(&self) -> bool {
+        self.stage.is_calm_since(self.served.get())
     }
 
     /// The parts of the area that are on the disk, as far as this client knows.
@@ -87,6 +106,10 @@ impl Client {
     pub async fn keep_busy(self: Rc<Self>) {
         let (stage, rt) = (&self.stage, self.stage.cluster.rt());
         while self.server.process.is_alive() {
+            if self.idle.get() {
+                rt.sleep(Duration::from_millis(20)).await;
+                continue;
+            }
             let lane = async |_| {
                 for _ in 0..=stage.random().below(3) {
                     self.send(self.draw()).await;
@@ -137,7 +160,7 @@ impl Client {
     async fn perform(&self, request: Request) -> bool {
         let (stage, name, rt) = (&self.stage, &self.name, self.stage.cluster.rt());
         let (handle, fenced) = stage.random().pick(&self.handles);
-        let (began, pauses) = (rt.now(), stage.pauses.get());
+        let (began, issued, pauses) = (rt.now(), stage.tick(), stage.pauses.get());
         let must_fail = self.superseded.get() || fenced.get();
         let outcome = match request.clone() {
             Request::Read(sectors) => self.read(handle, sectors).await,
@@ -152,6 +175,7 @@ impl Client {
         stage.work.borrow_mut().fenced_probes += u64::from(must_fail);
         let Err(error) = outcome else {
             assert!(!must_fail, "wrong answer: {name}: {request:?} worked on a fenced handle");
+            self.served.update(|served| served.max(issued));
             return true;
         };
         let is_excused = match error {
@@ -159,7 +183,7 @@ impl Client {
             IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
             IoError::OutOfRange | IoError::ReadOnly => false,
         };
-        let has_cause = self.superseded.get() || !stage.is_calm_since(self.era);
+        let has_cause = self.superseded.get() || !self.is_healthy();
         assert!(is_excused && has_cause, "needless error: {name}: {request:?} gave {error:?} after {took:?}");
         fenced.update(|fenced| fenced || error == IoError::Fenced);
         self.troubled.set(true);

@@ -45,6 +45,7 @@ pub fn run_seed(seed: u64) -> Summary {
         let mut tenants: Vec<_> = (0..stage.plan.tenants).map(|number| Tenant::new(&stage, number)).collect();
         let trouble = async {
             let rotted = Nemesis::new(&stage).run().await;
+            stage.catching_up.set(true);
             until_enough_work(&stage).await;
             stage.closing.set(true);
             rotted

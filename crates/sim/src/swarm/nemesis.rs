@@ -139,6 +139,10 @@ impl Nemesis {
         self.note_health();
         cluster.sleep(random.duration(&(Duration::ZERO..=Duration::from_secs(4)))).await;
         for _ in 0..plan.episodes {
+            if plan.lull_share > 0.0 {
+                stage.until_resting(|| stage.resting_gateway().is_some()).await;
+                stage.dally(Duration::from_secs(8)).await;
+            }
             stage.calm_since.set(NEVER);
             self.keep_cut();
             for nth in 0..=random.below(4) {
@@ -255,7 +259,7 @@ impl Nemesis {
             return;
         }
         tracing::info!("{fault:?}, n{index}");
-        stage.work.borrow_mut().faults += 1;
+        stage.count_fault();
         match fault {
             Kill => machine.kill(),
             Churn => self.tasks.push(cluster.rt().task(churn(stage))),

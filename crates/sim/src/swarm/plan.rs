@@ -27,6 +27,8 @@ pub struct Plan {
     /// The mean wait between a client's bursts, and between a tenant's deeds.
     pub burst_gap: Duration,
     pub deed_gap: Duration,
+    /// How many of a tenant's deeds come in a lull, when its client has been idle for long enough to rest.
+    pub lull_share: f64,
     pub writeback_share: f64,
     pub flush_share: f64,
     pub deeds: Vec<Deed>,
@@ -89,6 +91,8 @@ impl Plan {
             depth: *random.pick(&[4, 8, 16, 32]),
             burst_gap: millis(&[700, 1500, 4000]),
             deed_gap: millis(&[300, 1000, 2500]),
+            // Drawn apart too. Half the seeds have none, and are as busy as can be.
+            lull_share: *Random::new(seed.rotate_left(32) ^ 1).pick(&[0.0, 0.0, 0.2, 0.7]),
             writeback_share: *random.pick(&[0.0, 0.5, 1.0]),
             flush_share: *random.pick(&[0.01, 0.1, 0.2]),
             deeds: [&Deed::USUAL[..], &some_of(&random, &Deed::ALL, 0.5)].concat(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use kelpie_env::Signal;
 use kelpie_fake::Random;
 
+use super::client::Client;
 use super::plan::Plan;
 use super::tenant::Snapshot;
 use crate::Cluster;
@@ -22,6 +23,20 @@ pub struct Work {
     /// Requests on handles whose disk had been taken over.
     pub fenced_probes: u64,
     pub faults: u64,
+    /// Attempts to attach beside a healthy client, which were duly refused.
+    pub refusals: u64,
+    pub at_rest: AtRest,
+}
+
+/// What befell disks whose gateways had stopped renewing their leases.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AtRest {
+    pub faults: u64,
+    pub commands: u64,
+    /// Attempts through another node, and how many of them won the disk or had to be refused.
+    pub attaches: u64,
+    pub takeovers: u64,
+    pub refusals: u64,
 }
 
 pub struct Stage {
@@ -34,12 +49,15 @@ pub struct Stage {
     /// Counts pauses, which void time limits.
     pub pauses: Cell<u64>,
     pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
+    pub clients: RefCell<Vec<Weak<Client>>>,
     /// Something is about to happen, so clients should be busy.
     pub stir: Signal,
     /// A write has just been saved, or a command or an attachment begun, through the node in `last_node`.
     pub saved: Signal,
     pub commanded: Signal,
     pub last_node: Cell<usize>,
+    /// The faults are over, and so are the lulls, so that enough work gets done.
+    pub catching_up: Cell<bool>,
     pub closing: Cell<bool>,
 }
 
@@ -53,10 +71,12 @@ impl Stage {
             calm_since: Cell::new(NEVER),
             pauses: Cell::default(),
             snapshots: RefCell::default(),
+            clients: RefCell::default(),
             stir: Signal::default(),
             saved: Signal::default(),
             commanded: Signal::default(),
             last_node: Cell::new(0),
+            catching_up: Cell::new(false),
             closing: Cell::new(false),
         }
     }
@@ -72,6 +92,31 @@ impl Stage {
 
     pub fn is_calm_since(&self, tick: Tick) -> bool {
         self.calm_since.get() < tick
+    }
+
+    pub fn is_lull_due(&self) -> bool {
+        self.plan.lull_share > 0.0 && !self.catching_up.get() && self.random().chance(self.plan.lull_share)
+    }
+
+    /// The gateway of some disk that is resting.
+    pub fn resting_gateway(&self) -> Option<usize> {
+        let clients = self.clients.borrow();
+        let resting = clients.iter().filter_map(Weak::upgrade).find(|client| client.is_resting());
+        resting.map(|client| client.server.index)
+    }
+
+    pub fn count_fault(&self) {
+        let mut work = self.work.borrow_mut();
+        work.faults += 1;
+        work.at_rest.faults += u64::from(self.resting_gateway().is_some());
+    }
+
+    /// Waits until `is_resting`, for no longer than that takes when all is well.
+    pub async fn until_resting(&self, is_resting: impl Fn() -> bool) {
+        let deadline = self.cluster.rt().now() + Duration::from_secs(10);
+        while !is_resting() && self.cluster.rt().now() < deadline {
+            self.cluster.sleep(Duration::from_millis(100)).await;
+        }
     }
 
     /// Up to `longest`, with short waits as likely as long ones on a logarithmic scale.

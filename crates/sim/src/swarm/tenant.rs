@@ -111,6 +111,8 @@ impl Tenant {
                     self.make_disk().await;
                 } else if !self.client.as_ref().is_some_and(is_well) && stage.random().chance(0.7) {
                     self.attach(stage.cluster.any_server().await).await;
+                } else if stage.is_lull_due() {
+                    self.perform_in_lull(deed).await;
                 } else {
                     self.perform(deed).await;
                 }
@@ -120,6 +122,26 @@ impl Tenant {
         }
         self.leave();
         self.old_clients.clear();
+    }
+
+    /// Lets the client go idle until its gateway rests. It wakes during the deed or after it.
+    async fn perform_in_lull(&mut self, deed: Deed) {
+        let Some(client) = self.client.as_ref().map(|(client, _)| Rc::downgrade(client)) else { return };
+        // It is held weakly, so that it can still hang up.
+        let set_idle = |idle| client.upgrade().iter().for_each(|client| client.idle.set(idle));
+        let is_resting = || client.upgrade().is_some_and(|client| client.is_resting());
+        let stage = self.stage.clone();
+        set_idle(true);
+        stage.until_resting(is_resting).await;
+        stage.cluster.sleep(stage.random().duration(&(Duration::ZERO..=Duration::from_secs(8)))).await;
+        let deed = if stage.random().chance(0.3) { Deed::Barge } else { deed };
+        let is_command = !matches!(deed, Deed::Move | Deed::Barge | Deed::Leave | Deed::ReadSnapshot);
+        stage.work.borrow_mut().at_rest.commands += u64::from(is_command && is_resting());
+        let wake = async {
+            stage.dally(Duration::from_secs(16)).await;
+            set_idle(false);
+        };
+        futures::join!(self.perform(deed), wake);
     }
 
     async fn perform(&mut self, deed: Deed) {
@@ -226,8 +248,7 @@ impl Tenant {
     /// The disk has been taken from its client, if it has one. That must not happen to a healthy one.
     fn supersede(&mut self) {
         if let Some((client, task)) = self.client.take() {
-            let was_healthy = self.stage.is_calm_since(client.era);
-            assert!(!was_healthy, "wrong answer: {} was taken from a healthy client", self.name);
+            assert!(!client.is_healthy(), "wrong answer: {} was taken from a healthy client", self.name);
             client.superseded.set(true);
             self.old_clients.push_front((client, task));
             self.old_clients.truncate(OLD_CLIENTS_MAX);
@@ -242,6 +263,11 @@ impl Tenant {
         tracing::info!("{name}: attaching through n{}", server.index);
         stage.last_node.set(server.index);
         stage.commanded.notify();
+        let rival = self.client.as_ref().map(|(client, _)| client);
+        let was_healthy = rival.as_ref().is_some_and(|rival| rival.is_healthy());
+        let at_rest = u64::from(rival.as_ref().is_some_and(|rival| rival.is_resting()));
+        stage.work.borrow_mut().at_rest.attaches += at_rest;
+        let began = stage.tick();
         let connections = 1 + stage.random().below(2);
         let opening = server.call(async move |node| {
             let mut handles = Vec::new();
@@ -257,6 +283,12 @@ impl Tenant {
             }
             failure => {
                 let failure = failure.map(|it| it.map(Result::err));
+                if was_healthy && stage.is_calm_since(began) {
+                    let is_refused = matches!(failure, Ok(Some(Some(Error::Refused(_)))));
+                    assert!(is_refused, "needless error: {}: a second attach gave {failure:?}", self.name);
+                    stage.work.borrow_mut().refusals += 1;
+                    stage.work.borrow_mut().at_rest.refusals += at_rest;
+                }
                 let is_free = self.departed.as_ref().is_some_and(|(_, era, _)| stage.is_calm_since(*era));
                 assert!(!is_free, "needless error: {}: attaching gave {failure:?}", self.name);
                 return tracing::info!("{}: {failure:?}", self.name);
@@ -265,6 +297,7 @@ impl Tenant {
         let size = self.disk().size;
         assert_eq!(handles[0].info().size, size, "wrong answer: the size of {}", self.name);
         self.supersede();
+        stage.work.borrow_mut().at_rest.takeovers += at_rest;
         let (history, writeback) = (self.disk().history.clone(), self.disk().cache == CacheMode::Writeback);
         let client = Client::new(&stage, &self.name, server, handles, history, writeback);
         tracing::info!("{}: era {} begins", self.name, client.era);

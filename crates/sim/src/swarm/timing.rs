@@ -24,10 +24,12 @@ pub async fn ambush(stage: &Stage) {
     stage.dally(Duration::from_millis(30)).await;
 }
 
-/// Often the node that was last in action.
+/// Often the node that was last in action, or one that has been in none for long.
 pub fn victim(stage: &Stage) -> usize {
     let random = stage.random();
-    if random.chance(0.4) {
+    if let Some(gateway) = stage.resting_gateway().filter(|_| random.chance(0.4)) {
+        gateway
+    } else if random.chance(0.4) {
         stage.last_node.get()
     } else {
         random.below(stage.cluster.size() as u64) as usize
@@ -44,7 +46,7 @@ pub async fn churn(stage: Rc<Stage>) {
         let Some(process) = machine.process() else { continue };
         let kind = stage.random().below(4);
         tracing::info!("churn {kind}, n{index}");
-        stage.work.borrow_mut().faults += 1;
+        stage.count_fault();
         match kind {
             0 | 1 => {
                 if kind == 0 {

@@ -23,6 +23,20 @@ fn seeds_keep_the_promises_and_probe_fenced_handles() {
     }
 }
 
+#[test]
+fn lulls_expose_resting_disks_to_everything() {
+    let mut seen = [0; 4];
+    for seed in 204..404 {
+        let met = run_seed(seed).work.at_rest;
+        let counts = [met.faults, met.commands, met.takeovers, met.refusals];
+        seen.iter_mut().zip(counts).for_each(|(seen, count)| *seen += count);
+        if seen.iter().all(|&count| count >= 3) {
+            return;
+        }
+    }
+    panic!("too few faults, commands, takeovers or refusals met a resting disk: {seen:?}");
+}
+
 /// `accept-loss` made a new epoch, and so forgot which logs had been found hopeless.
 #[test]
 fn seed_1099_salvages_a_log_found_hopeless_in_an_earlier_epoch() {
