@@ -2,7 +2,7 @@
 
 use super::index::Index;
 use super::report::{Counts, Report, Rule};
-use crate::history::{Admission, Event, IncidentKind, Kind, NEVER, Reply, Target};
+use crate::history::{Admission, Event, IncidentKind, Kind, NEVER, Reply, SECOND, Target};
 use crate::sector::SECTOR;
 
 pub fn check(index: &Index, least_requests: u64, report: &mut Report) {
@@ -46,6 +46,13 @@ fn count(index: &Index, counts: &mut Counts) {
         counts.takeovers += u64::from(session.superseded < session.open_until());
         // Reading snapshots is no evidence that a live disk works.
         let live = u64::from(matches!(session.attach.target, Target::Volume(_)));
+        let mut spans: Vec<_> = session.requests.iter().map(|request| request.span).collect();
+        spans.sort_by_key(|span| span.start);
+        let mut busy_until = session.attach.span.end;
+        for span in spans {
+            counts.wakings += u64::from(span.start.saturating_sub(busy_until) >= 6 * SECOND);
+            busy_until = busy_until.max(span.end);
+        }
         for request in &session.requests {
             counts.requests += 1;
             counts.fenced_probes += u64::from(request.span.start > session.superseded);

@@ -54,7 +54,8 @@ pub fn run(lane: &Lane, mut rng: Rng) {
                 continue;
             }
             while let Some(current) = visit {
-                visit = guest.stay(&volume, current);
+                let usurper = if lane.is_drowsy() { guest.nap(&volume, &current) } else { None };
+                visit = usurper.or_else(|| guest.stay(&volume, current));
             }
             if guest.rng.u32(0..4) == 0 && !recorder.stopping() {
                 lane.reshape(&mut guest.rng);
@@ -77,10 +78,36 @@ impl Guest<'_, '_> {
         Some(visit)
     }
 
+    /// Leaves the disk attached and unused, and then often tries to take, roll back or delete it before
+    /// the next request. Returns the next visit if that ended in a takeover.
+    fn nap(&mut self, volume: &Volume, visit: &Visit) -> Option<Visit> {
+        let (recorder, session) = (self.recorder, &visit.session);
+        recorder.doze(self.rng.u64(100..1000));
+        *visit.pace.lock().unwrap() = Pace::Idle;
+        recorder.doze(self.rng.u64(6000..12_000));
+        match self.rng.u32(0..5) {
+            0..3 => {
+                if let Some(next) = self.attach(volume, Some(&session.node)) {
+                    *visit.pace.lock().unwrap() = Pace::Superseded;
+                    return Some(next);
+                }
+            }
+            3 if session.waiting().is_none() && !session.failed() && !session.closed() => {
+                self.lane.meddle(session, &mut self.rng);
+                session.close();
+            }
+            _ => {}
+        }
+        self.workload.lock().unwrap().review();
+        *visit.pace.lock().unwrap() = Pace::Busy;
+        None
+    }
+
     /// Watches over a visit until it ends. Returns the next one if it ended in a takeover.
     fn stay(&mut self, volume: &Volume, visit: Visit) -> Option<Visit> {
         let (journal, session) = (&self.recorder.journal, &visit.session);
-        let leave_at = journal.now() + self.rng.u64(SECOND..7 * SECOND);
+        let longest = if self.lane.is_drowsy() { 2 * SECOND } else { 7 * SECOND };
+        let leave_at = journal.now() + self.rng.u64(SECOND..longest);
         let mut intrude_at = journal.now() + self.rng.u64(0..12 * SECOND);
         // Some guests sit a fault out, as a VM would; others act like a scheduler that restarts the VM.
         let patience =

@@ -35,6 +35,11 @@ impl Lane {
         Lane { recorder, index, current: Mutex::default(), estate: Mutex::default() }
     }
 
+    /// A store may treat a disk that nobody has used for a while differently from a busy one.
+    pub fn is_drowsy(&self) -> bool {
+        self.index >= self.recorder.load.disks
+    }
+
     /// The volume to work on, which is created if there is none.
     pub fn volume(&self, rng: &mut Rng) -> Option<Volume> {
         if self.current().is_none() {
@@ -54,6 +59,10 @@ impl Lane {
         let rng = &mut rng;
         while !self.recorder.stopping() {
             sleep_ms(rng.u64(500..2500));
+            if self.is_drowsy() {
+                // Commands count as use.
+                self.recorder.doze(rng.u64(8000..16_000));
+            }
             let mut estate = self.estate.lock().unwrap();
             let Some(volume) = self.current() else { continue };
             let count = estate.snapshots.len();

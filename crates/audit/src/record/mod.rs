@@ -27,6 +27,9 @@ pub struct Load {
     /// Disks under load at once; every other one is writeback.
     #[arg(long, default_value_t = 4)]
     pub disks: usize,
+    /// Further disks, whose guests keep falling idle for 6 to 12 seconds.
+    #[arg(long, default_value_t = 2)]
+    pub drowsy_disks: usize,
     /// The size of each disk, in MiB.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(8..=65536))]
     pub disk_mib: u32,
@@ -76,7 +79,8 @@ impl Recorder {
     /// Keeps the cluster under load while `meanwhile` runs, then reads everything back.
     pub fn record<T>(self: &Arc<Self>, seed: u64, meanwhile: impl FnOnce() -> T) -> T {
         let mut rng = Rng::with_seed(seed);
-        let lanes: Vec<_> = (0..self.load.disks).map(|index| Lane::new(self.clone(), index)).collect();
+        let lanes = 0..self.load.disks + self.load.drowsy_disks;
+        let lanes: Vec<_> = lanes.map(|index| Lane::new(self.clone(), index)).collect();
         let result = thread::scope(|scope| {
             for lane in &lanes {
                 let (guest_rng, operator_rng) = (rng.fork(), rng.fork());
@@ -134,8 +138,9 @@ impl Recorder {
         }
     }
 
+    /// Those that keep their disks busy.
     pub fn guests(&self) -> Vec<Whereabouts> {
-        self.guests.lock().unwrap().values().cloned().collect()
+        self.guests.lock().unwrap().range(..self.load.disks).map(|(_, guest)| guest.clone()).collect()
     }
 
     fn sectors(&self) -> u32 {
@@ -144,6 +149,14 @@ impl Recorder {
 
     fn stopping(&self) -> bool {
         self.stopping.load(Ordering::Relaxed)
+    }
+
+    /// Sleeps, but not past the end of the load.
+    fn doze(&self, milliseconds: u64) {
+        let end = self.journal.now() + milliseconds * SECOND / 1000;
+        while self.journal.now() < end && !self.stopping() {
+            sleep_ms(50);
+        }
     }
 
     fn extend_deadline(&self) {
