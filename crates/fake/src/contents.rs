@@ -214,6 +214,13 @@ impl Inode {
         self.sync_before(0);
     }
 
+    pub fn drop_cache(&mut self) {
+        for (_, edit, _) in self.unsynced.drain(..).filter(|&(.., is_safe)| is_safe) {
+            self.durable.apply(&edit);
+        }
+        self.cached = self.durable.clone();
+    }
+
     pub fn lose_cache(&mut self, random: &Random) {
         if !self.unsynced.is_empty() {
             for (_, edit, is_safe) in self.unsynced.drain(..) {

@@ -151,6 +151,13 @@ impl Drive {
         }
     }
 
+    pub(crate) fn drop_unsynced(&self) {
+        let directory = &mut *self.0.directory.borrow_mut();
+        directory.unsynced.clear();
+        directory.cached = directory.durable.clone();
+        directory.cached.values().for_each(|inode| inode.borrow_mut().drop_cache());
+    }
+
     pub(crate) fn lose_power(&self) {
         let random = &self.0.executor.random;
         let directory = &mut *self.0.directory.borrow_mut();

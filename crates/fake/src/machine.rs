@@ -94,6 +94,12 @@ impl Machine {
         self.0.drive.lose_power();
     }
 
+    /// A power cut that leaves nothing to chance: all that wasn't synced is lost.
+    pub fn power_cut_losing_all(&self) {
+        self.kill();
+        self.0.drive.drop_unsynced();
+    }
+
     pub fn drive(&self) -> Drive {
         self.0.drive.clone()
     }

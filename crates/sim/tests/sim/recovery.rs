@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kelpie_fake::Machine;
 use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -88,7 +89,7 @@ fn accepting_the_loss_of_three_of_five_brings_the_disks_back() {
 
 pub const BLACKOUTS: u64 = 16;
 
-pub fn blackout(seed: u64, after_checkpoint: bool) {
+pub fn blackout(seed: u64, after_checkpoint: bool, cut: fn(&Machine)) {
     Cluster::simulate(seed, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         // So that no more than the writes themselves is at stake.
@@ -97,7 +98,7 @@ pub fn blackout(seed: u64, after_checkpoint: bool) {
         if after_checkpoint {
             cluster.sleep(Duration::from_millis(2100)).await;
         }
-        (0..5).for_each(|index| cluster.machine(index).power_cut());
+        (0..5).for_each(|index| cut(&cluster.machine(index)));
         (0..5).for_each(|index| cluster.start(index));
         expect_slots(&open(&cluster, "disk").await, 100, 1).await;
     });
@@ -106,8 +107,10 @@ pub fn blackout(seed: u64, after_checkpoint: bool) {
 #[test]
 fn a_cluster_comes_back_from_a_power_cut_with_every_saved_write() {
     for seed in 0..BLACKOUTS {
-        blackout(seed, false);
-        blackout(seed, true);
+        for cut in [Machine::power_cut, Machine::power_cut_losing_all] {
+            blackout(seed, false, cut);
+            blackout(seed, true, cut);
+        }
     }
 }
 

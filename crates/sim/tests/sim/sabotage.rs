@@ -3,6 +3,7 @@
 use std::panic::{UnwindSafe, catch_unwind};
 
 use kelpie_env::sabotage::{self, Rule};
+use kelpie_fake::Machine;
 use kelpie_sim::run_seed;
 
 use crate::failover::{Mishap, take_over_from};
@@ -40,11 +41,15 @@ fn commit_on_two() {
     a_seed_catches(Rule::CommitOnTwo, WRONG);
 }
 
-/// A power cut keeps each unsynced write by chance, so some are survived.
+/// An ordinary power cut keeps each unsynced write by chance, so a few are survived. The other kind never is.
 #[track_caller]
-fn most_blackouts_catch(rule: Rule, after_checkpoint: bool) {
+fn blackouts_catch(rule: Rule, after_checkpoint: bool) {
+    let blackout = |seed, cut: fn(&Machine)| move || recovery::blackout(seed, after_checkpoint, cut);
+    for seed in 0..recovery::BLACKOUTS {
+        script_catches(rule, UNREADABLE, blackout(seed, Machine::power_cut_losing_all));
+    }
     let is_caught = |&seed: &u64| {
-        let complaint = complaint(rule, || recovery::blackout(seed, after_checkpoint));
+        let complaint = complaint(rule, blackout(seed, Machine::power_cut));
         complaint.contains(UNREADABLE) || complaint.contains(WRONG)
     };
     let caught = (0..recovery::BLACKOUTS).filter(is_caught).count() as u64;
@@ -53,12 +58,12 @@ fn most_blackouts_catch(rule: Rule, after_checkpoint: bool) {
 
 #[test]
 fn skip_log_sync() {
-    most_blackouts_catch(Rule::SkipLogSync, false);
+    blackouts_catch(Rule::SkipLogSync, false);
 }
 
 #[test]
 fn skip_store_sync() {
-    most_blackouts_catch(Rule::SkipStoreSync, true);
+    blackouts_catch(Rule::SkipStoreSync, true);
 }
 
 #[test]
