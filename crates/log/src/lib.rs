@@ -12,6 +12,8 @@ mod poll;
 mod record;
 mod roster;
 mod takeover;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::cell::{Cell, RefCell};

@@ -245,3 +245,34 @@ pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Ke
     }
     (logs, intact)
 }
+
+#[cfg(test)]
+mod tests {
+    use kelpie_types::Life;
+
+    use super::*;
+    use crate::record::Payload;
+
+    #[test]
+    fn a_replaced_record_that_damage_brings_back_was_not_accepted_again() {
+        let world = kelpie_fake::World::new(0);
+        let process = world.machine("keeper").boot();
+        let env = process.env();
+        let (wal, _) = world.run(process.spawn(Wal::open(env.rt, env.folder))).unwrap().unwrap();
+        let [first, second, third] = [1, 2, 3].map(|round| Generation { round, life: Life(0) });
+        let (mut kept, position) = (Kept::new(LogId(256)), Position(1));
+        kept.begin_tenure(1);
+        let [replaced, replacement, _] =
+            [(first, first), (second, second), (second, third)].map(|(author, accepted)| {
+                let record = Record { position, author, kind: RecordKind::Data, payload: Payload::default() };
+                kept.accept_all(&wal, vec![record], accepted);
+                codec::encode(&kept.records[&position])
+            });
+        let accepted_after_restart = |stub| {
+            let entries = vec![(kept.key(DUTY), codec::encode(&kept.duty)), (kept.key(position), stub)];
+            load(&wal, entries).0[&kept.log].records[&position].accepted
+        };
+        assert_eq!(accepted_after_restart(replacement), third);
+        assert_eq!(accepted_after_restart(replaced), first);
+    }
+}

@@ -119,6 +119,23 @@ fn duplicates_never_give_a_page_two_owners() {
     rig.assert_empties();
 }
 
+#[test]
+fn a_source_that_is_removed_and_made_anew_under_a_promotion_is_refused() {
+    let (mut rig, a) = (Rig::new(0), object(0));
+    rig.merge(stage(a, 0..1024, 1)).unwrap();
+    let store = rig.store.clone();
+    let mut promotion = Box::pin(store.merge(vec![promote(a, 0..1024, 1, 0)], Space::Normal));
+    // So many blocks make it pause for breath before it joins the queue.
+    assert!(rig.run(async { futures::poll!(&mut promotion) }).is_pending());
+    rig.store.remove(source(a, 1));
+    rig.rest();
+    rig.merge(stage(a, 0..1024, 1)).unwrap();
+    assert_eq!(rig.run(promotion), Err(WriteError::Unstaged));
+    assert_eq!(rig.blocks(source(a, 1)), stage(a, 0..1024, 1).blocks);
+    drop(store);
+    rig.assert_empties();
+}
+
 /// Stages a write over an older one, and lets `interrupt` loose a while after its promotion begins.
 /// Says whether the promotion happened.
 fn interrupted_promotion(seed: u64, interrupt: impl FnOnce(&mut Rig, ObjectId)) -> (Rig, bool) {

@@ -1,0 +1,151 @@
+//! Five keepers and nothing else, for races that a whole cluster seldom runs into.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{Address, Local, Service};
+use kelpie_epoch::{Epoch, Identity, Member, State, View};
+use kelpie_fake::{Machine, Process, World};
+use kelpie_peers::{Membership, Peers};
+use kelpie_types::{Life, LogId, NodeId};
+use kelpie_wal::Wal;
+use tokio::sync::watch;
+
+use crate::poll::Purpose;
+use crate::{Keeper, Logs, Payload, Writer};
+
+const LOG: LogId = LogId(256);
+const SLOW: Duration = Duration::from_millis(300);
+
+struct Node {
+    machine: Machine,
+    process: Process,
+    keeper: Rc<Keeper>,
+    logs: Logs,
+}
+
+struct Serving(Peers);
+
+impl Service for Serving {
+    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+        self.0.handle(request)
+    }
+}
+
+/// Epochs reach every node at once, and none moves.
+struct Static;
+
+impl Membership for Static {
+    fn heard_of(&self, _: u64, _: &Address) {}
+
+    fn moved_to(&self, _: NodeId) -> Option<Address> {
+        None
+    }
+}
+
+struct Rig {
+    world: World,
+    views: watch::Sender<Rc<View>>,
+    nodes: Vec<Node>,
+}
+
+impl Rig {
+    /// Node 0 is the writer.
+    fn new(seed: u64) -> (Self, Writer) {
+        let member = |index| Member {
+            id: NodeId(index),
+            life: Life(index),
+            name: format!("n{index}"),
+            address: format!("n{index}:1").as_str().into(),
+            host: format!("h{index}"),
+            rack: "r".into(),
+            weight: 1,
+            state: State::Up,
+            draining: false,
+            maintenance: false,
+        };
+        let members: Vec<_> = (0..5).map(member).collect();
+        let views = watch::Sender::new(View::new(Epoch { members: members.clone(), ..Epoch::default() }));
+        let mut rig = Self { world: World::new(seed), views, nodes: Vec::new() };
+        for member in members {
+            let node = rig.boot(rig.world.machine(member.address), member.id, member.life);
+            rig.nodes.push(node);
+        }
+        let logs = rig.nodes[0].logs.clone();
+        let writer = rig.on(0, async move {
+            logs.create(LOG, Bytes::new()).await.unwrap();
+            logs.take_over(LOG).await.unwrap().0
+        });
+        rig.world.run_for(Duration::from_secs(1));
+        (rig, writer)
+    }
+
+    fn boot(&self, machine: Machine, node: NodeId, life: Life) -> Node {
+        let process = machine.boot();
+        let env = process.env();
+        let opening = process.spawn(Wal::open(env.rt.clone(), env.folder));
+        let (wal, recovered) = self.world.run(opening).unwrap().unwrap();
+        let peers = Peers::new(env.rt, node, env.network, self.views.subscribe(), Static);
+        process.serve(Rc::new(Serving(peers.clone())));
+        let identity = Identity { node, life, lineage: Vec::new() };
+        let keeper = Keeper::start(peers.clone(), identity, wal, recovered);
+        Node { machine, process, keeper, logs: Logs::new(peers, life) }
+    }
+
+    fn on<T: 'static>(&self, node: usize, work: impl Future<Output = T> + 'static) -> T {
+        self.world.run(self.nodes[node].process.spawn(work)).unwrap()
+    }
+
+    fn next_epoch(&self, change: impl FnOnce(&mut [Member])) {
+        let mut epoch = Epoch::clone(&self.views.borrow());
+        epoch.number += 1;
+        change(&mut epoch.members);
+        self.views.send_replace(View::new(epoch));
+    }
+}
+
+/// The record commits without the late keeper, which is then the only place for its third copy.
+#[test]
+fn restoring_copies_notices_a_late_answer_to_an_ordinary_append() {
+    for late in 1..5 {
+        let (rig, writer) = Rig::new(0);
+        // With nothing else to copy, no other answer can wake the writer.
+        let writer = rig.on(0, async move {
+            writer.checkpoint(writer.last(), Bytes::new(), false).await.unwrap();
+            writer
+        });
+        rig.world.run_for(SLOW);
+        rig.nodes[late].machine.drive().set_latency(SLOW..=SLOW);
+        let writer = rig.on(0, async move {
+            writer.commit(writer.append(Payload::default())).await.unwrap();
+            writer
+        });
+        rig.next_epoch(|members| {
+            (1..5).filter(|&node| node != late).take(2).for_each(|node| members[node].state = State::Down)
+        });
+        rig.world.run_for(10 * SLOW);
+        assert!(writer.is_settled(), "the writer is still waiting for n{late}");
+    }
+}
+
+#[test]
+fn a_keeper_retires_only_for_a_roster_that_a_power_cut_would_leave() {
+    let (mut rig, _writer) = Rig::new(0);
+    rig.nodes[..4].iter().for_each(|node| node.machine.drive().set_latency(SLOW..=SLOW));
+    rig.next_epoch(|members| members[4].draining = true);
+    let (keeper, logs) = (rig.nodes[4].keeper.clone(), rig.nodes[4].logs.clone());
+    let rt = logs.rt().clone();
+    let retirement = async move { while !keeper.retire_if_left_out(&logs, LOG).await {} };
+    rig.on(4, async move { rt.timeout(100 * SLOW, retirement).await }).expect("it never retired");
+
+    rig.nodes.iter().for_each(|node| node.machine.power_cut_losing_all());
+    for index in 0..4 {
+        let machine = rig.nodes[index].machine.clone();
+        // Under its old life, so that its answer counts for its old seat.
+        rig.nodes[index] = rig.boot(machine, NodeId(index as u64), Life(index as u64));
+    }
+    let logs = rig.nodes[0].logs.clone();
+    let roster = rig.on(0, async move { logs.poll(LOG, Purpose::Look).await.roster }).unwrap();
+    assert!(!roster.nodes().contains(&NodeId(4)), "the retired keeper is needed again");
+}
