@@ -123,25 +123,40 @@ async fn write_to_three(cluster: &Cluster, guest: &Guest, gateway: usize, keeper
     cluster.world.heal();
 }
 
+pub const ROLLBACKS: u64 = 16;
+const SLIGHTLY_LATE: Duration = Duration::from_millis(200);
+/// Later than a takeover waits for an answer.
+pub const TOO_LATE: Duration = secs(2);
+
 /// The one that forgot and the two that never knew are a majority, and the quickest to answer.
-pub fn keeper_rolled_back() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+/// The other two are late by `delay`.
+pub fn keeper_rolled_back(seed: u64, delay: Duration) {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         cluster.sleep(QUIET).await;
         let backup = cluster.machine(2).drive().copy();
         write_to_three(&cluster, &guest, 0, &[0, 1, 2, 3, 4]).await;
         cluster.machine(2).kill();
         cluster.machine(2).drive().restore(&backup, true);
-        (0..2).for_each(|index| cluster.machine(index).set_extra_latency(Duration::from_millis(200)));
+        (0..2).for_each(|index| cluster.machine(index).set_extra_latency(delay));
         cluster.start(0);
         cluster.start(2);
-        expect_slots(&cluster.server(3).open("disk").await.unwrap(), 20, 1).await;
+        let server = cluster.server(3);
+        let (guest, ()) = futures::join!(server.open("disk"), async {
+            // Longer than any lease, but too short for the late ones to be given up on.
+            cluster.sleep(secs(6)).await;
+            (0..2).for_each(|index| cluster.machine(index).set_extra_latency(delay.min(SLIGHTLY_LATE)));
+        });
+        expect_slots(&guest.unwrap(), 20, 1).await;
     });
 }
 
 #[test]
 fn a_keeper_that_was_rolled_back_unawares_is_not_trusted() {
-    keeper_rolled_back();
+    for seed in 0..ROLLBACKS {
+        keeper_rolled_back(seed, SLIGHTLY_LATE);
+        keeper_rolled_back(seed, TOO_LATE);
+    }
 }
 
 /// One keeper of a record is moved away while the record can't be copied, and the other two are destroyed.

@@ -75,7 +75,11 @@ fn ignore_version() {
 
 #[test]
 fn trust_restarted_keeper() {
-    script_catches(Rule::TrustRestartedKeeper, WRONG, recovery::keeper_rolled_back);
+    for seed in 0..recovery::ROLLBACKS {
+        script_catches(Rule::TrustRestartedKeeper, WRONG, || {
+            recovery::keeper_rolled_back(seed, recovery::TOO_LATE)
+        });
+    }
 }
 
 #[test]
