@@ -10,6 +10,13 @@ proof of damage is the same wrong bytes twice (`env/reread.rs`). A controller th
 the store first reads its own head, and the keeper never believes zeros while running. The simulator's `BadReads` fault
 now fails, garbles or blanks reads on any number of drives, and counts none of them as lost.
 
+**That was not enough at start.** The swarm started two of three keepers during blank reads. Both took zeros, read twice, for
+their files, and 17 logs were stranded for good. The store's head could be lost the same way. Now every such proof has a
+*witness*, a page of known contents that must read well after each of the two reads. Checking it only before and after
+the pair would miss a fault that fits in between. It is a file of its own, since a manifest or head can't vouch for itself.
+Reading the code also showed that an identity file that failed to read gave way to its twin, which can be one promise older.
+Now the start fails instead, unless twelve more reads fail while the witness never does.
+
 **Only thought about.**
 - Halting at the first unreadable map. Simplest, but every hiccup would cost guests a reconnect, and two bad sectors a node.
 - Marking blocks in memory alone. After a restart the copy would vouch for itself, and a surplus copy could be dropped.

@@ -1,38 +1,83 @@
 //! Telling what a drive holds from what it happens to answer.
 //!
-//! A read can fail, or bring the wrong bytes, and be fine the next time. So one bad read is never
-//! a reason to give anything up.
+//! A read can fail, or bring the wrong bytes, and be fine the next time. A controller in trouble can even
+//! give the same wrong bytes, such as zeros, for as long as the trouble lasts. So bad reads are a reason
+//! to give something up only if a page whose contents are known reads well in between.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{File, FileError, Rt};
+use crate::{ALIGNMENT, File, FileError, Folder, Rt};
 
 /// How long a node waits for something that it can neither read nor do without, before it halts.
 pub const READ_PATIENCE: Duration = Duration::from_secs(30);
 /// Before each try. A healthy drive needs only the first two.
 const PAUSES_MS: [u64; 6] = [0, 0, 5, 10, 20, 40];
+/// Reads that fail at random, at any rate, pass this many rounds once in 4¹² times at most.
+const BAD_SECTOR_ROUNDS: usize = 12;
+const BAD_SECTOR_PAUSE: Duration = Duration::from_millis(100);
+const NAME: &str = "witness";
+const PATTERN: &[u8; 16] = b"Kelpie can read\n";
 
-/// Reads until `is_good` accepts the bytes, or the same ones have come twice and so are what is stored.
-/// An error says nothing of what is stored.
-pub async fn read_surely(
-    rt: &Rt,
-    file: &dyn File,
-    offset: u64,
-    length: usize,
-    is_good: impl Fn(&Bytes) -> bool,
-) -> Result<Bytes, FileError> {
-    let (mut previous, mut failure) = (None, None);
-    for pause in PAUSES_MS {
-        if pause > 0 {
-            rt.sleep(Duration::from_millis(pause)).await;
+/// A page with known contents, which shows whether the drive can be believed just now.
+#[derive(Clone)]
+pub struct Witness {
+    rt: Rt,
+    file: Rc<dyn File>,
+}
+
+impl Witness {
+    /// Writes the page if it doesn't read well. All users of a folder share it.
+    pub async fn open(rt: &Rt, folder: &dyn Folder) -> Result<Self, FileError> {
+        let witness = Self { rt: rt.clone(), file: folder.open(NAME).await? };
+        if !witness.reads_well().await {
+            witness.file.write_synced(0, vec![PATTERN.repeat(ALIGNMENT / PATTERN.len()).into()]).await?;
+            folder.sync().await?;
         }
-        match file.read(offset, length).await {
-            Ok(bytes) if previous.as_ref() == Some(&bytes) || is_good(&bytes) => return Ok(bytes),
-            Ok(bytes) => previous = Some(bytes),
-            Err(error) => failure = Some(error),
-        }
+        Ok(witness)
     }
-    Err(failure.unwrap_or_else(|| FileError::Failed("each read brings other bytes".into())))
+
+    /// Most of the page is enough, so that flipped bits don't silence it.
+    async fn reads_well(&self) -> bool {
+        let intact = |page: Bytes| page.chunks(PATTERN.len()).filter(|chunk| chunk == PATTERN).count();
+        self.file.read(0, ALIGNMENT).await.is_ok_and(|page| 2 * intact(page) * PATTERN.len() > ALIGNMENT)
+    }
+
+    /// Reads until `is_good` accepts the bytes, or the same ones have come twice, with the witness reading
+    /// well after each, and so are what is stored. An error says nothing of what is stored.
+    pub async fn read_surely(
+        &self,
+        file: &dyn File,
+        offset: u64,
+        length: usize,
+        is_good: impl Fn(&Bytes) -> bool,
+    ) -> Result<Bytes, FileError> {
+        let (mut previous, mut failure) = (None, None);
+        for pause in PAUSES_MS {
+            if pause > 0 {
+                self.rt.sleep(Duration::from_millis(pause)).await;
+            }
+            match file.read(offset, length).await {
+                Ok(bytes) if is_good(&bytes) => return Ok(bytes),
+                Ok(_) if !self.reads_well().await => previous = None,
+                Ok(bytes) if previous.as_ref() == Some(&bytes) => return Ok(bytes),
+                Ok(bytes) => previous = Some(bytes),
+                Err(error) => failure = Some(error),
+            }
+        }
+        Err(failure.unwrap_or_else(|| FileError::Failed("its reads can't be believed just now".into())))
+    }
+
+    /// Whether reads of this range fail again and again, while those of the witness never do.
+    pub async fn has_bad_sector(&self, file: &dyn File, offset: u64, length: usize) -> bool {
+        for _ in 0..BAD_SECTOR_ROUNDS {
+            self.rt.sleep(BAD_SECTOR_PAUSE).await;
+            if file.read(offset, length).await.is_ok() || !self.reads_well().await {
+                return false;
+            }
+        }
+        true
+    }
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Signal, read_surely};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Signal, Witness};
 use kelpie_types::{Life, NodeId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,22 @@ fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
     intact.then_some((word(12)?, bytes.get(HEADER..end)?))
 }
 
+/// What a file really holds, or nothing if it is on a bad sector. A file that may read later is an error
+/// even if its twin reads now, since it may be the only one with the last promise.
+async fn read_copy(rt: &Rt, folder: &dyn Folder, file: &dyn File) -> Result<Bytes, FileError> {
+    let length = (file.size() as usize).next_multiple_of(ALIGNMENT);
+    let is_good = |bytes: &Bytes| bytes.is_empty() || unframe(bytes).is_some();
+    // Opening the witness may write, and a folder of another format is to be left alone.
+    if let Some(bytes) = file.read(0, length).await.ok().filter(is_good) {
+        return Ok(bytes);
+    }
+    let witness = Witness::open(rt, folder).await?;
+    match witness.read_surely(file, 0, length, is_good).await {
+        Err(_) if witness.has_bad_sector(file, 0, length).await => Ok(Bytes::new()),
+        outcome => outcome,
+    }
+}
+
 /// Writes the record, merging requests that arrive while it is busy.
 pub struct Saver {
     files: [Rc<dyn File>; 2],
@@ -77,26 +93,19 @@ impl Saver {
         let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
         folder.sync().await?;
         let mut copies = Vec::new();
-        let (mut unreadable, mut is_blank) = (None, true);
         for (index, file) in files.iter().enumerate() {
-            let length = (file.size() as usize).next_multiple_of(ALIGNMENT);
-            match read_surely(rt, &**file, 0, length, |bytes| bytes.is_empty() || unframe(bytes).is_some())
-                .await
-            {
-                Ok(bytes) => match unframe(&bytes) {
-                    Some((found, _)) if found > FORMAT => {
-                        return Err(StartError::NewerFormat { found, known: FORMAT });
-                    }
-                    Some((found, _)) if found < FORMAT => {
-                        return Err(StartError::OlderFormat { found, known: FORMAT });
-                    }
-                    Some((_, payload)) => {
-                        let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
-                        copies.extend(stored.map(|it| (index, it)));
-                    }
-                    None => is_blank &= bytes.iter().all(|&byte| byte == 0),
-                },
-                Err(error) => unreadable = Some(error),
+            match unframe(&read_copy(rt, folder, &**file).await?) {
+                Some((found, _)) if found > FORMAT => {
+                    return Err(StartError::NewerFormat { found, known: FORMAT });
+                }
+                Some((found, _)) if found < FORMAT => {
+                    return Err(StartError::OlderFormat { found, known: FORMAT });
+                }
+                Some((_, payload)) => {
+                    let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
+                    copies.extend(stored.map(|it| (index, it)));
+                }
+                None => {}
             }
         }
         let (first, serial, record) = match copies.into_iter().max_by_key(|(_, stored)| stored.serial) {
@@ -109,16 +118,9 @@ impl Saver {
                 }
                 (1 - index, serial, Some(record))
             }
-            None => match unreadable {
-                Some(error) => return Err(error.into()),
-                // The second file is touched only once the first is durable.
-                None if files[1].size() == 0 => (0, 0, None),
-                // That is more likely the controller than the files, so nobody is told to empty the folder.
-                None if is_blank && files[0].size() > 0 => {
-                    return Err(FileError::Failed("the node's identity reads as zeros".into()).into());
-                }
-                None => return Err(StartError::Damaged),
-            },
+            // The second file is touched only once the first is durable.
+            None if files[1].size() == 0 => (0, 0, None),
+            None => return Err(StartError::Damaged),
         };
         let (requested, saved) = (Cell::new(serial), Cell::new(serial));
         Ok((Self { files, first, requested, saved, progress: Signal::default() }, record))

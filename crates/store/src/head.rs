@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, read_surely};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
 use kelpie_types::crc32c;
 
 use crate::OpenError;
@@ -21,9 +21,9 @@ pub struct Head([Rc<dyn File>; 2]);
 
 impl Head {
     /// Also gives the log's first page, unless the store is new or nothing of its head is left.
-    pub async fn open(rt: &Rt, folder: &dyn Folder) -> Result<(Self, Option<u64>), OpenError> {
+    pub async fn open(witness: &Witness, folder: &dyn Folder) -> Result<(Self, Option<u64>), OpenError> {
         let files = [folder.open("store-head-a").await?, folder.open("store-head-b").await?];
-        let read = |at: usize| read_surely(rt, &*files[at], 0, ALIGNMENT, is_intact);
+        let read = |at: usize| witness.read_surely(&*files[at], 0, ALIGNMENT, is_intact);
         let reads = [read(0).await, read(1).await];
         let sectors = reads.iter().flatten().flat_map(|page| page.chunks(SECTOR));
         match (sectors.filter_map(decode).max(), reads) {

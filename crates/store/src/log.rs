@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use kelpie_env::{FileError, Folder, Rt};
+use kelpie_env::{FileError, Folder, Rt, Witness};
 use kelpie_types::{BLOCK_SIZE, crc32c};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -90,6 +90,7 @@ impl Page {
 
 pub struct Log {
     rt: Rt,
+    pub witness: Witness,
     head: Head,
     mirrors: [Pages; 2],
     start: Cell<u64>,
@@ -106,7 +107,8 @@ pub struct Log {
 impl Log {
     /// Must be followed by [`replay`](Self::replay).
     pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<Self, OpenError> {
-        let (head, start) = Head::open(&rt, &*folder).await?;
+        let witness = Witness::open(&rt, &*folder).await?;
+        let (head, start) = Head::open(&witness, &*folder).await?;
         let mirrors = [
             Pages::open(rt.clone(), folder.clone(), "store-log-a-", PAGES_PER_FILE).await?,
             Pages::open(rt.clone(), folder.clone(), "store-log-b-", PAGES_PER_FILE).await?,
@@ -120,6 +122,7 @@ impl Log {
         let start = Cell::new(start.unwrap_or(0));
         Ok(Self {
             rt,
+            witness,
             head,
             mirrors,
             end: start.clone(),
@@ -222,7 +225,8 @@ impl Log {
     ) -> Result<Option<T>, FileError> {
         let mut outcome = Ok(None);
         for mirror in &self.mirrors {
-            match mirror.read_surely(number, |bytes| decode(bytes).is_some()).await.map(|it| decode(&it)) {
+            let read = mirror.read_surely(&self.witness, number, |bytes| decode(bytes).is_some());
+            match read.await.map(|it| decode(&it)) {
                 Ok(None) => {}
                 Ok(found) => return Ok(found),
                 Err(error) => outcome = Err(error),

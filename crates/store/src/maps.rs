@@ -266,7 +266,7 @@ impl Shared {
         'mirrors: for runs in &base.mirrors {
             let mut bytes = Vec::new();
             for page in runs.iter().flat_map(|run| run.pages()) {
-                let Ok(page) = self.data.read_surely(page, |_| false).await else {
+                let Ok(page) = self.data.read_surely(&self.log.witness, page, |_| false).await else {
                     outcome = Err(Unreadable::Sectors);
                     continue 'mirrors;
                 };

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_env::{File, FileError, Folder, Rt, read_surely};
+use kelpie_env::{File, FileError, Folder, Rt, Witness};
 use kelpie_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 
@@ -137,10 +137,15 @@ impl Pages {
     }
 
     /// What a page really holds, for one that [`read`](Self::read) got nothing good from.
-    pub async fn read_surely(&self, page: u64, is_good: impl Fn(&Bytes) -> bool) -> Result<Bytes, FileError> {
+    pub async fn read_surely(
+        &self,
+        witness: &Witness,
+        page: u64,
+        is_good: impl Fn(&Bytes) -> bool,
+    ) -> Result<Bytes, FileError> {
         let file = self.files.borrow().get(&(page / self.pages_per_file)).cloned();
         let Some(file) = file else { return Ok(vec![0; BLOCK_SIZE].into()) };
-        read_surely(&self.rt, &*file, self.offset(page), BLOCK_SIZE, is_good).await
+        witness.read_surely(&*file, self.offset(page), BLOCK_SIZE, is_good).await
     }
 
     async fn read_run(&self, run: Run) -> Bytes {

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use bytes::{Buf, BufMut, Bytes};
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, read_surely};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
 use kelpie_types::{codec, crc32c};
 use serde::{Deserialize, Serialize};
 
@@ -63,9 +63,10 @@ pub struct ManifestFiles {
 }
 
 impl ManifestFiles {
-    pub async fn open(rt: &Rt, folder: &dyn Folder) -> Result<(Self, Loaded), OpenError> {
+    pub async fn open(witness: &Witness, folder: &dyn Folder) -> Result<(Self, Loaded), OpenError> {
         let mut files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
-        let read = |at: usize| read_surely(rt, &*files[at], 0, FILE_SIZE, |it| unwrap_envelope(it).is_some());
+        let read =
+            |at: usize| witness.read_surely(&*files[at], 0, FILE_SIZE, |it| unwrap_envelope(it).is_some());
         let contents = [read(0).await?, read(1).await?];
         let copies = [decode(&contents[0])?, decode(&contents[1])?];
         for file in &files {

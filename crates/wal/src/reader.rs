@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, FileError, READ_PATIENCE, read_surely};
+use kelpie_env::{ALIGNMENT, FileError, READ_PATIENCE};
 
 use crate::index::Place;
 use crate::state::Shared;
@@ -84,7 +84,7 @@ pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<B
         };
         let unmarked = || run.iter().filter(|it| it.part.checksum.is_some());
         let is_good = |bytes: &Bytes| unmarked().all(|it| it.part.is_intact(&part_of(bytes, it)));
-        let result = read_surely(&shared.rt, &*file, start, length, is_good).await;
+        let result = shared.witness.read_surely(&*file, start, length, is_good).await;
         if file_of(first).is_none() {
             return Ok(None);
         }

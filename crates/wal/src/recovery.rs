@@ -14,7 +14,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, read_surely};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Witness};
 
 use crate::frame::{Frame, Record};
 use crate::index::{Index, Segment};
@@ -42,7 +42,8 @@ struct Replay {
 }
 
 pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recovered), OpenError> {
-    let (manifest_files, loaded) = ManifestFiles::open(&rt, &*folder).await?;
+    let witness = Witness::open(&rt, &*folder).await?;
+    let (manifest_files, loaded) = ManifestFiles::open(&witness, &*folder).await?;
     let mut unlisted = folder.list().await?;
     unlisted.retain(|name| name.starts_with(SEGMENT_PREFIX));
     let manifest = match loaded {
@@ -57,7 +58,7 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
         match unlisted.binary_search(&listing.file_name()) {
             Ok(at) => {
                 unlisted.remove(at);
-                replay.scan(&rt, &*folder, *listing).await?;
+                replay.scan(&witness, &*folder, *listing).await?;
             }
             Err(_) => replay.note_damage("a segment is missing"),
         }
@@ -70,7 +71,7 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
     }
 
     let Replay { index, next_put, next_serial, damaged, .. } = replay;
-    let shared = Shared::new(rt, folder.clone(), State::new(index, next_put, next_serial, damaged));
+    let shared = Shared::new(rt, folder.clone(), witness, State::new(index, next_put, next_serial, damaged));
     // The damage is on record before any of the evidence is deleted.
     let mut janitor = Janitor::start(shared, manifest_files, damaged).await?;
     // Left in place, a torn frame's table could turn up again behind the frames written over it.
@@ -90,7 +91,12 @@ impl Replay {
         self.damaged = true;
     }
 
-    async fn scan(&mut self, rt: &Rt, folder: &dyn Folder, mut listing: Listing) -> Result<(), FileError> {
+    async fn scan(
+        &mut self,
+        witness: &Witness,
+        folder: &dyn Folder,
+        mut listing: Listing,
+    ) -> Result<(), FileError> {
         let file = folder.open(&listing.file_name()).await?;
         if file.size() < listing.size {
             self.note_damage("a segment is too short");
@@ -99,7 +105,7 @@ impl Replay {
         // After a mere kill, the last frame may be only in the page cache.
         file.sync().await?;
         // Always twice: a bad read of the last frame would look just like its never having been written.
-        let bytes = read_surely(rt, &*file, 0, listing.size as usize, |_| false).await?;
+        let bytes = witness.read_surely(&*file, 0, listing.size as usize, |_| false).await?;
         let segment = self.index.segments.len();
         self.index.segments.push_back(Segment::new(listing, file, self.next_serial));
         let mut offset = 0;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_env::{FileError, Folder, Instant, Rt, Signal};
+use kelpie_env::{FileError, Folder, Instant, Rt, Signal, Witness};
 
 use crate::Key;
 use crate::index::{Index, Place};
@@ -15,6 +15,7 @@ use crate::space::Demand;
 pub struct Shared {
     pub rt: Rt,
     pub folder: Rc<dyn Folder>,
+    pub witness: Witness,
     pub state: RefCell<State>,
     /// For the writer: there may be something to write, or room to write it in.
     pub work_queued: Signal,
@@ -25,9 +26,9 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(rt: Rt, folder: Rc<dyn Folder>, state: State) -> Rc<Self> {
+    pub fn new(rt: Rt, folder: Rc<dyn Folder>, witness: Witness, state: State) -> Rc<Self> {
         let (work_queued, committed, upkeep_due) = Default::default();
-        Rc::new(Self { rt, folder, state: RefCell::new(state), work_queued, committed, upkeep_due })
+        Rc::new(Self { rt, folder, witness, state: RefCell::new(state), work_queued, committed, upkeep_due })
     }
 
     /// After a failed write or sync the files' contents are unknown, and a retry may lie.

@@ -69,6 +69,41 @@ fn a_takeover_during_bad_reads_loses_no_record() {
     }
 }
 
+/// Starts every node while reads are bad for a stretch that begins and ends anywhere in the start, or outside it.
+#[test]
+fn a_start_of_every_node_during_bad_reads_loses_nothing() {
+    let mut exits = 0;
+    for seed in 0..120 {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&guest, 4, 1).await;
+            cluster.sleep(QUIET).await;
+            write_slots(&guest, 2, 2).await;
+            (0..3).for_each(|index| cluster.machine(index).kill());
+            restart_the_dead(&cluster);
+            let random = cluster.random();
+            let up_to = |limits: &[u64]| Duration::from_micros(random.below(*random.pick(limits)));
+            cluster.sleep(up_to(&[1, 1000, 3000, 3000, 8000])).await;
+            match seed % 8 {
+                0 => drives(&cluster).for_each(|drive| drive.fail_reads(0.7)),
+                1 => drives(&cluster).for_each(|drive| drive.garble_reads(0.7)),
+                kind => drives(&cluster).for_each(|drive| HICCUPS[(kind as usize - 2).min(2)](&drive)),
+            }
+            cluster.sleep(up_to(&[1000, 5000, 100_000, 3_000_000])).await;
+            drives(&cluster).for_each(|drive| drive.mend_reads());
+            cluster.sleep(secs(2)).await;
+            exits += (0..3).filter(|&index| cluster.member(index).exit_reason().is_some()).count();
+            restart_the_dead(&cluster);
+            cluster.until_healthy(RECOVERY).await;
+            let guest = open(&cluster, "disk").await;
+            for (slot, number) in (0..).zip([2, 2, 1, 1]) {
+                assert_eq!(read_number(&guest, slot * SLOT).await, number, "seed {seed}");
+            }
+        });
+    }
+    assert!(exits > 0, "no start ever met a bad read");
+}
+
 /// Breaks every page in use of one node's files.
 fn bad_sectors_are_repaired(prefix: &str) {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
