@@ -15,6 +15,7 @@ mod manifest;
 mod queue;
 mod reader;
 mod recovery;
+mod salvage;
 mod space;
 mod state;
 mod writer;
@@ -91,7 +92,7 @@ pub struct Wal {
 }
 
 impl Wal {
-    /// Opens or creates the files in `folder` whose names start with `wal`.
+    /// Opens or creates the files in `folder` whose names start with `wal`, and the folder's witness.
     pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Wal, Recovered), OpenError> {
         let (janitor, recovered) = recovery::recover(rt.clone(), folder).await?;
         let shared = janitor.shared();

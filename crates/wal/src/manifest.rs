@@ -10,8 +10,8 @@ use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
 use kelpie_types::{codec, crc32c};
 use serde::{Deserialize, Serialize};
 
-use crate::OpenError;
 use crate::frame::COUNT_MAX;
+use crate::{OpenError, salvage};
 
 /// Every format starts with the magic, its number, a length and, after that many bytes, a checksum.
 const MAGIC: &[u8; 8] = b"KelpWal\n";
@@ -66,8 +66,8 @@ impl ManifestFiles {
     pub async fn open(witness: &Witness, folder: &dyn Folder) -> Result<(Self, Loaded), OpenError> {
         let mut files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
         let read =
-            |at: usize| witness.read_surely(&*files[at], 0, FILE_SIZE, |it| unwrap_envelope(it).is_some());
-        let contents = [read(0).await?, read(1).await?];
+            |at: usize| salvage::read(witness, &*files[at], FILE_SIZE, |it| unwrap_envelope(it).is_some());
+        let contents = [read(0).await?.0, read(1).await?.0];
         let copies = [decode(&contents[0])?, decode(&contents[1])?];
         for file in &files {
             file.reserve(0, FILE_SIZE as u64).await?;

@@ -10,6 +10,8 @@
 //! | no table (a gap in the serials) | damage                              | torn: ignored           |
 //! | a listed file missing or short  | damage                              | damage                  |
 //! | segments, but no manifest       | damage, and nothing is recovered    | the same                |
+//!
+//! A page on a bad sector counts as zeros. Past the last good frame it is damage, since it may hide another.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -21,7 +23,7 @@ use crate::index::{Index, Segment};
 use crate::janitor::{Janitor, write_zeros};
 use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
 use crate::state::{Shared, State};
-use crate::{OpenError, Recovered};
+use crate::{OpenError, Recovered, salvage};
 
 struct Found {
     /// An index into the segments.
@@ -36,6 +38,10 @@ struct Replay {
     index: Index,
     /// The last frame seen. It is held back until we know whether another follows.
     tail: Option<Found>,
+    /// Where the last frame that was applied ends: an index into the segments, and an offset.
+    applied_end: (usize, u64),
+    /// Pages on bad sectors, in the same terms.
+    bad_pages: Vec<(usize, u64)>,
     next_serial: u64,
     next_put: u64,
     damaged: bool,
@@ -64,6 +70,15 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
         }
     }
     let torn = replay.settle_tail(manifest.sealed_before);
+    if replay.bad_pages.iter().any(|&page| page >= replay.applied_end) {
+        replay.note_damage("a bad sector may hide the last frame");
+    }
+    let segments = &replay.index.segments;
+    let bad_pages = replay
+        .bad_pages
+        .iter()
+        .map(|&(at, offset)| (segments[at].file.clone(), offset..offset + ALIGNMENT as u64));
+    let to_wipe: Vec<_> = torn.into_iter().chain(bad_pages).collect();
     replay.index.free_strays();
     let entries: Vec<_> = replay.index.heads().collect();
     if entries.iter().any(|(key, _)| replay.index.look_up(*key).is_some_and(|(_, is_sound)| !is_sound)) {
@@ -75,7 +90,8 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
     // The damage is on record before any of the evidence is deleted.
     let mut janitor = Janitor::start(shared, manifest_files, damaged).await?;
     // Left in place, a torn frame's table could turn up again behind the frames written over it.
-    if let Some((file, extent)) = torn {
+    // A bad sector would fail the reads of its neighbours, until a write makes the drive replace it.
+    for (file, extent) in to_wipe {
         write_zeros(&*file, extent.start, extent.end - extent.start).await?;
     }
     for name in unlisted {
@@ -105,8 +121,9 @@ impl Replay {
         // After a mere kill, the last frame may be only in the page cache.
         file.sync().await?;
         // Always twice: a bad read of the last frame would look just like its never having been written.
-        let bytes = witness.read_surely(&*file, 0, listing.size as usize, |_| false).await?;
+        let (bytes, bad_pages) = salvage::read(witness, &*file, listing.size as usize, |_| false).await?;
         let segment = self.index.segments.len();
+        self.bad_pages.extend(bad_pages.into_iter().map(|offset| (segment, offset)));
         self.index.segments.push_back(Segment::new(listing, file, self.next_serial));
         let mut offset = 0;
         while let Some(mut frame) = Frame::find(&bytes, listing.salt, offset) {
@@ -131,6 +148,7 @@ impl Replay {
                 self.next_put = self.next_put.max(part.id.put + 1);
             }
         }
+        self.applied_end = (segment, frame.extent.end);
         self.index.closed = segment;
         self.index.apply(frame);
     }

@@ -83,6 +83,33 @@ fn any_loss_is_reported_until_it_has_been_noted_and_repaired() {
     assert!(losses > 50, "{losses}");
 }
 
+/// The last frame is synced but not sealed, so its loss would pass for a torn write.
+#[test]
+fn a_bad_sector_is_read_around_and_any_loss_to_it_is_reported() {
+    let (mut losses, mut harmless) = (0, 0);
+    for seed in 0..100 {
+        let mut rig = Rig::new(seed);
+        rig.work(rig.below(2) * rig.below(60));
+        rig.put(key(9, 1), rig.below(9000));
+        rig.sync();
+        rig.machine.kill();
+        let mut used = Vec::new();
+        for name in rig.drive.files().into_iter().filter(|name| name.starts_with("wal")) {
+            let bytes = rig.drive.read_file(&name).unwrap();
+            let pages = (0..).step_by(4096).zip(bytes.chunks(4096)).filter(|(_, page)| *page != [0; 4096]);
+            used.extend(pages.map(|(offset, _)| (name.clone(), offset)));
+        }
+        let (name, offset) = rig.world.random().pick(&used);
+        rig.drive.break_sector(name, *offset);
+        let recovered = rig.reopen();
+        let lost = has_lost_something(&rig, &recovered);
+        assert!(recovered.damaged || !lost, "seed {seed}");
+        losses += u32::from(lost);
+        harmless += u32::from(!recovered.damaged);
+    }
+    assert!(losses > 10 && harmless > 10, "{losses} {harmless}");
+}
+
 #[test]
 fn losing_both_manifests_is_damage() {
     let mut rig = used_rig(0);
