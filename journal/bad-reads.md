@@ -17,7 +17,14 @@ the pair would miss a fault that fits in between. It is a file of its own, since
 Reading the code also showed that an identity file that failed to read gave way to its twin, which can be one promise older.
 Now the start fails instead, unless twelve more reads fail while the witness never does.
 
+The same proof lets a keeper start with bad sectors in its segments.
+
+**The last good copy on a draining node.** In another seed two holders were destroyed and the third was drained while it read
+badly. The new homes got blocks without bytes, and asked for them only in the partition's order, which leaves out draining
+nodes. Nothing was lost, but nothing was mended. Now a node with a surplus copy tells a damaged home to fetch from it.
+
 **Only thought about.**
+- Having a damaged home ask every node. That is a broadcast for each damaged copy, and the node with the surplus already knows.
 - Halting at the first unreadable map. Simplest, but every hiccup would cost guests a reconnect, and two bad sectors a node.
 - Marking blocks in memory alone. After a restart the copy would vouch for itself, and a surplus copy could be dropped.
 - Replacing a copy with an unreadable map in one step. It would leak the old pages of all that was touched in a hiccup.
@@ -28,7 +35,7 @@ Now the start fails instead, unless twelve more reads fail while the witness nev
 - A drive that gives the same wrong bytes twice, for one place only, and later the right ones, is still believed.
   So is the page cache, on a file system without direct I/O.
 - A copy dropped for its map leaks its data pages, since only the map names them.
-- A lasting bad sector in the keeper's segments, or in both mirrors of the store's log, keeps the node from starting.
+- A lasting bad sector in both mirrors of the store's log, or more than 64 in one of the keeper's segments, keeps the node from starting.
 
 **Met on the way, and not fixed.** A draft read a new node's empty identity files twice. That moved the random draws, and
 seed 94 of `no_amount_of_silence_gives_two_epochs_one_number` halted agreement: of five nodes only three were voters, and

@@ -121,7 +121,8 @@ pub(crate) enum Match {
     Absent,
 }
 
-/// Has a node fetch from `source` what it lacks of `coverage`. The reply is its epoch, if it then has all that.
+/// Has a node fetch from `source` what it lacks of `coverage`, or else its damaged blocks.
+/// The reply is its epoch, if it then has all that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Fetch {
     pub object: ObjectId,

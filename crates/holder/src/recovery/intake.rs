@@ -116,6 +116,8 @@ impl Holder {
             if !view.holders(partition).contains(&self.peers.me()) {
                 self.doubt(partition);
             }
+        } else if self.matches(fetch.object, &fetch.coverage) == Match::Damaged && !fetch.urgent {
+            self.mend_from(fetch.source, fetch.object).await;
         }
         (self.matches(fetch.object, &fetch.coverage) == Match::Covered).then(|| self.peers.view().number)
     }

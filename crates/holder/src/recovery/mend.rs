@@ -64,24 +64,28 @@ impl Holder {
 
     /// Replaces the copy's damaged blocks from other nodes, and says whether none is left.
     async fn mend_blocks(&self, object: ObjectId) -> bool {
-        let transfer = self.store.transfer(object);
         let sources = self.peers.view().first_up(object.partition(), KEEPERS + 3);
         for source in sources.into_iter().filter(|&node| node != self.peers.me()) {
-            for blocks in self.store.damaged_blocks(object).await.chunks(RESEND_BLOCKS) {
-                let resend = Resend { object, blocks: blocks.to_vec() };
-                let blocks = self.peers.call(source, resend, PATIENCE).await.unwrap_or_default();
-                if blocks.is_empty() {
-                    break;
-                }
-                self.intake.count(data_bytes(&blocks));
-                if transfer.merge(Coverage::default(), blocks).await.is_ok() {
-                    tracing::info!(%object, "replaced damaged blocks from another copy");
-                }
-            }
+            self.mend_from(source, object).await;
         }
         // Last, so that a doubtful sector is left behind whenever there is another copy.
         self.store.retry(object).await;
         self.store.info(object).is_none_or(|copy| !copy.damaged)
+    }
+
+    pub(super) async fn mend_from(&self, source: NodeId, object: ObjectId) {
+        let transfer = self.store.transfer(object);
+        for blocks in self.store.damaged_blocks(object).await.chunks(RESEND_BLOCKS) {
+            let resend = Resend { object, blocks: blocks.to_vec() };
+            let Ok(blocks) = self.peers.call(source, resend, PATIENCE).await else { break };
+            if blocks.is_empty() {
+                continue;
+            }
+            self.intake.count(data_bytes(&blocks));
+            if transfer.merge(Coverage::default(), blocks).await.is_ok() {
+                tracing::info!(%object, "replaced damaged blocks from another copy");
+            }
+        }
     }
 
     /// Gives up a copy whose map is on bad sectors, once another holder has read all of it from its own drive.

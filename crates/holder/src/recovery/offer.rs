@@ -150,7 +150,11 @@ impl Holder {
                         lacking.push((job, copy));
                         absent.extend((found == Match::Absent).then_some(copy.object));
                     }
-                    Match::Damaged if job.duty.surplus => fail(job.claim.partition),
+                    // This may be the last good copy, on a node that the home wouldn't think of asking.
+                    Match::Damaged if job.duty.surplus => {
+                        self.doubts.set_lacking(job.claim.partition, |count| count + 1);
+                        lacking.push((job, copy));
+                    }
                     Match::Covered if job.duty.surplus && reply.epoch != batch.view.number => {
                         fail(job.claim.partition)
                     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::Drive;
-use kelpie_front::{CacheMode, Control, Health, NodeState};
+use kelpie_front::{CacheMode, ClusterCommand, Control, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -102,6 +102,52 @@ fn a_start_of_every_node_during_bad_reads_loses_nothing() {
         });
     }
     assert!(exits > 0, "no start ever met a bad read");
+}
+
+/// The homes get the copy without its bytes, and the node that has them is in no partition's order.
+#[test]
+fn a_draining_node_that_read_badly_mends_the_copies_that_it_gave_away() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 1, 1).await;
+        cluster.sleep(QUIET).await;
+        drop(guest);
+        let (_, holders) = locate(&cluster, "disk").await;
+        scrub(&cluster).await;
+        let last = cluster.member(holders[0]);
+        last.machine.drive().blank_reads();
+        holders[1..].iter().for_each(|&index| cluster.destroy(index));
+        administer(&cluster, ClusterCommand::Drain { node: last.name.clone(), on: true }).await;
+        restart_the_dead(&cluster);
+        cluster.sleep(secs(10)).await;
+        last.machine.drive().mend_reads();
+        cluster.until_healthy(RECOVERY).await;
+        last.machine.kill();
+        expect_slots(&open(&cluster, "disk").await, 1, 1).await;
+    });
+}
+
+#[test]
+fn a_keeper_with_bad_sectors_starts_and_is_repaired_by_its_peers() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 20, 1).await;
+        (0..3).for_each(|index| cluster.machine(index).kill());
+        let drive = cluster.machine(2).drive();
+        for name in drive.files().iter().filter(|name| name.starts_with("wal-")) {
+            let bytes = drive.read_file(name).unwrap();
+            let used = (0..bytes.len()).step_by(BLOCK).filter(|&at| bytes[at..at + BLOCK] != [0; BLOCK]);
+            used.rev().take(4).for_each(|at| drive.break_sector(name, at as u64));
+        }
+        ["wal.a", "member-a"].iter().for_each(|name| drive.break_sector(name, 0));
+        restart_the_dead(&cluster);
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(cluster.member(2).exit_reason(), None);
+        cluster.destroy(0);
+        cluster.start(0);
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 20, 1).await;
+    });
 }
 
 /// Breaks every page in use of one node's files.
