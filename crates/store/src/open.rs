@@ -76,6 +76,7 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
         flawed: Default::default(),
         unreadable: Default::default(),
         forgotten: Default::default(),
+        long_reads: tokio::sync::Semaphore::new(crate::read::READING_MAX),
         busy_since: Default::default(),
         last_read: Default::default(),
         work: Default::default(),

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_types::{BLOCK_SIZE, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Pin, Position};
+use kelpie_types::{
+    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Pin, Position,
+};
 
 use crate::breath::Breath;
 use crate::map::{Entry, Kind};
@@ -18,6 +20,11 @@ const BLOCK_OVERHEAD: usize = 32;
 /// How long a read waits to see damage recorded. The writer may be waiting for the drive itself.
 const RECORDING_WAIT: Duration = Duration::from_millis(100);
 
+/// Reads of more blocks than this take turns, so that shorter ones and appends don't wait behind them all.
+const SHORT_READ_MAX: usize = 16;
+/// How many of their blocks may be in the drive. It is enough for the longest, a whole object.
+pub const READING_MAX: usize = BLOCKS_PER_OBJECT;
+
 impl Store {
     /// The blocks as of `version`, one for each index, in order.
     pub async fn read(
@@ -26,6 +33,10 @@ impl Store {
         version: Position,
         blocks: &BlockMask,
     ) -> Result<Vec<BlockData>, ReadError> {
+        let _turn = match blocks.len() {
+            ..=SHORT_READ_MAX => None,
+            count => Some(self.shared.long_reads.acquire_many(count as u32).await),
+        };
         self.shared.last_read.set(self.shared.rt.now());
         let (info, map) = self.copy(object).await?;
         if info.coverage.version() < version && !broken(Rule::IgnoreVersion) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kelpie_env::{Instant, Rt, Signal};
 use kelpie_types::{Change, ObjectId, Pin, Position};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::index::Index;
 use crate::log::Log;
@@ -36,6 +36,8 @@ pub struct Shared {
     pub busy_since: Cell<Option<Instant>>,
     /// When a block was last read for a guest.
     pub last_read: Cell<Instant>,
+    /// A permit for each block that long reads may have in the drive.
+    pub long_reads: Semaphore,
     /// Wakes the writer.
     pub work: Signal,
 }
