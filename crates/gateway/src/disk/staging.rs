@@ -24,6 +24,8 @@ use crate::Gateway;
 
 /// One staged object holds this much. A write this long is bulk work, however slowly they come.
 const STAGED_BYTES_MAX: usize = 1 << 20;
+/// Their bytes stay in memory until write-back, which costs little by reference. So it comes after this many.
+const BULK_WRITES_PER_CHECKPOINT: u32 = 8;
 const LOADS_AT_ONCE: usize = 8;
 const BUSY_BURST: Duration = Duration::from_millis(250);
 /// A guest with this many writes under way is waiting for the drives, which staging spares. So each counts as this many.
@@ -52,6 +54,8 @@ pub(super) struct Stager {
     open: RefCell<BTreeSet<Position>>,
     next_birth: Cell<Position>,
     load: Pacer,
+    /// Full staged objects since one last asked for a checkpoint.
+    bulk_writes: Cell<u32>,
     /// Of the pointers in the tail. For inherited ones, the nodes are a guess.
     pub stagings: RefCell<Stagings>,
     /// Staged objects, with a pointer or abandoned, that are to be freed once a checkpoint allows.
@@ -86,6 +90,7 @@ impl Stager {
             open: RefCell::default(),
             next_birth: Cell::default(),
             load: Pacer::new(rt.clone(), BUSY_BURST),
+            bulk_writes: Cell::new(0),
             stagings: RefCell::default(),
             spent: RefCell::default(),
         }
@@ -173,12 +178,17 @@ impl Session {
                 return self.append_blocks(block, bytes, &serial, false);
             };
             let count = (bytes.len() / BLOCK_SIZE) as u16;
+            self.stager.bulk_writes.update(|writes| writes + u32::from(bytes.len() == STAGED_BYTES_MAX));
             let position = self.append(
                 Op::Staged { serial: serial(), block, count, birth: staging.birth },
                 bytes,
                 false,
             );
             self.stager.stagings.borrow_mut().insert(position, staging);
+            if self.stager.bulk_writes.get() == BULK_WRITES_PER_CHECKPOINT {
+                self.stager.bulk_writes.set(0);
+                self.ask_for_checkpoint(position);
+            }
             position
         };
         pieces.into_iter().map(append).last().unwrap_or_default()
