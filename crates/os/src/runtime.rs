@@ -11,6 +11,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// `EX_SOFTWARE`, which no ordinary refusal or usage error exits with.
 const HALT_STATUS: i32 = 70;
+/// How many tasks run between looks at the sockets. With tokio's 61, a busy disk kept a quiet one waiting.
+const TASKS_PER_LOOK: u32 = 7;
 
 /// Runs `main` on an event loop on this thread. Tasks that are still running at its end are dropped.
 ///
@@ -23,6 +25,7 @@ const HALT_STATUS: i32 = 70;
 pub fn run<F: Future>(main: impl FnOnce(Rt) -> F) -> F::Output {
     let event_loop = tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .event_interval(TASKS_PER_LOOK)
         .thread_name("kelpie-lookup")
         .max_blocking_threads(32)
         .build_local(Default::default())

@@ -69,7 +69,7 @@ pub struct Flags {
     /// Writes this large go straight to their holders when a disk is busy [default: 64K]
     #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_FROM")]
     stage_from: Option<Parsed<Size>>,
-    /// A disk is busy when such writes come at more than this much a second [default: 24M]
+    /// A disk is busy when such writes come at more than this much a second, or an eighth of it in a deep queue [default: 24M]
     #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_ABOVE")]
     stage_above: Option<Parsed<Size>>,
     /// How long a node may be down before all its data is re-copied [default: 5m]
