@@ -26,6 +26,7 @@ each). With a host frozen and repair running, the longest waits were 1,673 and 1
 
 **Choice.** Both. The log takes everything at ordinary load. A write of 64 KiB or more is staged once its disk's large writes pass
 24 MiB/s, and one of 1 MiB always is. The 24 lies between the two figures tried, and wasn't tuned further.
+A deep queue reaches it sooner; see below.
 
 **Wrong guesses.**
 
@@ -37,3 +38,47 @@ each). With a host frozen and repair running, the longest waits were 1,673 and 1
 - Even then 3.8 bytes were sent for each one written, where 2.5 were expected. We suspected the fallback again, and counters showed
   that it never fired. An inode page has the position of the last write that changed it, so it was sent "by reference" too; the holder
   refused the whole message, and it was all sent again as bytes. Every test passed, because the slow path is correct.
+
+## Getting to the drive's ceiling
+
+**The ceiling.** With 12 GiB of files fio wrote 1,160 MiB/s into new space and 1,500 to 1,700 over old, and read 2,200 to 2,300. With
+2 GiB it wrote up to 2,600. So three copies allow about 390 MiB/s while a store grows, and 500 to 570 after. The same build gave 344 and
+563 within a minute. All figures below are single runs of 3 to 9 s, on a drive and cores that others were using.
+
+**Where the bytes go.** A sequential write costs 3.1 bytes at the drive, so nothing is left to save. Mixed sizes cost 5.4, because no
+one disk of the twenty passed 24 MiB/s and nothing was staged.
+
+| Change | Before | After |
+|---|--:|--:|
+| A write counts 8 times towards the threshold when 8 are under way: bytes stored for each written, mixed sizes | 5.4 | 3.6 |
+| … I/Os a second, with the next change | 13,300 to 15,400 | 18,300 to 21,800 |
+| A store has 2 MiB in the drive, not 32: requests queued there, mixed sizes | 24 to 47 | 21 to 24 |
+| Write-back fills at most 4 MiB of a batch, and staged writes pass it: durable-write p99, mixed sizes | 154 ms | 143 ms |
+| Long reads take turns, 4 MiB at a time: sequential MiB/s, two runs each | 1,640, 1,680 | 1,740, 1,770 |
+| All of it, with [the allocator](memory.md): I/Os per CPU-second, mixed sizes | 3,780 | 4,200 |
+
+At 3,300 mixed I/Os a second, 14 MiB/s is now staged, and durable-write p99.9 was 17 ms. Messages borrow their blocks instead of copying
+them, and copying fell from 22% of the CPU to 16%. A third of that is into aligned buffers.
+
+**Tried, and not kept.**
+
+- 1, 4, 8 or 32 MiB in the drive: no difference that the noise didn't hide.
+- Staging from 32 KiB: 16,500 a second against 18,300.
+- Taking new space unless a spare run has 512 KiB. We expected longer requests to win, but new space is what this drive is slow at. So data
+  that is written over scraps stays in pieces, and is read back in requests of 100 to 180 KiB.
+
+**Only thought about.** Our own TLS records, to save rustls's copies: they are under 4% of the CPU. Two batches in flight: the drive
+is already busy 86 to 99% of the time.
+
+**Stalls.** Punching 5,500 scraps a second, which the file system discards as it goes, held the 4 KiB mix to 32,000 a second; with the
+punches paced it made 63,000. The drive also stalls by itself: with no node running, a probe's 4 KiB write and sync waited up to 70 ms.
+We didn't catch one of the 80 to 320 ms stalls in the act, and one of 96 ms was seen after these changes.
+
+## A saturating neighbour
+
+A quiet disk's durable-write p99 is about 2.2 ms alone. Beside a disk at depth 64 it was 11 to 12, and the gateway's thread was fully busy.
+
+- Looking at the sockets after every 7 tasks, not 61, gave 7.9, 8.3, 8.5 and 12.1, at no cost in throughput that we could see. Kept.
+- Letting a connection start only 16 or 64 KiB in a turn gave 10 to 15, and steps of 64 KiB on the wire gave 10 and 15. Not kept.
+- With the neighbour at depth 16 it was 5.4, and the neighbour lost a quarter of its rate. So a cap on a busy disk's depth would meet the
+  goal. It isn't built: it should apply only while the thread is saturated, or it would slow every disk on a longer network.
