@@ -161,3 +161,22 @@ fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
         assert!(overloaded < healthy * 5 / 4, "{overloaded} bytes when slow, and {healthy} when healthy");
     });
 }
+
+/// Were the writer to rest while it waits for the gateway, the next try would begin the wait again elsewhere.
+#[test]
+fn a_snapshot_outwaits_the_dead_gateway_of_a_writeback_disk() {
+    for seed in 0..20 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+            let (keepers, _) = locate(&cluster, "disk").await;
+            let gateway = (0..7).find(|index| !keepers.contains(index)).unwrap();
+            let guest = cluster.server(gateway).open("disk").await.unwrap();
+            write_slots(&guest, 2, 1).await;
+            cluster.sleep(QUIET).await;
+            cluster.machine(gateway).kill();
+            cluster.sleep(QUIET).await;
+            snapshot(&cluster, "disk", "s").await;
+            expect_slots(&open(&cluster, "disk@s").await, 2, 1).await;
+        });
+    }
+}
