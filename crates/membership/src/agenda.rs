@@ -183,7 +183,8 @@ impl Agenda {
         }
         let state = match (ledger.member(entry.id).map(|listed| listed.state), entry.state) {
             (Some(State::Up), State::Down) if !draft.can_spare(entry.id) => State::Up,
-            (Some(listed), State::Up) if self.is_penalised(entry.id, now) => listed,
+            // One that is out has waited already, and the voters may be short of its seat.
+            (Some(State::Down), State::Up) if self.is_penalised(entry.id, now) => State::Down,
             (_, wanted) => wanted,
         };
         draft.admit(Member { state, ..entry.clone() });

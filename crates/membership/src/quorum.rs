@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// How long a majority that has restarted waits for each silent voter.
 const PATIENCE: Duration = Duration::from_secs(8);
+/// How many voters may have lost or rolled back their folders, with agreement still going on by itself.
+const FORGETFUL_MAX: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
@@ -53,6 +55,8 @@ pub enum Outcome {
     Weak,
     /// It will be weak once the silent seats have had time to come back.
     WeakAfterWaiting,
+    /// Every seat answers, but two of three have lost their folders, and with them whatever they decided.
+    Remnant,
     Lost,
 }
 
@@ -67,15 +71,18 @@ pub fn tally(votes: &[Vote]) -> Outcome {
     let unanimous = credible + count(Vote::Granted(Standing::Suspect)) == votes.len();
     // Two of four are no majority, but every majority included one of them.
     let meets_every_majority = credible + majority(votes.len()) > votes.len();
+    let silent = count(Vote::Silent);
     if trusted >= majority(votes.len()) {
         Outcome::Strong
     } else if count(Vote::Refused) > 0 {
         // The one who refuses may be the only one who remembers the last decision.
         Outcome::Lost
-    } else if unanimous || (meets_every_majority && count(Vote::Silent) == 0) {
+    } else if unanimous || (meets_every_majority && silent == 0) {
         Outcome::Weak
-    } else if credible >= majority(votes.len()) {
+    } else if meets_every_majority && votes.len() - silent >= majority(votes.len()) {
         Outcome::WeakAfterWaiting
+    } else if silent == 0 && credible > 0 && votes.len() - credible <= FORGETFUL_MAX {
+        Outcome::Remnant
     } else {
         Outcome::Lost
     }
@@ -120,6 +127,12 @@ mod tests {
         }
         assert_eq!(tally(&[t, r, gone, gone]), Outcome::Weak);
         assert_eq!(tally(&[t, t, gone, s]), Outcome::Weak);
-        assert_eq!(tally(&[t, t, gone, silent]), Outcome::Lost);
+        assert_eq!(tally(&[t, t, gone, silent]), Outcome::WeakAfterWaiting);
+        assert_eq!(tally(&[t, t, silent, silent]), Outcome::Lost);
+        assert_eq!(tally(&[t, gone, gone, gone]), Outcome::Lost);
+        assert_eq!(tally(&[r, gone, gone]), Outcome::Remnant);
+        assert_eq!(tally(&[t, gone, s]), Outcome::Remnant);
+        assert_eq!(tally(&[t, gone, silent]), Outcome::Lost);
+        assert_eq!(tally(&[s, gone, gone]), Outcome::Lost);
     }
 }

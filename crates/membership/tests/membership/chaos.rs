@@ -129,7 +129,8 @@ fn weather_out(seed: u64, weather: Weather) {
     let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new() };
     for _ in 0..3 {
         storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
-        storm.victims = storm.cluster.voters()[..if count < 5 { 1 } else { 2 }].to_vec();
+        let victims = if count < 5 && weather != Weather::Silence { 1 } else { 2 };
+        storm.victims = storm.cluster.voters()[..victims].to_vec();
         storm.cluster.world.set_conditions(Conditions::faulty([0.0, 0.01, 0.05][storm.below(3)]));
         for _ in 0..40 {
             storm.give_an_order();
@@ -164,7 +165,9 @@ fn the_cluster_converges_even_if_everybody_forgets() {
 /// Each of these ended with half of the voters, or more, having lost or rolled back their folders.
 #[test]
 fn seeds_that_once_halted_agreement() {
-    [359, 409, 555, 1837].into_iter().for_each(|seed| weather_out(seed, Weather::Silence));
+    [359, 409, 555, 1837, 12056, 12427, 13002]
+        .into_iter()
+        .for_each(|seed| weather_out(seed, Weather::Silence));
     weather_out(674, Weather::Forgetting);
 }
 

@@ -56,20 +56,6 @@ fn an_empty_folder_takes_over_its_name_at_once_and_founds_nothing() {
 }
 
 #[test]
-fn two_of_four_voters_may_come_back_empty() {
-    for seed in 0..10 {
-        let mut cluster = Cluster::formed(seed, 4);
-        for index in [1, 2] {
-            cluster.machine(index).kill();
-            cluster.machine(index).drive().wipe();
-        }
-        cluster.run_for(secs(seed));
-        [1, 2].into_iter().for_each(|index| cluster.start(index));
-        cluster.settle(secs(10));
-    }
-}
-
-#[test]
 fn a_second_live_node_with_one_name_is_refused() {
     let mut cluster = Cluster::formed(1, 5);
     let number = cluster.newest().number;

@@ -6,3 +6,4 @@ mod detection;
 mod joining;
 mod operator;
 mod scale;
+mod voters;

@@ -1,0 +1,103 @@
+//! Clusters with fewer than five voters: how they come to that, and the losses that they still ride out.
+
+use kelpie_epoch::State;
+use kelpie_membership::Request;
+
+use crate::cluster::{Cluster, secs};
+
+fn wipe(cluster: &Cluster, index: usize) {
+    cluster.machine(index).kill();
+    cluster.machine(index).drive().wipe();
+}
+
+/// Five nodes, of which 3 and 4 are switched off and out.
+fn shrunk(seed: u64) -> Cluster {
+    let cluster = Cluster::formed(seed, 5);
+    [3, 4].into_iter().for_each(|index| cluster.machine(index).kill());
+    cluster.until(secs(70), |cluster| cluster.voters().len() == 3);
+    cluster.run_for(secs(1));
+    assert_eq!(cluster.problems(), [""; 0]);
+    cluster
+}
+
+#[test]
+fn a_node_that_is_out_is_seated_as_soon_as_it_is_back_however_it_has_flapped() {
+    let mut cluster = Cluster::new(1, 5, 1);
+    cluster.hosts.iter_mut().for_each(|host| host.config.repair_after = secs(5));
+    cluster.start_all();
+    cluster.settle(secs(10));
+    for _ in 0..6 {
+        cluster.machine(4).kill();
+        cluster.settle(secs(5));
+        cluster.start(4);
+        cluster.settle(secs(25));
+    }
+    cluster.machine(4).kill();
+    cluster.until(secs(12), |cluster| cluster.state(4) == Some(State::Out));
+    cluster.start(4);
+    cluster.until(secs(2), |cluster| cluster.voters().len() == 5);
+}
+
+#[test]
+fn two_of_three_or_four_voters_may_come_back_empty() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::formed(seed, 3 + seed as usize % 2);
+        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+        cluster.run_for(secs(seed / 2));
+        [1, 2].into_iter().for_each(|index| cluster.start(index));
+        cluster.settle(secs(10));
+    }
+}
+
+#[test]
+fn one_of_four_voters_may_come_back_empty_while_another_stays_away() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::formed(seed, 4);
+        cluster.machine(3).kill();
+        wipe(&cluster, 2);
+        cluster.start(2);
+        assert!(cluster.settle(secs(25)) > secs(8));
+    }
+}
+
+#[test]
+fn the_last_of_three_voters_goes_on_once_every_member_has_answered() {
+    for seed in 0..10 {
+        let mut cluster = shrunk(seed);
+        let number = cluster.newest().number;
+        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+        [1, 2, 3].into_iter().for_each(|index| cluster.start(index));
+        cluster.run_for(secs(30));
+        assert_eq!(cluster.newest().number, number);
+        cluster.start(4);
+        cluster.settle(secs(10));
+        assert_eq!(cluster.voters().len(), 5);
+    }
+}
+
+/// Two voters decide an epoch without the third, and are wiped. Its number isn't used again, and its
+/// order stands if any member has heard of it.
+#[test]
+fn what_two_wiped_voters_decided_is_kept_or_outranked() {
+    for seed in 0..20 {
+        let (mut cluster, witnessed) = (shrunk(seed), seed % 2 == 0);
+        cluster.machine(0).set_isolated(true);
+        assert_eq!(cluster.request(1, Request::ScrubRate(Some(7))), Ok(()));
+        if witnessed {
+            // It fetches the epoch as it starts, but with one voter left it gets no seat.
+            let number = cluster.newest().number;
+            cluster.machine(2).kill();
+            cluster.start(4);
+            cluster.run_for(secs(1));
+            assert_eq!((cluster.view(4).number, cluster.newest().number), (number, number));
+            cluster.machine(4).kill();
+        }
+        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+        cluster.world.heal();
+        (1..4).for_each(|index| cluster.start(index));
+        cluster.run_for(secs(seed));
+        cluster.start(4);
+        cluster.settle(secs(10));
+        assert_eq!(cluster.newest().settings.scrub_rate, witnessed.then_some(7));
+    }
+}
