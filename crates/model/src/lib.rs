@@ -8,5 +8,6 @@ mod check;
 pub mod log;
 pub mod objects;
 pub mod staging;
+pub mod suite;
 
 pub use check::{Counterexample, Report, Search};

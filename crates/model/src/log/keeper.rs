@@ -92,7 +92,8 @@ impl Log {
         }
         let mut position_bit = 0;
         if let Payload::Record(position) = payload {
-            folder.records[usize::from(position)] = writer.log[usize::from(position)];
+            let record = writer.log[usize::from(position)];
+            self.accept(folder, &mut state.budget.notes, usize::from(position), record);
             position_bit = 1 << position;
         }
         if with_mark && writer.mark > folder.mark {
@@ -102,6 +103,7 @@ impl Log {
             superseded.for_each(|record| *record = Record::HOLE);
         }
         folder.records[..=usize::from(folder.mark)].fill(Record::HOLE);
+        folder.notes[..=usize::from(folder.mark)].fill(Record::HOLE);
 
         for side in SIDES {
             if self.accepts(node, generation, node.seat_in(writer.quorum, side)) {

@@ -1,4 +1,4 @@
-//! The log of `docs/log.md`: holes, takeover, moves, marks, retirement and forgetful keepers, together.
+//! The log of `docs/log.md`: holes, takeover, moves, marks, retirement, full and forgetful keepers, together.
 //!
 //! A [`Scenario`] is a series of *acts*. The writers of an act run side by side, their steps interleaved
 //! in every way, and at any moment they may all die and the next act begin. After the last comes the
@@ -8,7 +8,8 @@
 //!
 //! - **There is no network.** A keeper handles a request in one step, and the writer remembers the answer
 //!   for as long as it likes, so it acts on answers from lives that ended long ago. A lost request is a
-//!   step not taken. A lost answer only leaves a writer able to do less.
+//!   step not taken. A lost answer only leaves a writer able to do less, unless it may abandon records:
+//!   that writer commits when it likes.
 //! - **Only a writer's present roster and mark travel.** A late message either meets a higher promise and
 //!   is refused, or could as well have come before the writer moved on. That isn't true of a late
 //!   retirement, which can arrive at any time.
@@ -18,6 +19,7 @@
 //!   included, so sorting the nodes gives symmetric states one form.
 //! - **There is no clock.** The wait for silent keepers may always have run out, and leases never stop a fence.
 
+mod full;
 mod keeper;
 mod moves;
 mod properties;
@@ -62,6 +64,11 @@ enum Action {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     StopFencing,
+    /// The same, for the successor of a writer that abandoned records.
+    LeaveOutAbandoned,
+    /// Only for a writer that may abandon records. The others commit as soon as they can.
+    Commit,
+    Abandon,
     ConfirmRoster,
     Mark,
     AdoptJoint {
@@ -130,6 +137,7 @@ impl Model for Log {
                 } else {
                     self.writer_actions(state, generation, actions);
                     self.move_actions(state, generation, actions);
+                    self.abandon_actions(state, generation, actions);
                 }
             }
             if state.budget.backups > 0 && state.budget.harms > 0 {
@@ -145,14 +153,25 @@ impl Model for Log {
         match action {
             Action::Write(generation, step) => {
                 match step {
-                    Step::StopFencing => self.stop_fencing(&mut state, generation)?,
+                    Step::StopFencing => {
+                        let end = self.prefix_end(state.writer(generation), &state.history);
+                        self.stop_fencing(&mut state, generation, end)?
+                    }
+                    Step::LeaveOutAbandoned => {
+                        let end = self.shortened_end(&state, generation, state.writer(generation))?;
+                        self.stop_fencing(&mut state, generation, end)?
+                    }
+                    Step::Commit => state.commit_next(generation),
+                    Step::Abandon => state.abandon(generation),
                     Step::ConfirmRoster => state.confirm_roster(generation),
                     Step::Mark => state.mark(generation),
                     Step::AdoptJoint { leavers } => self.adopt_joint(&mut state, generation, leavers),
                     Step::TurnBack => self.turn_back(&mut state, generation),
                     Step::SendFinal => state.send_final(generation),
                 }
-                self.advance(&mut state, generation);
+                if step != Step::Abandon {
+                    self.advance(&mut state, generation);
+                }
             }
             Action::Ask(generation, node, fault, request) => {
                 if let Some(fault) = fault {

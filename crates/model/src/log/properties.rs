@@ -4,7 +4,9 @@ use stateright::Property;
 
 use super::Log;
 use super::scenarios::{Scenario, Sight};
-use super::state::{Generation, NODES, Node, POSITIONS, Phase, Record, SIDES, Seat, Side, State, Writer};
+use super::state::{
+    COPIES, Generation, NODES, Node, POSITIONS, Phase, Record, SIDES, Seat, Side, State, Writer,
+};
 use super::takeover::{Answers, Case};
 
 pub fn of(scenario: &Scenario) -> Vec<Property<Log>> {
@@ -29,7 +31,9 @@ impl Log {
     /// whenever it may go on, those that answered would also let it commit START.
     fn audit(&self, state: &State, node: usize, answers: &mut Answers, heard: &Writer) -> bool {
         let Some(keeper) = state.nodes.get(node) else {
-            return self.recovers_history(state, heard)
+            let end = self.prefix_end(heard, &state.history);
+            let mut ends = self.shortened_end(state, Generation::MAX, heard).into_iter().chain([end]);
+            return ends.all(|end| recovers_history(state, heard, end))
                 || self.case(state, Generation::MAX, heard.roster, answers).is_none();
         };
         answers[node] = None;
@@ -41,15 +45,15 @@ impl Log {
         answers[node] = Some(keeper.answer());
         !self.is_asked(keeper) || self.audit(state, node + 1, answers, &heard)
     }
+}
 
-    fn recovers_history(&self, state: &State, heard: &Writer) -> bool {
-        let (mark, end) = (usize::from(heard.mark), usize::from(self.prefix_end(heard, &state.history)));
-        let mut log = state.history;
-        log[mark + 1..].fill(Record::HOLE);
-        log[mark + 1..=end].copy_from_slice(&heard.log[mark + 1..=end]);
-        (0..POSITIONS).all(|at| [Record::HOLE, log[at].accepted_under(0)].contains(&state.history[at]))
-            && log[..=end].windows(2).all(|pair| pair[1].follows(pair[0]))
-    }
+fn recovers_history(state: &State, heard: &Writer, end: u8) -> bool {
+    let (mark, end) = (usize::from(heard.mark), usize::from(end));
+    let mut log = state.history;
+    log[mark + 1..].fill(Record::HOLE);
+    log[mark + 1..=end].copy_from_slice(&heard.log[mark + 1..=end]);
+    (0..POSITIONS).all(|at| [Record::HOLE, log[at].accepted_under(0)].contains(&state.history[at]))
+        && log[..=end].windows(2).all(|pair| pair[1].follows(pair[0]))
 }
 
 fn sometimes(sight: Sight) -> Property<Log> {
@@ -114,6 +118,35 @@ fn sometimes(sight: Sight) -> Property<Log> {
                 writer.phase == Phase::CommittingStart && state.is_joint(writer.roster)
             })
         }),
+        Sight::NoteOverHole => Property::sometimes("a note spans a hole", |_, state: &State| {
+            let spans = |(&record, &note)| record == Record::HOLE && note != Record::HOLE;
+            state.nodes.iter().any(|node| node.folder.records.iter().zip(&node.folder.notes).any(spans))
+        }),
+        Sight::NoteInherited => Property::sometimes("a takeover hears of a note", |_, state: &State| {
+            let is_heard = |node: &Node| state.generations().any(|writer| node.view(writer).answer.is_some());
+            state.nodes.iter().any(|node| node.folder.accepted() != node.folder.records && is_heard(node))
+        }),
+        Sight::QuorumOverruled => {
+            Property::sometimes("an abandoned record on three keepers is left out", |_, state: &State| {
+                state.abandoned.is_some_and(|(abandoner, committed)| {
+                    let next = usize::from(committed) + 1;
+                    let has_it = |node: &&Node| node.folder.records[next].author() == abandoner;
+                    // No takeover could have missed it, if nothing was rolled back.
+                    state.nodes.iter().filter(has_it).count() >= COPIES
+                        && state.nodes.iter().all(|node| node.harmed_in == 0)
+                        && any_writer(state, |writer| {
+                            writer.phase == Phase::CommittingStart && writer.proposed == committed + 1
+                        })
+                })
+            })
+        }
+        Sight::AbandonedCommitted => {
+            Property::sometimes("another writer commits an abandoned record", |_, state: &State| {
+                state.abandoned.is_some_and(|(abandoner, committed)| {
+                    state.history[usize::from(committed) + 1].author() == abandoner
+                })
+            })
+        }
         Sight::Retired => Property::sometimes("a keeper retires", |_, state: &State| {
             state
                 .nodes

@@ -52,6 +52,18 @@ pub enum Rule {
     InstallOutranksRetirement,
     /// A retired keeper keeps no roster.
     ForwardingPointer,
+    /// A keeper that has a record already acknowledges it again, and notes nothing.
+    ReacceptanceIsNoted,
+    /// A keeper takes any record that it has at a position for the one that it is sent.
+    ReacceptSameAuthor,
+    /// A writer abandons records before its START is committed, inherited ones among them.
+    AbandonAfterStart,
+    /// Abandoned records are left out although another generation has come in between.
+    AbandonedUntouched,
+    /// Only the records are looked at for signs of another generation.
+    UntouchedRoster,
+    /// Only the roster is.
+    UntouchedRecords,
     /// An assumption, not a rule: keepers that have since left don't count among the faults of the roster
     /// that a weak takeover acts on.
     BudgetCoversOldRosters,

@@ -42,6 +42,10 @@ impl Record {
         self.0 >> 1 & 7
     }
 
+    pub fn accepted(self) -> Generation {
+        self.0 >> 4
+    }
+
     /// Whether this was proposed on top of `previous`. Only START can follow another writer's record.
     pub fn follows(self, previous: Record) -> bool {
         self.0 & 1 == 1 || self.author() == previous.author()
@@ -130,7 +134,10 @@ pub const SIDES: [Side; 2] = [Side::Old, Side::New];
 /// What a keeper holds durably.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Folder {
+    /// As they were first stored.
     pub records: Records,
+    /// Records that were accepted again without being stored again.
+    pub notes: Records,
     /// Zero if it doesn't have the log.
     pub tenure: u8,
     /// A bit for each life that has run in this folder.
@@ -303,6 +310,8 @@ pub struct State {
     pub provisional: u32,
     /// A bit for each single-set roster that a majority has stored, which may make others retire.
     pub settled: u32,
+    /// The last writer to abandon its records, and how far it had committed.
+    pub abandoned: Option<(Generation, u8)>,
     /// Every record that any writer has seen committed. No writer or keeper can see this.
     pub history: Records,
     /// Two writers have committed different records at one position.
@@ -334,7 +343,17 @@ impl State {
         let mut history = Records::default();
         history[0] = Record::start(1).accepted_under(0);
         let writers = Default::default();
-        State { nodes, writers, act: 0, budget, provisional: 0, settled: 0, history, forked: false }
+        State {
+            nodes,
+            writers,
+            act: 0,
+            budget,
+            provisional: 0,
+            settled: 0,
+            abandoned: None,
+            history,
+            forked: false,
+        }
     }
 
     /// With too few keepers to commit anything, the first writer has yet to get its START in.
@@ -398,6 +417,7 @@ impl State {
     pub fn forget_all_but_audit(&mut self) {
         self.budget.restarts = 0;
         self.budget.backups = 0;
+        self.budget.notes = 0;
     }
 
     /// Erases what can no longer make a difference, and sorts the nodes.

@@ -37,7 +37,8 @@ impl Writer {
     pub fn merge(&mut self, folder: &Folder) {
         self.roster = self.roster.max(folder.roster);
         self.mark = self.mark.max(folder.mark);
-        self.log = std::array::from_fn(|position| self.log[position].max(folder.records[position]));
+        let records = folder.accepted();
+        self.log = std::array::from_fn(|position| self.log[position].max(records[position]));
     }
 }
 
@@ -49,6 +50,7 @@ impl Log {
             }
         }
         actions.push(Action::Write(generation, Step::StopFencing));
+        actions.extend(state.abandoned.map(|_| Action::Write(generation, Step::LeaveOutAbandoned)));
     }
 
     /// A node that never had the log has nothing to tell, but counts among the hosts that were heard.
@@ -131,7 +133,8 @@ impl Log {
         end as u8
     }
 
-    pub fn stop_fencing(&self, state: &mut State, generation: Generation) -> Option<()> {
+    /// The writer goes on, if it may, with the records up to `end`.
+    pub fn stop_fencing(&self, state: &mut State, generation: Generation, end: u8) -> Option<()> {
         let heard = *state.writer(generation);
         let answers = state.nodes.each_ref().map(|node| node.view(generation).answer);
         let case = self.case(state, generation, heard.roster, &answers)?;
@@ -157,7 +160,6 @@ impl Log {
             state.provisional |= roster.bit();
         }
 
-        let end = self.prefix_end(&heard, &state.history);
         let log = std::array::from_fn(|position| match heard.log[position] {
             _ if !(heard.mark + 1..=end).contains(&(position as u8)) => Record::HOLE,
             found if self.keeps(Rule::RestampRecords) => found.accepted_under(generation),

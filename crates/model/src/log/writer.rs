@@ -52,7 +52,7 @@ impl State {
         writer.log[usize::from(writer.proposed)] = record;
     }
 
-    fn commit_next(&mut self, generation: Generation) {
+    pub fn commit_next(&mut self, generation: Generation) {
         let writer = self.writer_mut(generation);
         writer.committed += 1;
         let position = usize::from(writer.committed);
@@ -68,7 +68,7 @@ impl Log {
         let writer = state.writer(generation);
         let task = self.scenario.tasks(generation).get(usize::from(writer.tasks_done));
         task.copied().filter(|task| match task {
-            Task::Append | Task::Mark => writer.phase == Phase::Serving,
+            Task::Append | Task::Mark | Task::Abandon => writer.phase == Phase::Serving,
             Task::Move { .. } => writer.phase >= Phase::CommittingPrefix,
         })
     }
@@ -104,7 +104,7 @@ impl Log {
         }
     }
 
-    fn can_commit_next(&self, state: &State, generation: Generation) -> bool {
+    pub fn can_commit_next(&self, state: &State, generation: Generation) -> bool {
         let writer = state.writer(generation);
         let sides: &[Side] = match writer.ending {
             true if !self.keeps(Rule::BothSetsUntilFinalStored) => &[Side::New],
@@ -128,7 +128,7 @@ impl Log {
     /// Takes every step that only adds to what the writer may do next. Putting one off would show nothing new.
     pub fn advance(&self, state: &mut State, generation: Generation) {
         state.settle(generation);
-        while self.can_commit_next(state, generation) {
+        while !self.commits_late(state, generation) && self.can_commit_next(state, generation) {
             state.commit_next(generation);
         }
         if state.writer(generation).phase == Phase::StoringRoster

@@ -3,9 +3,11 @@
 
 mod fewer;
 mod five;
+mod full;
 
 use fewer::*;
 use five::*;
+use full::*;
 
 use super::Rule;
 use super::state::Generation;
@@ -15,6 +17,8 @@ pub enum Task {
     Append,
     /// Trims up to whatever is committed at the time.
     Mark,
+    /// Ends the turn, and gives up whatever is uncommitted at the time.
+    Abandon,
     /// Brings in other nodes, seats keepers anew that have restarted, and lets any others go.
     /// If another move is under way, this becomes its destination.
     Move {
@@ -33,6 +37,8 @@ pub struct Budget {
     /// Copies of a folder to roll back to, besides the one from when the log was created.
     pub backups: u8,
     pub retirements: u8,
+    /// Records that are accepted again by a note, in place of being stored again.
+    pub notes: u8,
 }
 
 /// A situation that shows a scenario to be testing what it is meant to.
@@ -50,6 +56,10 @@ pub enum Sight {
     JointInherited,
     OneSetWeak,
     Retired,
+    NoteOverHole,
+    NoteInherited,
+    QuorumOverruled,
+    AbandonedCommitted,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +92,7 @@ const REPLACE_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 2 };
 const RESEAT_ONE: Task = Task::Move { strangers: 0, reseated: 1, leavers: 0 };
 const ADD_ONE: Task = Task::Move { strangers: 1, reseated: 0, leavers: 0 };
 const ADD_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 0 };
-const NO_FAULTS: Budget = Budget { restarts: 0, harms: 0, backups: 0, retirements: 0 };
+const NO_FAULTS: Budget = Budget { restarts: 0, harms: 0, backups: 0, retirements: 0, notes: 0 };
 
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
@@ -108,6 +118,12 @@ pub const QUICK: &[Scenario] = &[
     THREE_TO_FOUR,
     FOUR_WEAK_MOVE,
     THREE_MOVE_BACK,
+    FOUR_REACCEPT,
+    THREE_REACCEPT,
+    ABANDON,
+    ABANDON_RACE,
+    THREE_ABANDON_INHERITED,
+    THREE_ABANDON_MOVE,
 ];
 
 /// Checked by the `deep` example.
@@ -131,6 +147,9 @@ pub const DEEP: &[Scenario] = &[
     THREE_TRIMMED_RACE,
     THREE_JOINT_RIVALS,
     THREE_TAIL_REDIRECT,
+    REACCEPT,
+    ABANDON_TWO,
+    FOUR_ABANDON_RIVALS,
 ];
 
 /// Each rule, with a scenario that is safe with it and unsafe without.
@@ -156,6 +175,10 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::CopyTail, MOVE),
     (Rule::LateRetirementRefused, THREE_MOVE_BACK),
     (Rule::ForwardingPointer, RETIREMENT),
+    (Rule::ReacceptanceIsNoted, REACCEPT),
+    (Rule::ReacceptSameAuthor, ABANDON),
+    (Rule::AbandonAfterStart, THREE_ABANDON_INHERITED),
+    (Rule::AbandonedUntouched, ABANDON),
     (Rule::BudgetCoversOldRosters, RETIREMENT),
 ];
 
@@ -165,4 +188,6 @@ pub const HARMLESS: &[(Rule, Scenario)] = &[
     (Rule::CommitInNewSet, INHERITED_MOVE),
     (Rule::BothSetsUntilFinalStored, INHERITED_MOVE),
     (Rule::InstallOutranksRetirement, THREE_MOVE_BACK),
+    (Rule::UntouchedRoster, ABANDON),
+    (Rule::UntouchedRecords, ABANDON),
 ];

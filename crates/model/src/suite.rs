@@ -1,0 +1,50 @@
+//! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
+
+use crate::check::{Report, Search};
+use crate::{log, objects, staging};
+
+pub struct Suite<S: 'static, R: 'static> {
+    /// Checked by the tests.
+    pub quick: &'static [S],
+    /// Too big for the tests.
+    pub deep: &'static [S],
+    /// Each rule, with a scenario that is unsafe without it.
+    pub needed: &'static [(R, S)],
+    /// Rules whose removal has done no harm, with a scenario that gives it the chance.
+    pub harmless: &'static [(R, S)],
+    /// The order that finds this model's counterexamples sooner.
+    pub hunt: Search,
+    pub name: fn(&S) -> &'static str,
+    /// Explores a scenario under all the rules but one.
+    pub explore: fn(S, Option<R>, Search) -> Report,
+}
+
+pub const LOG: Suite<log::scenarios::Scenario, log::Rule> = Suite {
+    quick: log::scenarios::QUICK,
+    deep: log::scenarios::DEEP,
+    needed: log::scenarios::NEEDED,
+    harmless: log::scenarios::HARMLESS,
+    hunt: Search::DepthFirst,
+    name: |scenario| scenario.name,
+    explore: log::explore,
+};
+
+pub const OBJECTS: Suite<objects::scenarios::Scenario, objects::Rule> = Suite {
+    quick: objects::scenarios::QUICK,
+    deep: objects::scenarios::DEEP,
+    needed: objects::scenarios::NEEDED,
+    harmless: objects::scenarios::HARMLESS,
+    hunt: Search::DepthFirst,
+    name: |scenario| scenario.name,
+    explore: objects::explore,
+};
+
+pub const STAGING: Suite<staging::Scenario, staging::Rule> = Suite {
+    quick: staging::QUICK,
+    deep: &[],
+    needed: staging::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |scenario| scenario.name,
+    explore: staging::explore,
+};

@@ -1,0 +1,57 @@
+//! Each model is safe with its rules, and caught without them. `--nocapture` shows the reports.
+
+use std::fmt::Debug;
+
+use kelpie_model::Search;
+use kelpie_model::suite::{LOG, OBJECTS, STAGING, Suite};
+
+/// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
+fn holds<S: Copy, R: Copy + Debug>(suite: Suite<S, R>) {
+    let with_all = suite.quick.iter().map(|&scenario| (None, scenario));
+    let without_one = suite.harmless.iter().map(|&(rule, scenario)| (Some(rule), scenario));
+    for (without, scenario) in with_all.chain(without_one) {
+        let report = (suite.explore)(scenario, without, Search::DepthFirst);
+        let without = without.map(|rule| format!(" without {rule:?}")).unwrap_or_default();
+        let line = format!("{}{without}: {report}", (suite.name)(&scenario));
+        println!("{line}");
+        assert!(report.holds(), "{line}");
+    }
+}
+
+fn needs_its_rules<S: Copy, R: Copy + Debug>(suite: Suite<S, R>) {
+    for &(rule, scenario) in suite.needed {
+        let (name, report) = ((suite.name)(&scenario), (suite.explore)(scenario, Some(rule), suite.hunt));
+        println!("{name} without {rule:?}: {report}");
+        assert!(report.counterexample.is_some(), "{name} is safe without {rule:?}");
+    }
+}
+
+#[test]
+fn the_log_is_safe() {
+    holds(LOG);
+}
+
+#[test]
+fn the_log_needs_its_rules() {
+    needs_its_rules(LOG);
+}
+
+#[test]
+fn objects_are_safe() {
+    holds(OBJECTS);
+}
+
+#[test]
+fn objects_need_their_rules() {
+    needs_its_rules(OBJECTS);
+}
+
+#[test]
+fn staged_writes_are_safe() {
+    holds(STAGING);
+}
+
+#[test]
+fn staged_writes_need_their_rules() {
+    needs_its_rules(STAGING);
+}
