@@ -37,6 +37,7 @@ nodes. Nothing was lost, but nothing was mended. Now a node with a surplus copy 
 - A copy dropped for its map leaks its data pages, since only the map names them.
 - A lasting bad sector in both mirrors of the store's log, or more than 64 in one of the keeper's segments, keeps the node from starting.
 
-**Met on the way, and not fixed.** A draft read a new node's empty identity files twice. That moved the random draws, and
+**Met on the way.** A draft read a new node's empty identity files twice. That moved the random draws, and
 seed 94 of `no_amount_of_silence_gives_two_epochs_one_number` halted agreement: of five nodes only three were voters, and
-two of those had been wiped. The needless read is gone and the seed passes again, but that state can still be reached.
+two of those had been wiped. The needless read is gone and the seed passes again, but that state could still be reached;
+[epoch-agreement.md](epoch-agreement.md) says how it now ends.

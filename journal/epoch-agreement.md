@@ -37,8 +37,21 @@ three kinds of weather, 12 halted agreement for good:
    election marks nobody out.
 3. A longer run found one more, with one of four wiped and one rolled back. The first rule had been too narrow.
 
-After that, 5,000 seeds of each kind passed. One case is still open by design: a cluster that has shrunk to three voters and then
-loses two folders needs the operator's command.
+After that, 5,000 seeds of each kind passed. One case was left open: a cluster that had shrunk to three voters and then lost two folders.
+
+**Three voters, two wiped.** The random test met that case by chance later. Seeds 0 to 2,999 didn't, but 3 of the next 5,000 five-node
+seeds did (12056, 12427, 13002). The guess was that seats were given back too slowly. The traces say otherwise: each time two nodes were
+paused, off or cut off for the whole `--repair-after`, went out, and were still away when two of the other three were wiped, 3 to 12 s later.
+
+- *Never shrinking* was only thought about. Five seats with two dead for good bear no further loss at all, not even one replaced
+  drive, and health would be `ok` meanwhile. Four seats bear two wipes, which five with one dead don't.
+- *Chosen: the third voter goes on*, once every member has answered with no later epoch, and skips 1,000 numbers as a forced epoch does.
+  Whatever the other two decided is then known to nobody. It doesn't give up waiting for members that are out, since they are the ones
+  that the lost voters would have seated next.
+- Two of four now also go on when one is wiped and one silent, after the usual 8 s. Every majority included one of the two.
+- One real delay turned up by reading: a flapping node's penalty kept it out, and so unseated, if `--repair-after` was under 20 s.
+
+The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. SWEEP
 
 **Do the tests notice?** Trusting restarted voters, or not waiting 8 s for silent ones, each makes the scripted test
 `rolled_back_voters_wait_for_the_one_that_remembers` fail with two epochs numbered 6. The random test alone missed the second in

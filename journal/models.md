@@ -27,7 +27,7 @@ corrected in the documents. The names are the switches that bring them back.
 | Fetches skipped damaged blocks | They are at covered positions, so they were never repaired. | `FetchRepairsDamage` |
 | A surplus copy could grow after the homes were asked | Dropping it leaves a write on two hosts. | `DropRechecksCopy` |
 
-For the log and the objects, the tests turn 39 switches off, one at a time, and require a counterexample for each.
+For the log and the objects, the tests turn 43 switches off, one at a time, and require a counterexample for each.
 
 ## Where the log's code went its own way
 
@@ -48,6 +48,15 @@ Reading the code for this turned up two faults, both fixed. Neither was reproduc
 - **A keeper could retire on the strength of rosters that weren't synced yet**, because only fences waited for the
   drive. That question now waits too. This one is only reasoned: the model's keepers sync at once.
 
+## Full keepers
+
+Noting a re-acceptance and abandoning records came later, and the model found no flaw in either. Its writers used to commit as soon
+as they could, which would have hidden the one interesting case: a record that is on a quorum when it is abandoned. So a writer that may
+abandon commits when it likes, and any later writer may be its successor. Four switches give counterexamples: `ReacceptanceIsNoted`,
+`ReacceptSameAuthor`, `AbandonedUntouched` (another generation came in between) and `AbandonAfterStart`. The code keeps the last only
+in that a takeover hands out no writer before START. Notes are on only in their own scenarios, because they took `three_writers` from
+126,235 states to 4,749,349.
+
 ## Rules that safety didn't need
 
 Each was removed alone, in the scenarios named.
@@ -56,6 +65,7 @@ Each was removed alone, in the scenarios named.
 - Needing the new set for commits before the final roster is sent, since the copying step waits for those
   records anyway (`inherited_move`).
 - Needing both sets between sending the final roster and its being stored (the same).
+- Either of the two signs that another generation has touched abandoned records, the roster or the records (`abandon`). One is needed.
 - Leaving a copy alone in Retain when it is behind a pin: it only keeps too much (`one_copy`).
 
 ## Wrong guesses
@@ -77,7 +87,7 @@ Each was removed alone, in the scenarios named.
 Five keepers unless the name says otherwise, a few newcomers, up to three writers, and then every takeover that a fourth could make.
 `crates/model/src/log/mod.rs` gives the reductions, and `scenarios` in each model the exact bounds. Below, `/`
 parts writers that run one after another and `+` those that run together; *a* is an append, *m* a mark, *r* a
-re-seating, a digit a move of that many keepers, *g* and *G* growing by one and by two, and a dash a takeover
+re-seating, a digit a move of that many keepers, *g* and *G* growing by one and by two, *x* abandoning, and a dash a takeover
 alone. A harm is a rollback or a loss.
 
 | Log scenario | Writers | Restarts, harms | States |
@@ -104,6 +114,12 @@ alone. A harm is a rollback or a loss.
 | three_to_four | ag / - | 1, 1 | 177,528 |
 | four_weak_move | a / g | 0, 2 | 476,359 |
 | three_move_back | 11a | 0, 1 | 213,184 |
+| four_reaccept | a / - / - | 0, 1 | 1,006,134 |
+| three_reaccept | aaa / m | 0, 0 | 109,662 |
+| abandon | ax / - | 1, 1 | 234,251 |
+| abandon_race | ax + - | 1, 1 | 309,806 |
+| three_abandon_inherited | a / ax / - | 0, 1 | 43,945 |
+| three_abandon_move | a1x / - | 0, 0 | 190,566 |
 | *Deep, run once:* holes_twice | aa / a | 1, 1 | 17,261,963 |
 | marks_with_backups | am / m | 2, 2 | 12,902,388 |
 | weak_twice | a / - / - | 2, 1 | 27,795,182 |
@@ -119,6 +135,9 @@ alone. A harm is a rollback or a loss.
 | three_trimmed_race | 1am + - | 1, 1 | 10,136,888 |
 | three_joint_rivals | 1 / - + - | 1, 1 | 13,881,792 |
 | three_tail_redirect | a1 / 1 | 0, 1 | 5,791,005 |
+| reaccept | a / - / - | 0, 1 | 4,749,349 |
+| abandon_two | aax / - | 0, 1 | 1,134,711 |
+| four_abandon_rivals | ax / - + - | 0, 1 | 5,769,447 |
 | *Run only before the model followed the code:* weak_rivals | - / - + - | 2, 1 | 28,520,293 |
 | tail_reseat_race | ar + - | 1, 1 | 91,990,454 |
 | tail_move_race | 1a + - | 0, 0 | 39,918,627 |
@@ -173,12 +192,12 @@ staged object, and with it data that might have come back.
 - No one scenario has everything: concurrent writers meet marks and retirement only with three keepers. These were stopped
   unfinished after 30 s, with nothing found: `a / a` and `a + a` with three restarts and two harms, and
   `1 / - / -` with one of each. So were five holders over three epochs (10 s), and all logs of four with a crash
-  and a fetch (15 s), and, after 120 s, `three_rival_moves` with a restart and `three_tail_redirect` with a backup.
+  and a fetch (15 s), and, after 120 s, `three_rival_moves` with a restart and `three_tail_redirect` with a backup, and, after 60 s, `abandon_two` with a restart.
 - A founder is rolled back only in a cluster of three, and only while no other writer runs. Otherwise the three
   hosts heard may all be ignorant of the later roster, as the document says.
 - A rollback goes to the log's creation, except in the scenarios with backups, where one goes to any moment.
   A life is never resumed, as it would be from a copy of a machine's memory.
-- Leases, liveness, salvage, answers that arrive after their seat has left and come back, keepers that share a host,
+- Leases (resting, waking and riding on appends too), liveness, salvage, answers that arrive after their seat has left and come back, keepers that share a host,
   damaged records on a keeper, and the fetching of record bodies after a fence.
   What the documents say of those is only reasoned.
 - Inode pages, clones and holds, several objects at once, digests, and when a node doubts a partition. Recovery
