@@ -49,7 +49,9 @@ paused, off or cut off for the whole `--repair-after`, went out, and were still 
   Whatever the other two decided is then known to nobody. It doesn't give up waiting for members that are out, since they are the ones
   that the lost voters would have seated next.
 - Two of four now also go on when one is wiped and one silent, after the usual 8 s. Every majority included one of the two.
-- One real delay turned up by reading: a flapping node's penalty kept it out, and so unseated, if `--repair-after` was under 20 s.
+- Seats were needlessly empty in two other ways. A flapping node's penalty kept it out if `--repair-after` was under 20 s. And a simulator
+  trace had two nodes go out 1.5 s after they were back, since their wishes had gone to another voter than the one proposing. A returning
+  node now greets every voter, and gets 5 s more from each. Sparing only nodes whose wish is on the agenda was tried first, and failed for that same reason.
 
 The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. SWEEP
 

@@ -27,6 +27,8 @@ const ROLL_CALL_KEPT: Duration = Duration::from_secs(4);
 const FALLS_KEPT: Duration = Duration::from_secs(180);
 const FALLS_FREE: usize = 3;
 const PENALTY_MAX: Duration = Duration::from_secs(20);
+/// A node that is down but answers has this much longer to get itself marked up, before it goes out.
+const REPRIEVE: Duration = Duration::from_secs(5);
 /// Every epoch costs every node work, so a large cluster gathers announcements for longer.
 const GATHER_PER_MEMBER: Duration = Duration::from_millis(2);
 
@@ -57,6 +59,8 @@ pub struct Agenda {
     roll_called: Instant,
     /// For each node that is down, when its wait for going out began.
     down: BTreeMap<NodeId, Instant>,
+    /// When those of them that answer were last heard from.
+    met: BTreeMap<NodeId, Instant>,
     /// When each node was lately seen to go down.
     falls: BTreeMap<NodeId, Vec<Instant>>,
     was_mass_failure: bool,
@@ -86,6 +90,7 @@ impl Agenda {
             self.down.insert(member.id, since.filter(|_| !suspended).unwrap_or(now));
             self.in_maintenance.extend(member.maintenance.then_some(member.id));
         }
+        self.met.retain(|node, _| self.down.contains_key(node));
         self.falls.retain(|_, falls| {
             falls.retain(|&at| now - at < FALLS_KEPT);
             !falls.is_empty()
@@ -106,6 +111,12 @@ impl Agenda {
     pub fn petition(&mut self, from: &Sender, wish: Wish, at: Instant) {
         let order = if let Wish::Order { id, .. } = wish { Some(id) } else { None };
         self.petitions.insert((from.node, order), Petition { seen: from.stamp.number, wish, at });
+    }
+
+    pub fn meet(&mut self, node: NodeId, now: Instant) {
+        if self.down.contains_key(&node) {
+            self.met.insert(node, now);
+        }
     }
 
     fn expire(&mut self, now: Instant) {
@@ -235,7 +246,10 @@ impl Agenda {
             let sound = others().filter(|&voter| !accusations.contains_key(voter)).count();
             ledger.voters.contains(&node) && sound < majority(others().count())
         };
-        let overdue = self.down.iter().filter(|&(_, &since)| now - since >= self.repair_after);
+        let overdue = self.down.iter().filter(|&(node, &since)| {
+            let answers = self.met.get(node).is_some_and(|&at| now - at < REPRIEVE);
+            now - since >= self.repair_after + if answers { REPRIEVE } else { Duration::ZERO }
+        });
         for &node in overdue.map(|(node, _)| node).filter(|node| !self.in_maintenance.contains(node)) {
             let may_go = trusted && !ledger.mass_failure && !is_needed(node);
             if may_go && !draft.has_touched(node) && draft.can_replace(node) {

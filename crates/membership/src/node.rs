@@ -168,6 +168,7 @@ impl Node {
             return;
         }
         self.heard_of(peer.stamp.number, &peer.address);
+        self.agenda.borrow_mut().meet(peer.node, self.now());
         let ledger = self.ledger();
         if let Some(member) = ledger.member(peer.node)
             && peer.stamp.number >= ledger.changed(peer.node)

@@ -89,6 +89,11 @@ impl Node {
                     continue;
                 }
             };
+            if turn == 0 && ledger.member(self.identity.node).is_some_and(|it| it.state == State::Down) {
+                // The wish goes to one voter, but any of them may be about to mark this node out.
+                let (node, voters) = (self.clone(), ledger.voters.clone());
+                self.env.rt.spawn(async move { drop(node.roll_call(voters).await) });
+            }
             if self.namesake(&ledger).await.is_some() {
                 self.env.rt.sleep(CALL_LIMIT).await;
             } else if self.ledger().number == ledger.number {

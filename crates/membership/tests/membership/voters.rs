@@ -1,5 +1,7 @@
 //! Clusters with fewer than five voters: how they come to that, and the losses that they still ride out.
 
+use std::time::Duration;
+
 use kelpie_epoch::State;
 use kelpie_membership::Request;
 
@@ -18,6 +20,24 @@ fn shrunk(seed: u64) -> Cluster {
     cluster.run_for(secs(1));
     assert_eq!(cluster.problems(), [""; 0]);
     cluster
+}
+
+#[test]
+fn a_node_that_is_back_just_in_time_keeps_its_seat() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::formed(seed, 5);
+        cluster.machine(4).kill();
+        cluster.settle(secs(5));
+        let number = cluster.newest().number;
+        cluster.run_for(secs(60) - Duration::from_millis(150));
+        // Its request to be up is late, because it goes to the first voter.
+        cluster.machine(cluster.voters()[0]).process().expect("it runs").pause();
+        cluster.start(4);
+        cluster.until(secs(10), |cluster| cluster.state(4) == Some(State::Up));
+        let history = cluster.history.borrow();
+        let mut later = history.epochs.values().filter(|seen| seen.view.number > number);
+        assert!(later.all(|seen| seen.view.voters.len() == 5), "seed {seed}");
+    }
 }
 
 #[test]
