@@ -53,7 +53,8 @@ paused, off or cut off for the whole `--repair-after`, went out, and were still 
   trace had two nodes go out 1.5 s after they were back, since their wishes had gone to another voter than the one proposing. A returning
   node now greets every voter, and gets 5 s more from each. Sparing only nodes whose wish is on the agenda was tried first, and failed for that same reason.
 
-The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. SWEEP
+The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. After that, 1,500 seeds of each kind
+passed, and 6,629 more of silence with three to five nodes.
 
 **Do the tests notice?** Trusting restarted voters, or not waiting 8 s for silent ones, each makes the scripted test
 `rolled_back_voters_wait_for_the_one_that_remembers` fail with two epochs numbered 6. The random test alone missed the second in
