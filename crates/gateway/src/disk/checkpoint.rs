@@ -18,11 +18,6 @@ use crate::cache::Vintage;
 /// Waiting lets overwrites merge. A checkpoint comes this long after the last write, or the first.
 const QUIET: Duration = Duration::from_secs(2);
 const AGE_MAX: Duration = Duration::from_secs(15);
-/// On trial: other delays.
-static TRIAL_AGE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    std::env::var("KELPIE_TRIAL_AGE_MS")
-        .map_or(AGE_MAX, |ms| Duration::from_millis(ms.parse().expect("a count")))
-});
 const LEISURE_MAX: Duration = Duration::from_secs(1);
 /// At this share of its allowance a disk writes back as fast as it can.
 const HURRY_AT: f64 = 0.65;
@@ -62,7 +57,7 @@ impl Session {
             Some(Instant::default())
         } else {
             // Disks that were attached together shouldn't keep writing back together.
-            let age = *TRIAL_AGE - *TRIAL_AGE * (self.number % 256) as u32 / 1024;
+            let age = AGE_MAX - AGE_MAX * (self.number % 256) as u32 / 1024;
             Some((self.last_append.get() + QUIET).min(self.dirty_since.get() + age))
         }
     }

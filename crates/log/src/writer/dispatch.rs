@@ -24,10 +24,6 @@ const HEDGE_MIN: Duration = Duration::from_millis(2);
 const HEDGE_MAX: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(50);
-/// On trial: how many keepers beyond a quorum get every record at once.
-static SPARE_KEEPERS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("KELPIE_TRIAL_SPARE_KEEPERS").map_or(0, |count| count.parse().expect("a count"))
-});
 
 /// The members that can take records, most promising first.
 struct Ranking(SmallVec<[(Duration, Bits, Seat); 8]>);
@@ -160,13 +156,6 @@ impl Shared {
                         if shortfall(chosen | bit) < shortfall(chosen) {
                             chosen |= bit;
                         }
-                    }
-                    if situation == (0, 0) && !background {
-                        let spare = ranking
-                            .0
-                            .iter()
-                            .filter(|&&(expected, bit, _)| bit & chosen == 0 && expected < HEDGE_MAX);
-                        chosen |= spare.take(*SPARE_KEEPERS).map(|&(_, bit, _)| bit).sum::<Bits>();
                     }
                     last_choice.insert((situation, chosen)).1
                 }

@@ -36,9 +36,6 @@ const DSYNC_SIZE_MAX: usize = 128 << 10;
 /// A lone read is polled for, on a drive that answers this fast.
 const READ_POLL_MAX: Duration = Duration::from_micros(120);
 
-static DSYNC_TRIAL: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("KELPIE_TRIAL_NO_DSYNC").is_none());
-
 /// The handle that files hold. The ring closes once this is gone and its operations have ended.
 pub struct Ring(Rc<RefCell<Queues>>);
 
@@ -131,7 +128,7 @@ impl Ring {
             filled += part.len();
         }
         let now = (then_sync && filled <= DSYNC_SIZE_MAX).then(Instant::now);
-        let timed = now.map(|now| (now, self.0.borrow().dsync.is_usable(now) && *DSYNC_TRIAL));
+        let timed = now.map(|now| (now, self.0.borrow().dsync.is_usable(now)));
         let syncing = match timed {
             Some((_, true)) => Syncing::ByFlag,
             _ if then_sync => Syncing::Afterwards,
