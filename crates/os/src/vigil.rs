@@ -14,6 +14,9 @@ const CREDIT_NEEDED: u8 = 8;
 const CREDIT_MAX: u8 = 24;
 const LONG_WAIT_COST: u8 = 4;
 
+/// A wait that was slept through includes being woken, which takes up to this long.
+const WAKING: Duration = Duration::from_micros(100);
+
 static IS_ALLOWED: LazyLock<bool> =
     LazyLock::new(|| std::env::var_os("KELPIE_POLLING").is_none_or(|value| value != "off"));
 
@@ -42,8 +45,9 @@ impl Vigil {
 
     /// The wait, if one was under way, has ended.
     pub fn end(&mut self, now: Instant) {
+        let limit = if self.is_kept() { self.limit } else { self.limit + WAKING };
         match self.since.take() {
-            Some(since) if now - since < self.limit => self.credit = (self.credit + 1).min(CREDIT_MAX),
+            Some(since) if now - since < limit => self.credit = (self.credit + 1).min(CREDIT_MAX),
             Some(_) => self.credit = self.credit.saturating_sub(LONG_WAIT_COST),
             None => {}
         }

@@ -1,5 +1,6 @@
 //! A file as the event loop sees it: hands each operation to the ring or to the thread pool.
 
+use std::os::fd::{AsFd, AsRawFd};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -19,11 +20,30 @@ pub struct DataFile {
     stored: Arc<Stored>,
     pool: Pool,
     ring: Option<Rc<Ring>>,
+    /// After `stored`, so that it is dropped later.
+    _closer: Closer,
+}
+
+/// Closing the last handle on a removed file frees its blocks, which takes milliseconds. This one is
+/// closed on another thread.
+struct Closer(Option<Arc<Stored>>, Pool);
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        if let Some(stored) = self.0.take().filter(|stored| stored.is_removed()) {
+            let key = stored.as_fd().as_raw_fd();
+            drop(self.1.run(key, move || {
+                drop(stored);
+                Ok(())
+            }));
+        }
+    }
 }
 
 impl DataFile {
     pub fn new(stored: Arc<Stored>, pool: Pool, ring: Option<Rc<Ring>>) -> Self {
-        Self { ring: ring.filter(|_| stored.direct), stored, pool }
+        let _closer = Closer(Some(stored.clone()), pool.clone());
+        Self { ring: ring.filter(|_| stored.direct), stored, pool, _closer }
     }
 
     fn run<T: Send + 'static>(
@@ -31,7 +51,7 @@ impl DataFile {
         work: impl FnOnce(&Stored) -> Result<T, FileError> + Send + 'static,
     ) -> Outcome<T> {
         let stored = self.stored.clone();
-        self.pool.run(&*self.stored, move || work(&stored))
+        self.pool.run(stored.as_fd().as_raw_fd(), move || work(&stored))
     }
 
     fn start_write(&self, offset: u64, parts: Vec<Bytes>, synced: bool) -> Outcome<()> {

@@ -13,6 +13,7 @@ use std::cell::Cell;
 use std::collections::HashMap;
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
@@ -124,7 +125,7 @@ impl DataFolder {
         work: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
     ) -> Local<'static, Result<T, FileError>> {
         let directory = self.directory.clone();
-        self.pool.run(&*self.directory.handle, move || work(&directory).map_err(file_error))
+        self.pool.run(self.directory.handle.as_raw_fd(), move || work(&directory).map_err(file_error))
     }
 }
 
@@ -152,7 +153,7 @@ impl Folder for DataFolder {
 
     fn sync(&self) -> Local<'static, Result<(), FileError>> {
         let handle = self.directory.handle.clone();
-        self.pool.run(&*self.directory.handle, move || handle.sync_all().map_err(sync_error))
+        self.pool.run(self.directory.handle.as_raw_fd(), move || handle.sync_all().map_err(sync_error))
     }
 
     fn free_space(&self) -> u64 {

@@ -5,7 +5,7 @@
 //! its own queue and a share of the threads, so one stuck file can't hold up the others.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -41,13 +41,13 @@ impl Pool {
     /// Queues `work` now. It runs whether or not the future is kept.
     pub fn run<T: Send + 'static>(
         &self,
-        file: impl AsFd,
+        file: RawFd,
         work: impl FnOnce() -> Result<T, FileError> + Send + 'static,
     ) -> Local<'static, Result<T, FileError>> {
         let (sender, receiver) = oneshot::channel();
         let job = Box::new(move || drop(sender.send(work())));
         let mut state = self.lock();
-        state.queues.entry(file.as_fd().as_raw_fd()).or_default().jobs.push_back(job);
+        state.queues.entry(file).or_default().jobs.push_back(job);
         self.wake_one(state);
         Box::pin(async { receiver.await.expect("a file operation panicked") })
     }
@@ -126,6 +126,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
     use std::sync::RwLock;
 
     use super::*;
@@ -137,9 +138,9 @@ mod tests {
         let shut = gate.write().unwrap();
         let jobs: Vec<_> = (0..2 * THREADS_MAX)
             .map(|_| gate.clone())
-            .map(|gate| pool.run(&stuck, move || Ok(gate.read().is_ok())))
+            .map(|gate| pool.run(stuck.as_raw_fd(), move || Ok(gate.read().is_ok())))
             .collect();
-        assert_eq!(crate::run(|_| pool.run(&other, || Ok(7))), Ok(7));
+        assert_eq!(crate::run(|_| pool.run(other.as_raw_fd(), || Ok(7))), Ok(7));
         drop(shut);
         assert_eq!(crate::run(|_| futures::future::try_join_all(jobs)), Ok(vec![true; 2 * THREADS_MAX]));
     }

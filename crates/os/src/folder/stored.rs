@@ -49,6 +49,10 @@ impl Stored {
         self.size.load(SeqCst)
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+    }
+
     pub fn grew_to(&self, end: u64) {
         self.size.fetch_max(end, SeqCst);
     }
