@@ -18,11 +18,6 @@ const MOVES_PER_FRAME: u64 = 128 << 10;
 /// How long moves wait for an append to ride with. In a frame of their own they could hold one up.
 const RIDE_WAIT: Duration = Duration::from_millis(2);
 
-/// On trial, for speed alone: recovery would take a frame that was overtaken and torn for damage.
-static TRIAL_FRAMES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("KELPIE_TRIAL_FRAMES").map_or(1, |count| count.parse().expect("a count"))
-});
-
 struct Commit {
     frame: Frame,
     /// How many of its records are from the queue, and their cost.
@@ -43,27 +38,11 @@ pub async fn run(shared: Rc<Shared>) {
             let _ = shared.rt.timeout(RIDE_WAIT, shared.work_queued.until(has_queued)).await;
         }
         let commit = begin(&shared);
-        if let Some(commit) = commit {
-            let mut flying = std::collections::VecDeque::from([commit]);
-            while !flying.is_empty() {
-                let woken = shared.work_queued.notified();
-                if flying.len() < *TRIAL_FRAMES {
-                    let queued = flying.iter().map(|commit| commit.queued.0).sum();
-                    let last = &flying[flying.len() - 1].frame;
-                    let after = Some((last.serial + 1, last.extent.end, queued));
-                    flying.extend(fill_frame(&mut shared.state.borrow_mut(), false, after));
-                }
-                let written = async { Some((&mut flying[0].write).await) };
-                if let Some(result) = kelpie_env::race(written, async {
-                    woken.await;
-                    None
-                })
-                .await
-                {
-                    shared.or_halt(result).await;
-                    finish(&shared, flying.pop_front().expect("it was just written"));
-                }
-            }
+        if let Some(mut commit) = commit {
+            shared.state.borrow_mut().writing_since = Some(shared.rt.now());
+            shared.or_halt((&mut commit.write).await).await;
+            shared.state.borrow_mut().writing_since = None;
+            finish(&shared, commit);
         } else {
             // Either there was nothing to write after all, or there is no space for it.
             shared.upkeep_due.notify();
@@ -89,7 +68,7 @@ fn begin(shared: &Shared) -> Option<Commit> {
     }
     loop {
         let is_urgent = !state.moves.is_empty() && space::is_short(state, shared.folder.free_space());
-        if let Some(commit) = fill_frame(state, is_urgent, None) {
+        if let Some(commit) = fill_frame(state, is_urgent) {
             if space::is_outrun(state) {
                 shared.upkeep_due.notify();
             }
@@ -103,26 +82,16 @@ fn begin(shared: &Shared) -> Option<Commit> {
 }
 
 /// Starts writing as much as fits in the open segment, unless nothing does.
-fn fill_frame(state: &mut State, moves_are_urgent: bool, after: Option<(u64, u64, usize)>) -> Option<Commit> {
+fn fill_frame(state: &mut State, moves_are_urgent: bool) -> Option<Commit> {
     let open = &state.index.segments[state.index.closed];
-    let (serial, offset, taken) = after.unwrap_or((state.next_serial, open.filled, 0));
-    let room = (open.listing.size - offset).min(FRAME_SIZE_MAX).saturating_sub(FRAME_OVERHEAD_MAX);
+    let room = (open.listing.size - open.filled).min(FRAME_SIZE_MAX).saturating_sub(FRAME_OVERHEAD_MAX);
     let fair_share = state.queue.cost().clamp(MOVES_PER_FRAME, FRAME_SIZE_MAX / 2);
     let mut items = Vec::new();
     // Moves go first: they are checked against the index, which knows nothing of the queued records.
-    let moved_cost = take_moves(
-        state,
-        if after.is_some() {
-            0
-        } else if moves_are_urgent {
-            room
-        } else {
-            room.min(fair_share)
-        },
-        &mut items,
-    );
+    let moved_cost =
+        take_moves(state, if moves_are_urgent { room } else { room.min(fair_share) }, &mut items);
     let mut queued = (0, 0);
-    for (record, bytes) in state.queue.waiting().skip(taken) {
+    for (record, bytes) in state.queue.waiting() {
         if moved_cost + queued.1 + record.cost() > room {
             break;
         }
@@ -133,7 +102,7 @@ fn fill_frame(state: &mut State, moves_are_urgent: bool, after: Option<(u64, u64
         return None;
     }
     let open = &state.index.segments[state.index.closed];
-    let (frame, parts) = Frame::encode(open.listing.salt, serial, offset, items);
+    let (frame, parts) = Frame::encode(open.listing.salt, state.next_serial, open.filled, items);
     let write = match broken(Rule::SkipLogSync) {
         true => open.file.write(frame.extent.start, parts),
         false => open.file.write_synced(frame.extent.start, parts),
