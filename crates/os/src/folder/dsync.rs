@@ -6,17 +6,19 @@
 
 use std::time::{Duration, Instant};
 
-/// A write with the flag has stalled if it takes this much longer than twice one without.
-const STALL: Duration = Duration::from_micros(1500);
+/// The flag stalls if writes with it have lately taken this much longer than twice those without.
+/// One slow write is no sign: a busy drive has those either way.
+const STALL: Duration = Duration::from_micros(500);
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
-/// This many prompt writes halve the pause that a stall doubled, so about one in as many may stall.
+/// This many prompt writes halve the pause that a stall doubled, so few in as many may stall.
 const WRITES_TO_FORGIVE: u32 = 1000;
 
 #[derive(Default)]
 pub struct Dsync {
     /// What a write and a separate sync have lately taken.
     separate: Duration,
+    flagged: Duration,
     pause: Duration,
     paused_until: Option<Instant>,
     prompt_writes: u32,
@@ -30,13 +32,16 @@ impl Dsync {
     pub fn note(&mut self, with_flag: bool, began: Instant, now: Instant) {
         let took = now - began;
         if !with_flag {
-            self.separate = (self.separate * 7 + took) / 8;
-        } else if took < STALL + 2 * self.separate {
+            self.separate = (self.separate * 15 + took) / 16;
+            return;
+        }
+        self.flagged = (self.flagged * 7 + took) / 8;
+        if self.flagged < STALL + 2 * self.separate {
             self.prompt_writes = (self.prompt_writes + 1) % WRITES_TO_FORGIVE;
             self.pause /= if self.prompt_writes == 0 { 2 } else { 1 };
         } else if self.is_usable(now) {
             self.pause = (self.pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
-            self.paused_until = Some(now + self.pause);
+            (self.paused_until, self.flagged) = (Some(now + self.pause), self.separate);
         }
     }
 }
@@ -60,7 +65,7 @@ mod tests {
     fn the_flag_is_dropped_while_it_stalls_and_taken_up_again_afterwards() {
         let (mut dsync, mut now) = (Dsync::default(), Instant::now());
         assert_eq!(flagged(&mut dsync, &mut now, 150), 200_000);
-        assert!(flagged(&mut dsync, &mut now, 4000) < 20);
+        assert!(flagged(&mut dsync, &mut now, 4000) < 40);
         assert!(flagged(&mut dsync, &mut now, 150) > 150_000);
     }
 }
