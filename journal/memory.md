@@ -30,3 +30,6 @@ A new, idle node is 31 to 33 MiB. One that has just replayed busy logs was 80 to
 
 **Only thought about:** jemalloc, an arena of our own, and turning huge pages off. The drive is faster with them: fio read
 2,030 MiB/s into huge pages and 1,435 into small ones, though minutes apart.
+
+**Afterwards.** Two runs of `scripts/compare --scale 0.4` peaked at 357 and 359. The margin is thin: clusters that were restarted on
+fragmented stores, and then given the 4 KiB mix at once, peaked at 348 to 383, and once at 415.
