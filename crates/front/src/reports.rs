@@ -1,5 +1,7 @@
 //! What management queries return. The field names are those of the JSON output.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -207,4 +209,6 @@ pub struct NodeMetrics {
     pub scrubbed_bytes: u64,
     /// Bytes of requests and replies sent to other nodes.
     pub peer_bytes_sent: u64,
+    /// Calls made to other nodes, by kind.
+    pub peer_calls: BTreeMap<String, u64>,
 }

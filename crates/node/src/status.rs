@@ -233,6 +233,7 @@ impl Node {
             recovery_bytes_copied: holder.bytes_copied,
             scrubbed_bytes: holder.scrubbed_bytes,
             peer_bytes_sent: self.peers.bytes_sent(),
+            peer_calls: self.peers.calls_sent(),
             ..NodeMetrics::default()
         };
         self.gateway.measure(&mut metrics);

@@ -9,6 +9,7 @@ mod promptness;
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -75,6 +76,7 @@ struct Inner {
     promptness: Promptness,
     broadcasts: Semaphore,
     bytes_sent: Cell<u64>,
+    calls_sent: RefCell<Map<Kind, u64>>,
     last_append: Cell<Instant>,
 }
 
@@ -97,6 +99,7 @@ impl Peers {
             handlers: RefCell::default(),
             broadcasts: Semaphore::new(BROADCASTS_MAX),
             bytes_sent: Cell::new(0),
+            calls_sent: RefCell::default(),
             last_append: Cell::default(),
         }))
     }
@@ -122,6 +125,12 @@ impl Peers {
 
     pub fn bytes_sent(&self) -> u64 {
         self.0.bytes_sent.get()
+    }
+
+    /// How many calls of each kind this node has made to others.
+    pub fn calls_sent(&self) -> BTreeMap<String, u64> {
+        let calls = self.0.calls_sent.borrow();
+        calls.iter().map(|(kind, &count)| (format!("{kind:?}").to_lowercase(), count)).collect()
     }
 
     /// When this node last sent or received a log's records, which background work should yield to.
@@ -396,6 +405,7 @@ impl Peers {
         to: NodeId,
         request: &C,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
+        *self.0.calls_sent.borrow_mut().entry(C::KIND).or_default() += 1;
         let (lane, message) = (request.lane(), (self.header(C::KIND, to), request));
         // That a relay is gone says nothing about the node.
         let absent = if way == Way::Listed { CallError::NoSuchNode } else { NetError::Unreachable.into() };

@@ -57,6 +57,10 @@ impl Display for Page {
             ("peer_sent_bytes_total", m.peer_bytes_sent, "Bytes sent to other nodes."),
         ];
         scalars.into_iter().try_for_each(|(name, value, help)| scalar(f, name, value, help))?;
+        heading(f, "peer_calls_total", "counter", "Calls made to other nodes.")?;
+        for (kind, count) in &m.peer_calls {
+            writeln!(f, "kelpie_peer_calls_total{{kind=\"{kind}\"}} {count}")?;
+        }
         heading(f, WAITS, "histogram", "How long this gateway's clients waited.")?;
         waits(f, "read", &m.traffic.reads)?;
         waits(f, "write", &m.traffic.writes)?;
