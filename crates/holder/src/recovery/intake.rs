@@ -9,6 +9,7 @@ use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, NodeId, ObjectId, Posit
 use tokio::sync::Semaphore;
 
 use super::Pace;
+use super::ceiling::Ceiling;
 use super::gauge::Gauge;
 use crate::Holder;
 use crate::messages::{Compare, Comparison, Export, Fetch, Match, Offer};
@@ -23,12 +24,14 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const SILENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Intake {
+    rt: Rt,
     /// Objects being fetched. A second source waits, and then usually finds nothing left to send.
     busy: RefCell<Set<ObjectId>>,
     freed: Signal,
     turns: Semaphore,
     inflow: Pacer,
     gauge: RefCell<Gauge>,
+    ceiling: RefCell<Ceiling>,
     chunks: Cell<u64>,
     bytes_copied: Cell<u64>,
 }
@@ -45,11 +48,13 @@ impl Drop for Claim<'_> {
 impl Intake {
     pub fn new(rt: &Rt) -> Self {
         Self {
+            rt: rt.clone(),
             busy: RefCell::default(),
             freed: Signal::default(),
             turns: Semaphore::new(1),
             inflow: Pacer::new(rt.clone(), super::BURST),
             gauge: RefCell::default(),
+            ceiling: RefCell::default(),
             chunks: Cell::new(0),
             bytes_copied: Cell::new(0),
         }
@@ -59,16 +64,24 @@ impl Intake {
         self.bytes_copied.get()
     }
 
-    pub(super) fn speed(&self) -> Option<u64> {
+    pub(super) fn gauged_speed(&self) -> Option<u64> {
         self.gauge.borrow().speed()
+    }
+
+    /// A ceiling may be far too low for a while, so it slows only the fetches of the node that found it.
+    fn speed(&self) -> Option<u64> {
+        // It is only what guests and other nodes' fetches left over, so recovery may have half, not a third.
+        let ceiling = self.ceiling.borrow().speed(self.rt.now()).map(|speed| speed * super::SHARE / 2);
+        self.gauged_speed().into_iter().chain(ceiling).min()
     }
 
     pub(super) fn count(&self, bytes: u64) {
         self.bytes_copied.update(|total| total + bytes);
     }
 
-    fn record_chunk(&self, bytes: u64, round_trip: Duration) {
+    fn record_chunk(&self, bytes: u64, round_trip: Duration, rate: u64) {
         self.count(bytes);
+        self.ceiling.borrow_mut().record(self.rt.now(), bytes, round_trip, rate, |hold| self.rt.jitter(hold));
         self.gauge.borrow_mut().record(bytes, round_trip);
         self.chunks.update(|chunks| chunks + 1);
         let chunks = self.chunks.get();
@@ -145,7 +158,7 @@ impl Holder {
             let promised = promised.get_or_insert_with(|| chunk.coverage.clone());
             chunk.coverage.includes(promised).then_some(())?;
             let bytes = data_bytes(&chunk.blocks);
-            self.intake.record_chunk(bytes, round_trip);
+            self.intake.record_chunk(bytes, round_trip, pace.rate);
             blocks.extend(chunk.blocks);
             match chunk.next {
                 Some(next) => from = next,

@@ -2,6 +2,7 @@
 //!
 //! Progress lives in the stores, not in a plan, so a new epoch changes only the destinations.
 
+mod ceiling;
 mod doubts;
 mod gauge;
 mod intake;
