@@ -307,15 +307,20 @@ impl Peers {
 
     /// Ends when the node has answered nothing at all for `silence`, by the way that calls take now.
     pub async fn until_silent(&self, node: NodeId, silence: Duration) -> CallError {
-        let way = self.way_to(node);
+        let (way, pause, began) = (self.way_to(node), silence / 4, self.rt().now());
         loop {
-            self.rt().sleep(silence / 4).await;
-            // A node answers a ping at once, however long its other work takes.
-            let is_silent = if self.way_to(node) == way {
-                self.call(node, envelope::Ping, silence).await.is_err() && self.silence(node) >= silence
-            } else {
+            self.rt().sleep(pause).await;
+            // Calls wait longest when nodes are busiest, so they don't each bring pings of their own.
+            let is_silent = if self.way_to(node) != way {
                 // That the new way works is no help to a call that went by the old one.
                 !self.ping_by(way.clone(), node, silence).await
+            } else if self.0.promptness.answered_within(node, pause) {
+                false
+            } else if self.0.promptness.is_being_pinged(node) {
+                self.rt().now() - began >= pause + silence && self.silence(node) >= silence
+            } else {
+                // A node answers a ping at once, however long its other work takes.
+                self.call(node, envelope::Ping, silence).await.is_err() && self.silence(node) >= silence
             };
             if is_silent {
                 return CallError::TimedOut;

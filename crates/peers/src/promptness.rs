@@ -113,6 +113,11 @@ impl Promptness {
         self.0.nodes.borrow().get(&node).is_some_and(|node| self.0.rt.now() - node.last_answer < period)
     }
 
+    /// Whether a call is waiting that a living node would answer at once.
+    pub fn is_being_pinged(&self, node: NodeId) -> bool {
+        self.0.nodes.borrow().get(&node).is_some_and(|node| node.waiting > 0)
+    }
+
     pub fn silence(&self, node: NodeId) -> Duration {
         let now = self.0.rt.now();
         self.0.nodes.borrow().get(&node).and_then(|node| node.silence(now)).unwrap_or_default()

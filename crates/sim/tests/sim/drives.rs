@@ -204,3 +204,19 @@ fn a_node_whose_drive_stalls_is_marked_down_until_the_drive_answers() {
         expect_three_copies(&cluster, "disk").await;
     });
 }
+
+#[test]
+fn write_backs_that_wait_for_one_node_share_their_pings() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let mut guests = Vec::new();
+        for number in 0..40 {
+            guests.push(create(&cluster, &format!("disk{number}"), CacheMode::Writethrough, 0).await);
+        }
+        futures::future::join_all(guests.iter().map(|guest| write_slots(guest, 1, 1))).await;
+        drives(&cluster).for_each(|drive| drive.set_latency(secs(1) / 4..=secs(1) / 2));
+        cluster.sleep(secs(20)).await;
+        let calls = cluster.server(0).call(async |node| node.metrics()).await.unwrap().peer_calls;
+        // A single call that waited all that time for each of the two others would ping it 16 times a second.
+        assert!(calls["merge"] >= 80 && calls["ping"] <= 2 * 16 * 20, "{calls:?}");
+    });
+}
