@@ -28,7 +28,6 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
 | [memory](memory.md) | two allocators and a slab |
-| [scale](scale.md) | what broke on many machines |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
 | [scale](scale.md) | bottlenecks met on separate machines |
 

@@ -29,3 +29,26 @@ Letting quick ways use more than a third showed no gain in one still noisier run
 
 **What it doesn't see.** The target's own drive, except that it stores eight chunks at a time, so less when chunks are small. And a repair
 made only of single blocks gives no measure, so it goes at the fixed rate, with eight blocks in flight.
+
+## Links that look fast
+
+**Problem.** On 24 machines with links capped at 200 Mbit/s, a rack's repair took p99 from 39 to 178 ms, against 224 with no pacing at
+all. Eight network namespaces behind token buckets did the same (9 to 76 ms). We infer that such a link passes a lone chunk at once,
+and when full delays all sizes alike, so the difference that the gauge measures is never there.
+
+**Choice.** A node watches its own fetches in half seconds. The way is full if, twice running, they fell short of their allowed rate,
+most took 5 ms more than the quickest, and at least 64 KiB of them were under way. It then takes half of the most that it has ever
+received, for about 15 s. If the next test agrees, that becomes a minute, and then four. Other people's queues can't lower that most,
+so a busy cluster goes on repairing.
+
+| Tried | Write p99, ms: healthy, in repair | MiB/s a host |
+|---|---|---|
+| One half second is enough; sources obey their own ceiling too (8 namespaces) | 8, 20 | 2.5 |
+| Two in a row, only the finder is slowed, tests are spread out; a third of the ceiling (24 machines, rack) | 43, 52 | 3.5, unfinished |
+| The same with half (kept) | 40, 54 | 4.2 |
+
+The first found ceilings under 1 MB/s while the disks were being filled on a starved machine, and kept them.
+
+**What it costs.** The rack took 269 s instead of 106, though twice the healthy p99 would have allowed more speed. Hosts got well under
+the 9 MB/s or so that they allowed themselves, and some began 20 s late. The likely reason, not traced, is that a source finishes each batch
+with all its targets before it begins the next.

@@ -1,20 +1,36 @@
 # Bottlenecks met on separate machines
 
-The figures are in [docs/scale.md](../docs/scale.md). Nothing here has been fixed yet, and no profile was taken.
+The figures are in [docs/scale.md](../docs/scale.md).
 
 - **Attached disks cost CPU even when nearly idle.** We guessed that six nodes would fit on two cores. With 360 nodes, 24,000 disks
   and 50 I/Os a second a node, every machine was 100% busy (28% stolen, 20% tunnel) with 14,000 sockets. A living node was marked
   down, recovery had 420,000 partitions to compare, and requests failed after 25 s. With a core a node, 600 held. Two rates put
   the fixed cost at 0.13 cores a node, before the network's share. Lease renewals, to some 260 keepers every 0.7 s, are the main
   suspect; the scrubber, at nearly 3 MB/s a node, is in that figure too.
-- **Saturated throughput falls with size:** 5,618 I/Os a second a host among 10, and 2,734 among 100. The likely reason is batching:
-  messages to one peer share a send, and with 99 peers few have company. It fits that the skewed open loop, whose bursts go to
-  one disk's keepers, did 3,300 on the same 100 machines. Stolen time also rose, from 11% to 17%, and a larger cluster has slower
-  members. We didn't separate these.
+- **Saturated throughput falls with size, because messages stop sharing packets.** On the same machines, a host did 4,979 I/Os a
+  second among 10 and 2,680 among 100. For each I/O:
+
+  | | Calls | Packets | Node, µs | Tunnel's two processes, µs | Kernel workers, µs | Stolen, µs |
+  |---|---|---|---|---|---|---|
+  | Among 10 | 1.68 | 1.2 | 110 | 114 | 46 | 39 |
+  | Among 100 | 2.01 | 3.9 | 159 | 257 | 75 | 134 |
+
+  A call and its reply are two messages, so a packet carried 2.8 of them, and then one. The extra calls are mostly appends and reads
+  that a node among 10 makes to itself. Profiles of four machines showed the same hot spots in the node at both sizes.
+  The wrong guess was checkpoints: their merges, briefs and frees are 6% of the calls at both sizes. Handshakes were one in a thousand I/Os.
+  Only thought about: holding messages back would gather little, since each peer gets one every 20 ms; giving a gateway's disks the
+  same few keepers would work, but ties a log's placement to where it is attached.
+- **Pings grew with the wait.** Every write-back that was waiting pinged its holder 16 times a second. With 100 starved nodes on one
+  machine that was 1.8 pings an I/O, in a run that ended in I/O errors and wasn't repeated. Waiters now share a ping, and any other answer
+  spares it. On 30 saturated machines they fell from 0.026 an I/O to 0.003, with no gain in throughput.
+- **Lightly used disks pay most for size.** With 300 nodes at 134 I/Os a second each, an I/O cost 5.3 calls and 17 packets. Renewals
+  were 1.8 of those calls and checkpoints 1.4, and each node opened 19 connections a second. Among 10 nodes at 200, renewals were 0.07.
+  A disk that is written every few seconds never rests. Not fixed.
 - **A gateway on a busy machine stalls for 5 to 10 s.** The disks over 1 s come in sets of 64 to 69, which is one node's. The load
   generator beside it was at most 40 ms late at p99.9 in the three cases looked at, so the machine was running. `status` twice
   showed such a node as not answering; its log said nothing. Our first guess was plain overload, but halving the rate didn't end it.
   The next guess, untested, is that its leases lapse together and their takeovers keep it busy, as in the collapse on one machine.
+  After [resting leases](resting-leases.md), 300 nodes on 100 busy machines showed no such stall, so there was nothing to trace.
 - **A lasting cut between a few pairs of nodes blocks the end of repair.** Nobody is down, so nothing moves elsewhere, and 10 seats and
   250 partitions waited for over three minutes. Guests were served throughout. [Since fixed](broken-links.md), in the simulator.
 - **Health flickers under load** between ok and degraded, every few seconds, as a write-back leaves a late holder to recovery.
