@@ -141,6 +141,13 @@ impl Answers {
         holders.clone().map(|holder| (holder, count(holder))).max_by_key(|&(_, count)| count)
     }
 
+    /// Whether another's lease leaves too few seats for a majority. Of four, the holder's own may be the
+    /// one that can't be reached, and waiting for it would gain nothing.
+    fn is_half_leased(&self) -> bool {
+        let roster = self.roster.as_ref().filter(|roster| roster.next.is_none());
+        roster.zip(self.lease_holder()).is_some_and(|(roster, (_, count))| 2 * count >= roster.seats.len())
+    }
+
     /// Whether further answers could change nothing: the log is ours to take, or clearly another's.
     fn is_conclusive(&self) -> bool {
         let Some(roster) = &self.roster else { return false };
@@ -192,7 +199,7 @@ impl Logs {
                 answers.roster = Some(roster.clone());
             }
             answers.by_node.insert(node, standing);
-            if answers.is_conclusive() {
+            if answers.is_conclusive() || (purpose == Purpose::Probe && answers.is_half_leased()) {
                 break;
             }
         }

@@ -180,3 +180,26 @@ fn a_snapshot_outwaits_the_dead_gateway_of_a_writeback_disk() {
         });
     }
 }
+
+/// Each of the two is one of four keepers, so each hears just two of them speak for the other's lease.
+#[test]
+fn a_second_attach_across_a_known_cut_is_refused_without_waiting_for_the_far_keeper() {
+    for seed in 0..10 {
+        Cluster::simulate(seed, Layout::of(4), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+            write_slots(&guest, 2, 1).await;
+            cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
+            for index in [0, 1] {
+                cluster.server(index).status().await;
+            }
+            cluster.sleep(REST).await;
+            let refusal =
+                cluster.rt().timeout(secs(2), cluster.server(1).open("disk")).await.map(Result::err);
+            assert_eq!(
+                refusal,
+                Ok(Some(Error::Refused(Refusal::InUse { node: "n0".into() }))),
+                "seed {seed}"
+            );
+        });
+    }
+}
