@@ -22,6 +22,8 @@ pub const WISH_HELD: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const LOOK_EVERY_WHEN_QUIET: Duration = Duration::from_millis(500);
 const TURN: Duration = Duration::from_millis(300);
+/// Long enough for every other voter to have its turn.
+const PAUSE_AFTER_IDLE: Duration = TURN.saturating_mul(6);
 /// Grows with the term, so that duels end however slow the drives are.
 const BACK_OFF_PER_TERM: Duration = Duration::from_millis(500);
 const BACK_OFF_TERMS_MAX: u64 = 8;
@@ -74,7 +76,14 @@ impl Node {
             match Round::new(&self).run(&mut patience, proposal).await {
                 Ok(delta) => {
                     log_decision(&ledger, &delta);
+                    let is_idle =
+                        delta.members.is_empty() && delta.gone.is_empty() && delta.receipt.is_none();
                     self.advance([Rc::new(delta)]);
+                    // What was due needs a trusted majority, and still is due. Another round at once would
+                    // only make another empty epoch.
+                    if is_idle {
+                        self.agenda.borrow_mut().quiet_until = rt.now() + PAUSE_AFTER_IDLE;
+                    }
                 }
                 Err(_) if self.ledger().number > ledger.number => {}
                 Err(setback) => {

@@ -43,6 +43,12 @@ impl Node {
         None
     }
 
+    /// Whom to ask after a wish made in the epoch `before`. A new epoch that changes no member doesn't
+    /// show that the first voter can get anything decided: another may be making them without the wish.
+    pub fn next_turn(&self, before: &Ledger, turn: usize) -> usize {
+        if self.ledger().members == before.members { turn + 1 } else { 0 }
+    }
+
     /// Greets a random join address or member, which may know a newer epoch, or where the voters went.
     fn search(self: &Rc<Self>) {
         let (ledger, draw) = (self.ledger(), self.env.rt.random() as usize);
@@ -98,7 +104,7 @@ impl Node {
                 self.env.rt.sleep(CALL_LIMIT).await;
             } else if self.ledger().number == ledger.number {
                 self.wish(wish, turn).await;
-                turn = if self.ledger().number == ledger.number { turn + 1 } else { 0 };
+                turn = self.next_turn(&ledger, turn);
             }
         }
     }

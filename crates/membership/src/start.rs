@@ -213,7 +213,7 @@ impl Node {
                 tracing::warn!("waiting to be admitted: too few of the cluster's voters answer");
             }
             self.wish(Wish::Announce(self.entry(State::Up)), turn).await;
-            turn = if self.ledger().number == ledger.number { turn + 1 } else { 0 };
+            turn = self.next_turn(&ledger, turn);
         }
         self.saver.settled().await;
         Ok(())

@@ -235,3 +235,24 @@ fn the_scrubber_does_not_take_write_back_under_way_for_a_missing_copy() {
         std::future::pending().await
     });
 }
+
+/// Two nodes are overdue to go out, which the restarted voters may not decide. A cut has one voter suspect
+/// the one that is told of the restarts, so it doesn't wait for that one's turn.
+#[test]
+fn empty_epochs_dont_crowd_out_the_news_of_a_restart() {
+    for (seed, (from, to)) in
+        (0..).zip([3, 4].into_iter().flat_map(|from| (0..3).map(move |to| (from, to))).cycle().take(24))
+    {
+        Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(5) }, async |cluster| {
+            (3..5).for_each(|index| cluster.machine(index).kill());
+            cluster.sleep(secs(5)).await;
+            cluster.halt_agreement(true);
+            cluster.world.cut_one_way(&cluster.machine(from), &cluster.machine(to));
+            (0..5).for_each(|index| cluster.start(index));
+            cluster.sleep(secs(15)).await;
+            cluster.halt_agreement(false);
+            let epoch = cluster.until_healthy(RECOVERY).await.epoch;
+            assert!(epoch < 30, "seed {seed}: {epoch} epochs");
+        });
+    }
+}
