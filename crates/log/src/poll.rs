@@ -217,7 +217,8 @@ impl Logs {
         silences
             .retain(|node, (_, last)| now - *last < SILENCE_GAP_MAX && !answers.by_node.contains_key(node));
         // If few answered, it may be this node that is cut off. If it was conclusive, we didn't wait.
-        if roster.has_majority(|seat| answers.by_node.contains_key(&seat.node)) && !answers.is_conclusive() {
+        let has_waited = !answers.is_conclusive() && !answers.is_half_leased();
+        if roster.has_majority(|seat| answers.by_node.contains_key(&seat.node)) && has_waited {
             for node in roster.nodes().into_iter().filter(|node| !answers.by_node.contains_key(node)) {
                 silences.entry(node).or_insert((now, now)).1 = now;
             }
