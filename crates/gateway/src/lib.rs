@@ -8,6 +8,7 @@ mod budget;
 mod cache;
 mod dirty;
 mod disk;
+mod fairness;
 mod image;
 mod messages;
 mod order;
@@ -42,6 +43,7 @@ pub struct Gateway {
     objects: Objects,
     cache: cache::Cache,
     budget: Rc<budget::Budget>,
+    fairness: Rc<fairness::Fairness>,
     staging: StagingPolicy,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     traffic: RefCell<Traffic>,
@@ -70,6 +72,7 @@ impl Gateway {
             catalog,
             cache: cache::Cache::new(half),
             budget: Rc::new(budget::Budget::new(half)),
+            fairness: fairness::Fairness::new(peers.rt().clone()),
             staging,
             disks: RefCell::default(),
             traffic: RefCell::default(),

@@ -83,9 +83,10 @@ impl Handle {
         }
         let (rt, began) = (self.gateway.rt(), self.gateway.rt().now());
         let client = self.client().ok();
-        if let Some(client) = client {
-            client.throttle(bytes).await;
-        }
+        let _admission = match client {
+            Some(client) => Some(client.throttle(bytes).await),
+            None => None,
+        };
         let result = rt.timeout(PATIENCE, request).await.unwrap_or_else(|_| {
             Err(if client.is_some_and(Client::lacks_space) { IoError::NoSpace } else { IoError::TimedOut })
         });

@@ -10,6 +10,7 @@ use kelpie_inode::{Meta, Op, Snapshot};
 
 use super::Disk;
 use super::session::Session;
+use crate::fairness::{Admission, Queue};
 
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 
@@ -21,6 +22,7 @@ pub(super) struct Attachment {
     pub roused_at: Cell<Option<Instant>>,
     clients: Cell<usize>,
     serial: Cell<u64>,
+    queue: Queue,
     requests: Pacer,
     bytes: Pacer,
     load: Cell<Windows>,
@@ -46,6 +48,7 @@ impl Attachment {
             roused_at: Cell::new(None),
             clients: Cell::new(0),
             serial: Cell::new(0),
+            queue: Queue::default(),
             requests: Pacer::new(rt.clone(), Duration::ZERO),
             bytes: Pacer::new(rt.clone(), Duration::ZERO),
             load: Cell::default(),
@@ -160,8 +163,8 @@ impl Client {
         self.disk.lacks_space()
     }
 
-    /// Counts a request, and holds it back as far as the disk's limits demand.
-    pub async fn throttle(&self, bytes: u64) {
+    /// Counts a request, and holds it back as far as the disk's limits and its neighbours demand.
+    pub async fn throttle(&self, bytes: u64) -> Admission<'_> {
         let (attachment, rt) = (&self.attachment, self.disk.gateway.rt());
         let (began, (requests, total), before) = attachment.windows(rt.now());
         attachment.load.set((began, (requests + 1, total + bytes), before));
@@ -183,6 +186,7 @@ impl Client {
                 rt.sleep_until(due).await;
             }
         }
+        self.disk.gateway.fairness.admit(&attachment.queue, rt.now()).await
     }
 }
 
