@@ -95,3 +95,16 @@ window is a few milliseconds. Both have scripts that lose a saved write. `tests/
 Real time, threads, the kernel, TLS, NBD and vhost-user. Requests below 512-byte alignment appear only in one script.
 Disks are sparse and small, so nothing that needs gigabytes happens. Health under load is asked for only once the
 network is clean.
+
+## Seeds 200,000 to 230,000
+
+These were the first with lulls and lasting cuts in bulk. Five failed, for three causes, and each has a scripted test now.
+The fixes were made on the way, so only the seeds from 214,000 on ran with all of them.
+
+- **A snapshot that never ended** (three seeds). A `writeback` disk's gateway was dead. The writer that waits 17 s for it
+  rested meanwhile, so the next try went to another node and began the wait again. The wait now uses the lease.
+- **26,000 empty epochs.** Two nodes were overdue to go out, which restarted voters may not decide, so one voter decided
+  nothing every 4 ms. Each epoch sent the news of the restarts back to the first voter, which a cut kept from deciding.
+  A pause after an empty epoch was tried first, and the scripted test still failed. Wishes now also move on to the next voter.
+- **A slow refusal.** With four keepers and a cut, a probe heard only two speak for another's lease, and waited a second
+  for the fourth. Half the seats now end a probe.
