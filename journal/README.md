@@ -26,6 +26,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 |---|---|
 | [bench](bench.md) | the instrument |
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
+| [small-writes](small-writes.md) | wake-ups, syncs, polling, and a busy neighbour |
+| [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
 | [memory](memory.md) | two allocators and a slab |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |

@@ -12,8 +12,9 @@ compares the sum with the baseline.
    It is now spread over half the time that it took to gather, unless somebody waits for it.
 4. **Large writes:** [large-writes.md](large-writes.md).
 
-**What is on top now.** With large requests, a quarter of the CPU goes on copying: into the message, through TLS at each end, out of the
-frame, and into an aligned buffer. With six nodes on one drive, throughput is the drive's. The tail at ordinary load has spikes of about
-80 ms every few seconds that we haven't explained; punching holes and the file system's journal are the suspects.
+5. **Copies, and the allocator again:** [large-writes.md](large-writes.md#getting-to-the-drives-ceiling) and [memory.md](memory.md).
+6. **Wake-ups, syncs and hole punching:** [small-writes.md](small-writes.md).
+7. **Hedging and the write-back delay** stayed as they were: [hedging-and-delay.md](hedging-and-delay.md).
 
-**Not yet tried.** Always sending to four or five keepers instead of hedging, and other delays before write-back.
+**What is on top now.** The profile of the 4 KiB mix is flat: copying is 12% and waking other threads about 10%. With six nodes on one
+drive, the throughput of large requests is the drive's, and so is most of a small write's wait.

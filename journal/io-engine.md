@@ -37,7 +37,7 @@ of 4 ms, which is one scheduler tick. We put a busy loop on the core that takes 
 Our reading is that the kernel finishes such a write on a worker tied to that core, while an fdatasync runs on
 a thread that can move. Kelpie shares its cores with guests, so it pays the 50 µs. The other ways aren't
 immune: in one later run with that core busy, all of them, threads too, had a p99 of 4 to 7 ms, but their
-medians stayed under 300 µs.
+medians stayed under 300 µs. The flag was later [taken up again](small-writes.md), for as long as it is seen to work.
 
 ## Also tried
 

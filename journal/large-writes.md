@@ -81,4 +81,4 @@ A quiet disk's durable-write p99 is about 2.2 ms alone. Beside a disk at depth 6
 - Looking at the sockets after every 7 tasks, not 61, gave 7.9, 8.3, 8.5 and 12.1, at no cost in throughput that we could see. Kept.
 - Letting a connection start only 16 or 64 KiB in a turn gave 10 to 15, and steps of 64 KiB on the wire gave 10 and 15. Not kept.
 - With the neighbour at depth 16 it was 5.4, and the neighbour lost a quarter of its rate. So a cap on a busy disk's depth would meet the
-  goal. It isn't built: it should apply only while the thread is saturated, or it would slow every disk on a longer network.
+  goal. It should apply only while the thread is saturated, or it would slow every disk on a longer network: see [small-writes](small-writes.md).
