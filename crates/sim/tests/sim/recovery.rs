@@ -142,12 +142,13 @@ pub fn keeper_rolled_back(seed: u64, delay: Duration) {
         cluster.start(0);
         cluster.start(2);
         let server = cluster.server(3);
-        let (guest, ()) = futures::join!(server.open("disk"), async {
+        // At once, before anything could be mended.
+        let read = async { expect_slots(&server.open("disk").await.unwrap(), 20, 1).await };
+        futures::join!(read, async {
             // Longer than any lease, but too short for the late ones to be given up on.
             cluster.sleep(secs(6)).await;
             (0..2).for_each(|index| cluster.machine(index).set_extra_latency(delay.min(SLIGHTLY_LATE)));
         });
-        expect_slots(&guest.unwrap(), 20, 1).await;
     });
 }
 
