@@ -40,4 +40,4 @@ nodes. Nothing was lost, but nothing was mended. Now a node with a surplus copy 
 **Met on the way.** A draft read a new node's empty identity files twice. That moved the random draws, and
 seed 94 of `no_amount_of_silence_gives_two_epochs_one_number` halted agreement: of five nodes only three were voters, and
 two of those had been wiped. The needless read is gone and the seed passes again, but that state could still be reached;
-[epoch-agreement.md](epoch-agreement.md) says how it now ends.
+[epoch-agreement.md](epoch-agreement.md) says why that takes an operator.

@@ -45,15 +45,18 @@ paused, off or cut off for the whole `--repair-after`, went out, and were still 
 
 - *Never shrinking* was only thought about. Five seats with two dead for good bear no further loss at all, not even one replaced
   drive, and health would be `ok` meanwhile. Four seats bear two wipes, which five with one dead don't.
-- *Chosen: the third voter goes on*, once every member has answered with no later epoch, and skips 1,000 numbers as a forced epoch does.
-  Whatever the other two decided is then known to nobody. It doesn't give up waiting for members that are out, since they are the ones
-  that the lost voters would have seated next.
+- *Letting the third voter go on* was built and taken out again. It waited until every member had answered with no later epoch, and
+  skipped 1,000 numbers. The wrong guess was that whatever the other two decided is then known to nobody. They may have admitted and
+  seated nodes that the third has never heard of. With three such nodes and a partition, both sides made epochs
+  (`nodes_that_joined_behind_a_voters_back_are_not_split_from_it`). The random test missed it, since it never adds a node.
+- *Chosen: it halts, until `accept-loss`.* Logs with three keepers need that command after two losses anyway. The random test
+  gives it in this one state, and in no other.
 - Two of four now also go on when one is wiped and one silent, after the usual 8 s. Every majority included one of the two.
 - Seats were needlessly empty in two other ways. A flapping node's penalty kept it out if `--repair-after` was under 20 s. And a simulator
   trace had two nodes go out 1.5 s after they were back, since their wishes had gone to another voter than the one proposing. A returning
   node now greets every voter, and gets 5 s more from each. Sparing only nodes whose wish is on the agenda was tried first, and failed for that same reason.
 
-The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. After that, 1,500 seeds of each kind
+The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. While the third voter still went on, 1,500 seeds of each kind
 passed, and 6,629 more of silence with three to five nodes.
 
 **Do the tests notice?** Trusting restarted voters, or not waiting 8 s for silent ones, each makes the scripted test

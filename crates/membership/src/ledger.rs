@@ -11,9 +11,6 @@ use xxhash_rust::xxh3::xxh3_64;
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
 pub const COUNT_MAX: u64 = 1 << 62;
-/// An epoch that is made without a majority skips this many numbers, to outrank any that the lost voters
-/// decided unheard.
-pub const LEAP: u64 = 1000;
 
 /// Names an epoch. The hash covers its whole history. Number 0 means "none".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,7 +8,6 @@ use kelpie_epoch::{Member, State};
 use kelpie_types::NodeId;
 
 use crate::draft::Draft;
-use crate::ledger::LEAP;
 use crate::node::{Node, Phase};
 use crate::quorum::majority;
 use crate::wire::Wish;
@@ -17,6 +16,8 @@ use crate::{Request, RequestError, seats};
 const LIMIT: Duration = Duration::from_secs(13);
 /// How long the voters get to accept a loss in the ordinary way.
 const LIMIT_BEFORE_FORCE: Duration = Duration::from_secs(5);
+/// A forced epoch skips this many numbers, to outrank any that the lost voters decided unheard.
+const FORCED_LEAP: u64 = 1000;
 const CENSUS_LIMIT: Duration = Duration::from_secs(4);
 const CENSUS_AT_ONCE: usize = 128;
 
@@ -120,7 +121,7 @@ impl Node {
         if delta.voters.is_empty() {
             return Err(RequestError::Unavailable);
         }
-        delta.number += LEAP;
+        delta.number += FORCED_LEAP;
         tracing::warn!(
             epoch = delta.number,
             "an operator accepted the loss of the voters; new ones are seated"

@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 
 /// How long a majority that has restarted waits for each silent voter.
 const PATIENCE: Duration = Duration::from_secs(8);
-/// How many voters may have lost or rolled back their folders, with agreement still going on by itself.
-const FORGETFUL_MAX: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
@@ -55,8 +53,6 @@ pub enum Outcome {
     Weak,
     /// It will be weak once the silent seats have had time to come back.
     WeakAfterWaiting,
-    /// Every seat answers, but two of three have lost their folders, and with them whatever they decided.
-    Remnant,
     Lost,
 }
 
@@ -81,8 +77,6 @@ pub fn tally(votes: &[Vote]) -> Outcome {
         Outcome::Weak
     } else if meets_every_majority && votes.len() - silent >= majority(votes.len()) {
         Outcome::WeakAfterWaiting
-    } else if silent == 0 && credible > 0 && votes.len() - credible <= FORGETFUL_MAX {
-        Outcome::Remnant
     } else {
         Outcome::Lost
     }
@@ -130,8 +124,8 @@ mod tests {
         assert_eq!(tally(&[t, t, gone, silent]), Outcome::WeakAfterWaiting);
         assert_eq!(tally(&[t, t, silent, silent]), Outcome::Lost);
         assert_eq!(tally(&[t, gone, gone, gone]), Outcome::Lost);
-        assert_eq!(tally(&[r, gone, gone]), Outcome::Remnant);
-        assert_eq!(tally(&[t, gone, s]), Outcome::Remnant);
+        assert_eq!(tally(&[r, gone, gone]), Outcome::Lost);
+        assert_eq!(tally(&[t, gone, s]), Outcome::Lost);
         assert_eq!(tally(&[t, gone, silent]), Outcome::Lost);
         assert_eq!(tally(&[s, gone, gone]), Outcome::Lost);
     }

@@ -11,7 +11,7 @@ use kelpie_types::{Life, NodeId, codec};
 use raft::eraftpb::Message;
 
 use crate::ballot::{self, Ballot, Group};
-use crate::ledger::{Delta, LEAP, Ledger, Stamp};
+use crate::ledger::{Delta, Ledger, Stamp};
 use crate::node::{CALL_LIMIT, Node};
 use crate::quorum::{Outcome, Patience, Standing, Vote, majority, tally};
 use crate::wire::{Answer, Ask};
@@ -53,8 +53,6 @@ pub struct Round {
     ballot: Ballot,
     /// Once set, the election is weak: it involves exactly these lives, and needs them all.
     electors: Option<Vec<Life>>,
-    /// The electors can't know what the other seats may have decided.
-    is_remnant: bool,
 }
 
 impl Round {
@@ -70,7 +68,7 @@ impl Round {
             .collect();
         let ballot = node.ballot.borrow().clone();
         let group = Group::new(me.life, &seats.iter().map(|seat| seat.id).collect::<Vec<_>>(), &ballot);
-        Self { node: node.clone(), ledger, seats, group, ballot, electors: None, is_remnant: false }
+        Self { node: node.clone(), ledger, seats, group, ballot, electors: None }
     }
 
     /// Gives the decision, which is an earlier round's proposal if there may have been one.
@@ -83,9 +81,6 @@ impl Round {
         self.group.campaign();
         if !self.group.is_leader() {
             self.canvass(CALL_LIMIT, patience).await?;
-            if self.is_remnant && !self.nobody_knows_more().await {
-                return Err(Setback::CutOff);
-            }
             if self.electors.as_ref().is_some_and(|lives| lives.len() < majority(self.seats.len())) {
                 self.regroup();
                 self.canvass(CALL_LIMIT, patience).await?;
@@ -100,26 +95,7 @@ impl Round {
         }
         self.replicate().await?;
         let decided = self.ballot.proposal().expect("the log holds a proposal");
-        let mut delta: Delta = codec::decode(decided).expect("a voter encoded it");
-        if self.is_remnant {
-            tracing::warn!("two of the three voters have lost their folders; the third goes on");
-            delta.number += LEAP;
-        }
-        Ok(delta)
-    }
-
-    /// Whether every member, even one that is out, answers with no later epoch. Then whatever the lost
-    /// voters decided has been lost with them.
-    async fn nobody_knows_more(&self) -> bool {
-        let node = &self.node;
-        let others = self.ledger.members.iter().filter(|member| member.id != node.identity.node);
-        let calls = others.map(async |member| {
-            node.greet(&node.address_of(member)).await.is_ok_and(|peer| {
-                let is_ours = peer.cluster.is_none() || node.is_ours(&peer);
-                is_ours && peer.name == member.name && peer.stamp.number <= self.ledger.number
-            })
-        });
-        calls.collect::<FuturesUnordered<_>>().all(async |agrees| agrees).await
+        Ok(codec::decode(decided).expect("a voter encoded it"))
     }
 
     /// Starts again without the seats that are forgotten, when Raft would find no majority with them.
@@ -213,8 +189,7 @@ impl Round {
             (_, Some(electors)) => (*electors != granting).then_some(Setback::Beaten),
             (Outcome::Strong, None) => None,
             (Outcome::WeakAfterWaiting, None) if !has_waited => Some(Setback::Untrusted),
-            (outcome @ (Outcome::Weak | Outcome::WeakAfterWaiting | Outcome::Remnant), None) => {
-                self.is_remnant = outcome == Outcome::Remnant;
+            (Outcome::Weak | Outcome::WeakAfterWaiting, None) => {
                 self.electors = Some(granting);
                 None
             }

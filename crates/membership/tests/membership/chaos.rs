@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kelpie_fake::{Conditions, DriveImage};
 use kelpie_membership::Request;
+use kelpie_types::NodeId;
 
 use crate::cluster::{Cluster, secs};
 
@@ -112,6 +113,23 @@ impl Storm {
             }
         }
     }
+
+    /// The one halt that is by design: two of three voters have lost their folders.
+    /// Gives how long it waited for the cluster to settle by itself.
+    fn call_the_operator_if_due(&self, limit: Duration) -> Duration {
+        let (cluster, began) = (&self.cluster, self.cluster.world.elapsed());
+        let waited =
+            cluster.until(limit + secs(1), |it| it.is_settled() || it.world.elapsed() - began >= limit);
+        let joined = cluster.running().into_iter().filter(|&index| cluster.outcome(index) == Some(Ok(())));
+        let newest = joined.max_by_key(|&index| cluster.view(index).number).expect("some node has a folder");
+        let voters = cluster.view(newest).voters.clone();
+        let is_lost = |voter: &NodeId| cluster.running().iter().all(|&index| cluster.id(index) != *voter);
+        let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
+        if (voters.len(), lost.len()) == (3, 2) {
+            assert_eq!(cluster.request(newest, Request::AcceptLoss { lost }), Ok(()));
+        }
+        waited
+    }
 }
 
 fn weather_out(seed: u64, weather: Weather) {
@@ -141,7 +159,8 @@ fn weather_out(seed: u64, weather: Weather) {
         storm.cluster.world.heal();
         storm.cluster.world.set_conditions(Conditions::default());
         storm.revive();
-        storm.cluster.settle(secs(45));
+        let waited = storm.call_the_operator_if_due(secs(20));
+        storm.cluster.settle(secs(45) - waited);
         storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());
         assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");
     }

@@ -201,23 +201,25 @@ impl Cluster {
         self.world.elapsed() - start
     }
 
-    /// Waits until all running nodes share an epoch, in which they alone are up, in their present lives.
     #[track_caller]
     pub fn settle(&self, limit: Duration) -> Duration {
-        self.until(limit, |cluster| {
-            let running = cluster.running();
-            running.iter().all(|&index| cluster.outcome(index) == Some(Ok(()))) && {
-                let view = cluster.view(running[0]);
-                let listed = |&index: &usize| {
-                    let identity = cluster.membership(index).identity().clone();
-                    view.is_up(identity.node)
-                        && view.member(identity.node).is_some_and(|it| it.life == identity.life)
-                };
-                view.members.iter().filter(|member| member.state == State::Up).count() == running.len()
-                    && running.iter().all(listed)
-                    && running.iter().all(|&index| **cluster.view(index) == **view)
-            }
-        })
+        self.until(limit, Self::is_settled)
+    }
+
+    /// Whether all running nodes share an epoch, in which they alone are up, in their present lives.
+    pub fn is_settled(&self) -> bool {
+        let running = self.running();
+        running.iter().all(|&index| self.outcome(index) == Some(Ok(()))) && {
+            let view = self.view(running[0]);
+            let listed = |&index: &usize| {
+                let identity = self.membership(index).identity().clone();
+                view.is_up(identity.node)
+                    && view.member(identity.node).is_some_and(|it| it.life == identity.life)
+            };
+            view.members.iter().filter(|member| member.state == State::Up).count() == running.len()
+                && running.iter().all(listed)
+                && running.iter().all(|&index| **self.view(index) == **view)
+        }
     }
 
     pub fn problems(&self) -> Vec<String> {

@@ -59,9 +59,9 @@ fn a_node_that_is_out_is_seated_as_soon_as_it_is_back_however_it_has_flapped() {
 }
 
 #[test]
-fn two_of_three_or_four_voters_may_come_back_empty() {
+fn two_of_four_voters_may_come_back_empty() {
     for seed in 0..20 {
-        let mut cluster = Cluster::formed(seed, 3 + seed as usize % 2);
+        let mut cluster = Cluster::formed(seed, 4);
         [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
         cluster.run_for(secs(seed / 2));
         [1, 2].into_iter().for_each(|index| cluster.start(index));
@@ -81,15 +81,15 @@ fn one_of_four_voters_may_come_back_empty_while_another_stays_away() {
 }
 
 #[test]
-fn the_last_of_three_voters_goes_on_once_every_member_has_answered() {
+fn the_last_of_three_voters_waits_for_an_operator() {
     for seed in 0..10 {
         let mut cluster = shrunk(seed);
-        let number = cluster.newest().number;
+        let (number, lost) = (cluster.newest().number, vec![cluster.id(1), cluster.id(2)]);
         [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
-        [1, 2, 3].into_iter().for_each(|index| cluster.start(index));
+        (1..5).for_each(|index| cluster.start(index));
         cluster.run_for(secs(30));
         assert_eq!(cluster.newest().number, number);
-        cluster.start(4);
+        assert_eq!(cluster.request(0, Request::AcceptLoss { lost }), Ok(()));
         cluster.settle(secs(10));
         assert_eq!(cluster.voters().len(), 5);
     }
@@ -101,6 +101,7 @@ fn the_last_of_three_voters_goes_on_once_every_member_has_answered() {
 fn what_two_wiped_voters_decided_is_kept_or_outranked() {
     for seed in 0..20 {
         let (mut cluster, witnessed) = (shrunk(seed), seed % 2 == 0);
+        let lost = vec![cluster.id(1), cluster.id(2)];
         cluster.machine(0).set_isolated(true);
         assert_eq!(cluster.request(1, Request::ScrubRate(Some(7))), Ok(()));
         if witnessed {
@@ -117,7 +118,35 @@ fn what_two_wiped_voters_decided_is_kept_or_outranked() {
         (1..4).for_each(|index| cluster.start(index));
         cluster.run_for(secs(seed));
         cluster.start(4);
+        cluster.run_for(secs(1));
+        assert_eq!(cluster.request(0, Request::AcceptLoss { lost }), Ok(()));
         cluster.settle(secs(10));
         assert_eq!(cluster.newest().settings.scrub_rate, witnessed.then_some(7));
+    }
+}
+
+/// The last of three voters hears from every member that it knows of, and still mustn't go on.
+#[test]
+fn nodes_that_joined_behind_a_voters_back_are_not_split_from_it() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::formed(seed, 3);
+        let number = cluster.newest().number;
+        cluster.machine(0).set_isolated(true);
+        let newcomers = [(); 3].map(|()| cluster.add());
+        newcomers.into_iter().for_each(|index| cluster.start(index));
+        cluster.until(secs(20), |cluster| cluster.voters().len() == 5 && !cluster.voters().contains(&0));
+        cluster.run_for(secs(2));
+        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+        cluster.world.heal();
+        for (old, new) in (0..3).flat_map(|old| newcomers.map(|new| (old, new))) {
+            cluster.world.cut(cluster.machine(old), cluster.machine(new));
+        }
+        [1, 2].into_iter().for_each(|index| cluster.start(index));
+        cluster.run_for(secs(20));
+        assert_eq!(cluster.request(newcomers[0], Request::ScrubRate(Some(7))), Ok(()));
+        assert_eq!(cluster.view(0).number, number, "seed {seed}: both sides make epochs");
+        cluster.world.heal();
+        cluster.settle(secs(30));
+        assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
     }
 }
