@@ -59,6 +59,9 @@ paused, off or cut off for the whole `--repair-after`, went out, and were still 
 The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. While the third voter still went on, 1,500 seeds of each kind
 passed, and 6,629 more of silence with three to five nodes.
 
+Seed 584 of two forgetful voters halted with three of five untrusted. Nobody had anything to complain of after one storm, though the
+epoch that trusted its victims again was only in memory, and the next storm began with a power cut. A node now complains until it has stored the epoch that lists it.
+
 **Do the tests notice?** Trusting restarted voters, or not waiting 8 s for silent ones, each makes the scripted test
 `rolled_back_voters_wait_for_the_one_that_remembers` fail with two epochs numbered 6. The random test alone missed the second in
 100 seeds, so it is weak evidence for safety in rare interleavings. There is no exhaustive model of this protocol.

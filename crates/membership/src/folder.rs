@@ -84,6 +84,8 @@ pub struct Saver {
     first: usize,
     requested: Cell<u64>,
     saved: Cell<u64>,
+    /// The number of the epoch that was saved last.
+    epoch: Cell<u64>,
     progress: Signal,
 }
 
@@ -123,7 +125,10 @@ impl Saver {
             None => return Err(StartError::Damaged),
         };
         let (requested, saved) = (Cell::new(serial), Cell::new(serial));
-        Ok((Self { files, first, requested, saved, progress: Signal::default() }, record))
+        Ok((
+            Self { files, first, requested, saved, epoch: Cell::new(0), progress: Signal::default() },
+            record,
+        ))
     }
 
     fn in_order(&self) -> [&dyn File; 2] {
@@ -138,12 +143,18 @@ impl Saver {
     /// Writes both copies. Only for use before [`run`](Self::run).
     pub async fn write(&self, record: Record) -> Result<(), FileError> {
         self.request();
-        let bytes = self.encode(record);
+        let (epoch, bytes) = (record.ledger.number, self.encode(record));
         for file in self.in_order() {
             file.write_synced(0, vec![bytes.clone()]).await?;
         }
         self.saved.set(self.requested.get());
+        self.epoch.set(epoch);
         Ok(())
+    }
+
+    /// The number of the epoch that a power cut would leave this node with.
+    pub fn epoch(&self) -> u64 {
+        self.epoch.get()
     }
 
     /// Says that the record has changed.
@@ -161,7 +172,8 @@ impl Saver {
     pub async fn run(&self, rt: &Rt, current: impl Fn() -> Record) {
         loop {
             self.progress.until(|| (self.requested.get() > self.saved.get()).then_some(())).await;
-            let (serial, bytes) = (self.requested.get(), self.encode(current()));
+            let record = current();
+            let (serial, epoch, bytes) = (self.requested.get(), record.ledger.number, self.encode(record));
             for file in self.in_order() {
                 while let Err(error) = file.write_synced(0, vec![bytes.clone()]).await {
                     match error {
@@ -170,6 +182,7 @@ impl Saver {
                     }
                 }
                 self.saved.set(serial);
+                self.epoch.set(epoch);
                 self.progress.notify();
             }
         }

@@ -147,7 +147,7 @@ fn weather_out(seed: u64, weather: Weather) {
     let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new() };
     for _ in 0..3 {
         storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
-        let victims = if count < 5 && weather != Weather::Silence { 1 } else { 2 };
+        let victims = if count < 4 && weather != Weather::Silence { 1 } else { 2 };
         storm.victims = storm.cluster.voters()[..victims].to_vec();
         storm.cluster.world.set_conditions(Conditions::faulty([0.0, 0.01, 0.05][storm.below(3)]));
         for _ in 0..40 {
@@ -187,7 +187,7 @@ fn seeds_that_once_halted_agreement() {
     [359, 409, 555, 1837, 12056, 12427, 13002]
         .into_iter()
         .for_each(|seed| weather_out(seed, Weather::Silence));
-    weather_out(674, Weather::Forgetting);
+    [584, 674].into_iter().for_each(|seed| weather_out(seed, Weather::Forgetting));
 }
 
 /// Three voters decide an epoch, two of them forget it, and the third is slow to be heard.

@@ -150,3 +150,18 @@ fn nodes_that_joined_behind_a_voters_back_are_not_split_from_it() {
         assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
     }
 }
+
+#[test]
+fn a_restarted_voter_complains_until_its_new_life_would_outlast_a_power_cut() {
+    let mut cluster = Cluster::formed(1, 5);
+    cluster.machine(4).drive().set_latency(Duration::from_millis(200)..=Duration::from_millis(200));
+    cluster.start(4);
+    cluster.settle(secs(10));
+    cluster.until(secs(5), |cluster| cluster.problems().is_empty());
+    let number = cluster.view(4).number;
+    cluster.machine(4).power_cut_losing_all();
+    cluster.machine(4).set_isolated(true);
+    cluster.start(4);
+    cluster.until(secs(10), |cluster| cluster.outcome(4).is_some());
+    assert_eq!(cluster.view(4).number, number);
+}
