@@ -1,6 +1,6 @@
 # How many keepers to ask, and how long to put off write-back
 
-Both were built as settings in af13ccf, with `scripts/trials` to run them, and removed in 35ba8f7. The figures are of cb99bfe: six nodes
+Both were built as settings in af13ccf, with `scripts/trials` to run them, and removed in 3c595f9. The figures are of cb99bfe: six nodes
 on an otherwise idle 32-core VM, twenty disks of 128 MiB, three rounds with the sides taking turns. They are medians, with the worst
 round in brackets. In one round the VM's drive was slow throughout the last runs of "three", and that is its worst.
 

@@ -29,7 +29,7 @@ so three keepers that share it usually need two rounds.
 
 ## Tried, and not kept
 
-- **Two or four of a keeper's frames in flight** (6bf218e, removed in 0fd3038). An append waits for the frame before it, so this looked like
+- **Two or four of a keeper's frames in flight** (ced72c0, removed in 9a3f72a). An append waits for the frame before it, so this looked like
   the way to 16,000. Against one frame, two gave −3, +12, +26, −9, +3 and +3%, and four gave less than one. It would also have made it harder
   to tell a torn frame from a damaged one.
 - **No huge pages,** or no returning of memory. Faulting in a huge page stops the event loop for up to 7 ms on this VM, and is the largest
