@@ -20,6 +20,10 @@ const SEAL_AFTER: Duration = Duration::from_millis(100);
 const SEAL_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// Zeros are synced a little at a time, so that an append never waits behind many.
 const ZEROS_PER_WRITE: u64 = SEGMENT_SIZE_MIN;
+/// A file system that discards what it frees stops the drive for 20 ms to delete a large segment. So one
+/// is cut down by this much at a time, with pauses this many times as long as each cut.
+const BYTES_PER_CUT: u64 = 1 << 20;
+const PAUSE_PER_CUT: u32 = 15;
 
 pub struct Janitor {
     shared: Rc<Shared>,
@@ -29,6 +33,9 @@ pub struct Janitor {
     last_save: Instant,
     /// The drive turned out to be full, whatever it says. Cleared at each tick.
     was_refused: bool,
+    /// Segments that the manifest has dropped, and when the next cut to them is due.
+    unwanted: Vec<Segment>,
+    next_cut: Instant,
 }
 
 pub async fn write_zeros(file: &dyn File, offset: u64, length: u64) -> Result<(), FileError> {
@@ -47,8 +54,15 @@ impl Janitor {
         manifest: ManifestFiles,
         damaged: bool,
     ) -> Result<Self, FileError> {
-        let mut janitor =
-            Self { shared, manifest, damaged, last_save: Instant::default(), was_refused: false };
+        let mut janitor = Self {
+            shared,
+            manifest,
+            damaged,
+            last_save: Instant::default(),
+            was_refused: false,
+            unwanted: Vec::new(),
+            next_cut: Instant::default(),
+        };
         janitor.save(Vec::new()).await?;
         Ok(janitor)
     }
@@ -76,7 +90,7 @@ impl Janitor {
                 shared.upkeep_due.notify();
             }
             if !shared.or_halt(self.step().await).await {
-                let wake = self.seal_time().map_or(next_tick, |time| time.min(next_tick));
+                let wake = self.seal_time().into_iter().chain(self.cut_time()).fold(next_tick, Instant::min);
                 let _ = shared.rt.deadline(wake, shared.upkeep_due.notified()).await;
             }
         }
@@ -93,6 +107,9 @@ impl Janitor {
             let (whole, stumps) = retired.into_iter().partition(|it| it.listing.size >= SEGMENT_SIZE_MIN);
             self.recycle(whole).await?;
             self.delete_files(stumps).await?;
+        } else if !self.unwanted.is_empty() && self.drive_is_short() {
+            let unwanted = std::mem::take(&mut self.unwanted);
+            self.delete_files(unwanted).await?;
         } else if let Some(adjustment) = adjustment {
             self.adjust(adjustment).await?;
         } else if self.is_repaired() {
@@ -100,6 +117,8 @@ impl Janitor {
             self.save(Vec::new()).await?;
         } else if self.seal_time().is_some_and(|time| time <= self.shared.rt.now()) {
             self.save(Vec::new()).await?;
+        } else if self.cut_time().is_some_and(|time| time <= self.shared.rt.now()) {
+            self.cut_down().await?;
         } else {
             return Ok(false);
         }
@@ -129,7 +148,8 @@ impl Janitor {
             Adjustment::Delete(index) => {
                 let spare = self.shared.state.borrow_mut().index.segments.remove(index);
                 self.save(Vec::new()).await?;
-                self.delete_files(Vec::from_iter(spare)).await
+                self.unwanted.extend(spare);
+                Ok(())
             }
             Adjustment::CloseOpenSegment => {
                 let state = &mut *self.shared.state.borrow_mut();
@@ -182,6 +202,28 @@ impl Janitor {
         let spares = retired.into_iter().map(resalt).collect();
         self.save(spares).await?;
         self.shared.state.borrow_mut().recycling = 0;
+        Ok(())
+    }
+
+    fn drive_is_short(&self) -> bool {
+        let unwanted: u64 = self.unwanted.iter().map(|segment| segment.file.size()).sum();
+        self.was_refused || self.shared.folder.free_space() < 16 * unwanted
+    }
+
+    fn cut_time(&self) -> Option<Instant> {
+        (!self.unwanted.is_empty()).then_some(self.next_cut)
+    }
+
+    async fn cut_down(&mut self) -> Result<(), FileError> {
+        let (Some(segment), began) = (self.unwanted.pop(), self.shared.rt.now()) else { return Ok(()) };
+        let rest = segment.file.size().saturating_sub(BYTES_PER_CUT);
+        if rest > 0 && segment.file.truncate(rest).await.is_ok() {
+            self.unwanted.push(segment);
+        } else {
+            self.delete_files(vec![segment]).await?;
+        }
+        let now = self.shared.rt.now();
+        self.next_cut = now + (now - began) * PAUSE_PER_CUT;
         Ok(())
     }
 
