@@ -27,6 +27,19 @@ so three keepers that share it usually need two rounds.
   sizes at depth 64, two runs each, the quiet disk's median went from 4.0 and 5.3 ms to 2.3 and 2.1, and its p99 from 10.7 and 11.4 to 15.1
   and 6.0. The busy disk lost 38% of its rate. Beside the 4 KiB mix it kept 21,000 to 23,000 a second, of 36,000.
 
+## The stalls with no fault
+
+Waits of 50 to 300 ms had shown up now and then since the baseline. Matching each against a trace of the drive's requests found two causes.
+
+- **Deleting a keeper's segment.** This file system discards what it frees, and a file of 32 MiB stopped the whole drive for about 20 ms. They went in
+  batches whenever the load fell. A segment is now cut down a MiB at a time, with pauses.
+- **Staging at ordinary load,** which was our own doing. Once a deep queue [counted towards staging](large-writes.md), the bursts of an open loop did too,
+  and a staged write waits for all three holders. With one host at a tenth of its speed, durable-write p99.9 was 126, 127 and 147 ms, where it had been 27.
+  A queue now counts only after a quarter of a second without a break. That gave 10 ms, and the saturated rate stayed: 22,400 against 20,900.
+  We had checked the change at ordinary load, but not with a fault.
+
+The VM's drive also has slow spells of its own: the same build made 7,600 and 22,400 saturated I/Os a second within two minutes.
+
 ## Tried, and not kept
 
 - **Two or four of a keeper's frames in flight** (ced72c0, removed in 9a3f72a). An append waits for the frame before it, so this looked like

@@ -32,7 +32,9 @@ struct Writing<'a>(&'a Disk);
 
 impl<'a> Writing<'a> {
     fn begin(disk: &'a Disk) -> Self {
-        disk.writing.update(|count| count + 1);
+        if disk.writing.replace(disk.writing.get() + 1) == 0 {
+            disk.writing_since.set(disk.gateway.rt().now());
+        }
         Self(disk)
     }
 }
@@ -151,8 +153,9 @@ impl Client {
             }
             _ => Bytes::new(),
         };
-        let stager = (!acknowledge && session.should_stage(middle.len(), self.disk.writing.get()))
-            .then(|| session.clone());
+        let stager = (!acknowledge
+            && session.should_stage(middle.len(), self.disk.writing.get(), self.disk.writing_since.get()))
+        .then(|| session.clone());
         let mut pieces = None;
         if let Some(stager) = &stager {
             pieces = Some(

@@ -53,6 +53,8 @@ pub(crate) struct Disk {
     order: Order,
     /// Guests' writes that have begun and not ended.
     writing: Cell<usize>,
+    /// When there last were none.
+    writing_since: Cell<Instant>,
     /// Clients that this node has the log for, and is yet to admit.
     arriving: Cell<usize>,
     gave_up_at: Cell<Option<Instant>>,
@@ -76,6 +78,7 @@ impl Disk {
             changed: Signal::default(),
             order: Order::default(),
             writing: Cell::new(0),
+            writing_since: Cell::default(),
             arriving: Cell::new(0),
             gave_up_at: Cell::new(None),
             takeover: tokio::sync::Mutex::new(()),

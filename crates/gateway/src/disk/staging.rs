@@ -123,9 +123,12 @@ impl Stager {
 }
 
 impl Session {
-    /// Whether a write of this many whole blocks' bytes should be staged, with `writing` under way.
-    pub(super) fn should_stage(&self, bytes: usize, writing: usize) -> bool {
-        let weight = if writing >= DEEP_QUEUE { DEEP_QUEUE } else { 1 };
+    /// Whether a write of this many whole blocks' bytes should be staged, with `writing` under way, and
+    /// some without a break `since` then.
+    pub(super) fn should_stage(&self, bytes: usize, writing: usize, since: Instant) -> bool {
+        // A mere burst stays on the log, which needn't wait for a slow host as staging must.
+        let is_deep = writing >= DEEP_QUEUE && self.rt.now() - since >= BUSY_BURST;
+        let weight = if is_deep { DEEP_QUEUE } else { 1 };
         bytes as u64 >= self.stager.policy.bytes_min.max(1)
             && (self.stager.is_busy(weight * bytes, self.rt.now()) || bytes >= STAGED_BYTES_MAX)
             && !self.out_of_space.get()
