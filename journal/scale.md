@@ -35,3 +35,22 @@ The figures are in [docs/scale.md](../docs/scale.md).
   250 partitions waited for over three minutes. Guests were served throughout. [Since fixed](broken-links.md), in the simulator.
 - **Health flickers under load** between ok and degraded, every few seconds, as a write-back leaves a late holder to recovery.
   That was a guess, and [the scrubber turned out to be a second cause](broken-links.md#health-that-flickered).
+
+## The second run of 600 nodes
+
+Commit e2bbd24, on 150 machines of 4 cores. We expected the stalls to be gone and health to be steady. Neither is quite so.
+
+- **One starved machine made the whole tail.** At 175,000 I/Os a second, p99.9 after a freeze was 22.6 s with its 276 disks and 0.29 s without.
+  It had 50 to 56% of its time stolen; others, with up to 39% at that rate, kept their waits to 1.1 s. It was not a stall: its event loops always
+  answered a local probe within 0.7 s, and it served at least 500 I/Os a second in every 2 s of the three fault runs. But it retransmitted 15 to 60 times as many segments
+  as the median machine, and was missing from 9 polls of `status`. So we infer that the delay was in its tunnel, which shares its processors.
+  The first run's stalls may have been the same thing, but that isn't shown. It was never marked down, and nothing moves a disk off a slow gateway.
+- **Health no longer flickers under load: it stays degraded.** The constant complaint is of keeper seats that wait, a median of 583 at 29,000 I/Os a second,
+  618 at 88,000, about 340 at 175,000 and 144 at 262,000. They clear within seconds of the load's end. The starved machine can't be the whole cause,
+  since the count reached 3,600 to 8,250 as loads began, and its disks have 1,380 seats. A keeper counts a seat that has records and no lease
+  in force. Our guess, untested, is that a writer waking from a rest looks like that for a moment; lighter loads wake more of them.
+- **Renewals are still a fixed cost.** They were about 120,000 calls a second at 29,000 I/Os, which is 4 of the 9 calls for each I/O, and 170,000 at
+  every rate from 88,000 up. Three times the load, from 88,000 to 262,000, took only 13% more of the nodes' CPU. To leave the machines half idle we
+  had to go down to 50 I/Os a second a node.
+- **`kelpie check` doesn't use the cluster's size.** It takes four disks at a time through one node: about 85 a second here, and 555 s in all
+  for disks of 1 MiB, with that node using an eighth of a core when we looked. Not fixed.
