@@ -11,7 +11,10 @@ use crate::error::{Error, Result};
 use crate::output::{Output, count_bar};
 use crate::units::{Size, count};
 
-const DISKS_AT_ONCE: usize = 4;
+/// Many disks mean many hosts to share the reading, and mostly waiting for round trips.
+const DISKS_PER_WORKER: usize = 500;
+const WORKERS_MIN: usize = 4;
+const WORKERS_MAX: usize = 64;
 const FINDINGS_MAX: usize = 200;
 
 #[derive(Default, Serialize)]
@@ -61,7 +64,7 @@ pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
         bar.inc_length(disks.len() as u64);
         let mut reports = futures::stream::iter(&disks)
             .map(|disk| async { (&disk.name, client.check_disk(&disk.name, repair).await) })
-            .buffer_unordered(DISKS_AT_ONCE);
+            .buffer_unordered((disks.len() / DISKS_PER_WORKER).clamp(WORKERS_MIN, WORKERS_MAX));
         while let Some((name, report)) = reports.next().await {
             match report {
                 Ok(report) => {
