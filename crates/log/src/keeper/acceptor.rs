@@ -150,6 +150,7 @@ impl Keeper {
         }
         let was_empty = self.obey(authority, |kept| {
             let was_empty = kept.records.is_empty();
+            kept.appended_at = Some(self.peers.rt().now());
             kept.promise(&self.wal, authority.generation);
             kept.accept_all(&self.wal, records, authority.generation);
             was_empty
@@ -235,6 +236,7 @@ impl Keeper {
                 let mut logs = self.logs.borrow_mut();
                 if let Some(kept) = logs.get_mut(&log).filter(|kept| generation <= kept.duty.promised) {
                     kept.released = kept.released.max(generation);
+                    kept.appended_at.take_if(|_| generation == kept.duty.promised);
                     kept.grant.take_if(|grant| grant.generation == generation);
                 }
             }

@@ -66,6 +66,8 @@ pub(super) struct Kept {
     pub records: BTreeMap<Position, Stub>,
     /// The latest lease given in this life.
     pub grant: Option<Grant>,
+    /// When a writer last sent records. One that has just woken does so before it has a lease.
+    pub appended_at: Option<Instant>,
     /// A generation that has given its lease up. Its renewals may still be on their way.
     pub released: Generation,
     /// It was loaded from the file, so an earlier life may have given a lease.
@@ -84,6 +86,7 @@ impl Kept {
             mark: None,
             records: BTreeMap::new(),
             grant: None,
+            appended_at: None,
             released: Generation::default(),
             inherited: false,
             orphaned_since: None,

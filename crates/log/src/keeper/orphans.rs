@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Keeper;
 use super::kept::{Grant, Kept};
-use crate::Logs;
 use crate::messages::Lease;
 use crate::poll::Purpose;
+use crate::{LEASE, Logs};
 
 /// After a writer vanishes, its client gets this long to reconnect before a keeper steps in.
 const GRACE: Duration = Duration::from_secs(3);
@@ -141,7 +141,8 @@ impl Keeper {
         let view = self.peers.view();
         let mut report = KeeperReport { bytes: self.wal.live_bytes(), ..KeeperReport::default() };
         self.examine(&view, |kept, need| {
-            let has_writer = matches!(self.lease(kept, None), Lease::HeldBy(_));
+            let has_writer = matches!(self.lease(kept, None), Lease::HeldBy(_))
+                || kept.appended_at.is_some_and(|at| self.peers.rt().now() - at < LEASE);
             report.unsettled += u64::from(need == Need::Move || (need == Need::Writer && !has_writer));
         });
         report.logs = self.logs.borrow().values().filter(|kept| kept.duty.tenure.is_some()).count() as u64;

@@ -203,3 +203,28 @@ fn a_second_attach_across_a_known_cut_is_refused_without_waiting_for_the_far_kee
         });
     }
 }
+
+#[test]
+fn disks_that_keep_waking_leave_health_ok() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let mut guests = Vec::new();
+        for number in 0..60 {
+            guests
+                .push(create(&cluster, &format!("disk{number}"), CacheMode::Writethrough, number % 7).await);
+        }
+        cluster.until_healthy(RECOVERY).await;
+        let doze = join_all(guests.iter().map(async |guest| {
+            loop {
+                cluster.sleep(cluster.rt().jitter(secs(9))).await;
+                write_slots(guest, 1, 1).await;
+            }
+        }));
+        let watch = async {
+            for _ in 0..200 {
+                cluster.sleep(Duration::from_millis(300)).await;
+                assert_eq!(cluster.server(0).status().await.unwrap().problems, Vec::<String>::new());
+            }
+        };
+        kelpie_env::race(watch, async { drop(doze.await) }).await;
+    });
+}
