@@ -48,9 +48,10 @@ Commit e2bbd24, on 150 machines of 4 cores. We expected the stalls to be gone an
 - **Health no longer flickers under load: it stays degraded.** The constant complaint is of keeper seats that wait, a median of 583 at 29,000 I/Os a second,
   618 at 88,000, about 340 at 175,000 and 144 at 262,000. They clear within seconds of the load's end. The starved machine can't be the whole cause,
   since the count reached 3,600 to 8,250 as loads began, and its disks have 1,380 seats. A keeper counts a seat that has records and no lease
-  in force. Our guess, untested, is that a writer waking from a rest looks like that for a moment; lighter loads wake more of them.
+  in force. A writer waking from a rest looks like that for a moment, and lighter loads wake more of them. Sixty dozing disks showed the same in the
+  simulator. A keeper now also counts a writer whose records came within the length of a lease, and that test passes.
 - **Renewals are still a fixed cost.** They were about 120,000 calls a second at 29,000 I/Os, which is 4 of the 9 calls for each I/O, and 170,000 at
   every rate from 88,000 up. Three times the load, from 88,000 to 262,000, took only 13% more of the nodes' CPU. To leave the machines half idle we
   had to go down to 50 I/Os a second a node.
 - **`kelpie check` doesn't use the cluster's size.** It takes four disks at a time through one node: about 85 a second here, and 555 s in all
-  for disks of 1 MiB, with that node using an eighth of a core when we looked. Not fixed.
+  for disks of 1 MiB, with that node using an eighth of a core when we looked. It now takes up to 64 at a time; that wasn't timed.
