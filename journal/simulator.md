@@ -108,3 +108,7 @@ The fixes were made on the way, so only the seeds from 214,000 on ran with all o
   A pause after an empty epoch was tried first, and the scripted test still failed. Wishes now also move on to the next voter.
 - **A slow refusal.** With four keepers and a cut, a probe heard only two speak for another's lease, and waited a second
   for the fourth. Half the seats now end a probe.
+
+**Seeds 355 and 551 of d43331b** stopped failing as other commits moved the random draws, which proves nothing. Replayed there, 355 is three
+keepers starting during bad reads, and 551 is the snapshot that waited for an absent gateway for ever. 551 passes with b8a68f2 added, and 355
+with a724243 as well. Those fixes shift the faults' timing too, so the scripted tests remain the real evidence.
