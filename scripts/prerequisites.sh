@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Installs what building and testing need. Sourced by scripts/quickstart, scripts/test and .ci/run.
+# Installs what building and testing need. Other scripts source it.
 
 # A C toolchain, make and perl, for the two TLS libraries that are built from source.
 BUILD_PACKAGES=(build-essential perl)
@@ -14,7 +14,14 @@ TEST_PACKAGES=(
 export PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin:/usr/sbin:/sbin
 
 as_root() {
-    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+    if [ "$(id -u)" = 0 ]; then
+        "$@"
+    elif command -v sudo >/dev/null; then
+        sudo "$@"
+    else
+        echo "This needs root, and there is no sudo. Have root install the packages, and try again." >&2
+        return 1
+    fi
 }
 
 is_installed() {
@@ -36,12 +43,14 @@ install_packages() {
     [ ${#missing[@]} -gt 0 ] || return 0
 
     echo "Installing ${missing[*]}" >&2
-    as_root apt-get update --quiet
-    # QEMU's packages must all have one version, and a backport of qemu-utils may be here already.
-    if [[ " ${missing[*]} " = *" qemu-system-x86 "* ]]; then
+    as_root apt-get update --quiet || return
+    # QEMU's packages must all have one version, and a backport of some may be here already.
+    if [[ " ${missing[*]} " =~ \ (qemu-[a-z0-9-]+)\  ]]; then
+        local version
+        version=$(candidate_version "${BASH_REMATCH[1]}")
         for package in qemu-utils qemu-block-extra; do
             if is_installed $package; then
-                missing+=("$package=$(candidate_version qemu-system-x86)")
+                missing+=("$package=$version")
                 options+=(--allow-downgrades)
             fi
         done
@@ -71,6 +80,11 @@ prepare_to_build() {
         exit 1
     fi
     install_packages "${BUILD_PACKAGES[@]}"
+}
+
+prepare_to_boot_guests() {
+    install_packages qemu-system-x86 e2fsprogs
+    fetch_package_lists
 }
 
 prepare_to_test() {
