@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result, at};
 use crate::sector::Value;
 
-const MAGIC: &[u8] = b"kelpie-audit history 1\n";
+const MAGIC: &[u8] = b"kelpie-audit history 2\n";
 
 /// Microseconds since the recorder started.
 pub type Micros = u64;
@@ -48,6 +48,7 @@ pub enum Event {
     Volume(Volume),
     Snapshot(Snapshot),
     Attach(Attach),
+    Interruption(Interruption),
     Detach(Detach),
     Request(Request),
     Command(Command),
@@ -92,8 +93,23 @@ pub struct Attach {
     pub session: Id,
     pub target: Target,
     pub node: String,
+    pub front: Front,
     pub span: Span,
     pub admission: Admission,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Front {
+    Nbd,
+    Vhost,
+}
+
+/// From when a node hung up on a vhost-user session until the session reconnected or ended. The requests
+/// in flight stay so, and are run again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Interruption {
+    pub session: Id,
+    pub span: Span,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -230,7 +246,7 @@ pub enum IncidentKind {
     GaveUp,
     NeverHealthy,
     CheckFailed,
-    BadNbd,
+    BadProtocol,
     SecretLogged,
 }
 

@@ -19,6 +19,8 @@ pub struct Endpoint {
     pub name: String,
     pub api: String,
     pub nbd: String,
+    /// Only a node on this machine can have one.
+    pub vhost_dir: Option<PathBuf>,
 }
 
 pub struct Kelpie {

@@ -1,12 +1,12 @@
 //! Checks Kelpie's promises from outside. It shares no code with the product: it runs the `kelpie`
-//! command and speaks NBD, as any user could. docs/promises.md says what is checked, and how.
+//! command and speaks NBD and vhost-user, as any user could. docs/promises.md says what is checked, and how.
 
 mod check;
 mod error;
+mod front;
 mod history;
 mod kelpie;
 mod lab;
-mod nbd;
 mod record;
 mod sector;
 
@@ -61,7 +61,8 @@ struct Record {
     /// The cluster.json that `kelpie up` wrote.
     #[arg(long, conflicts_with = "node", required_unless_present = "node")]
     cluster: Option<PathBuf>,
-    /// A node, as HOST:API_PORT,HOST:NBD_PORT. Give every node, each once.
+    /// A node, as HOST:API_PORT,HOST:NBD_PORT. Give every node, each once. For one on this machine,
+    /// add its --vhost-dir after another comma, and guests will use that too.
     #[arg(long, value_parser = parse_node, requires = "secret_file")]
     node: Vec<Endpoint>,
     #[arg(long, env = "KELPIE_SECRET_FILE")]
@@ -87,7 +88,21 @@ struct Record {
 #[derive(serde::Deserialize)]
 struct ClusterFile {
     secret_file: PathBuf,
-    nodes: Vec<Endpoint>,
+    nodes: Vec<LocalNode>,
+}
+
+#[derive(serde::Deserialize)]
+struct LocalNode {
+    #[serde(flatten)]
+    endpoint: Endpoint,
+    argv: Vec<String>,
+}
+
+impl LocalNode {
+    fn endpoint(self) -> Endpoint {
+        let vhost_dir = self.argv.iter().skip_while(|word| *word != "--vhost-dir").nth(1).map(PathBuf::from);
+        Endpoint { vhost_dir, ..self.endpoint }
+    }
 }
 
 fn main() -> ExitCode {
@@ -108,20 +123,26 @@ fn main() -> ExitCode {
 }
 
 fn parse_node(text: &str) -> std::result::Result<Endpoint, &'static str> {
-    let (api, nbd) = text.split_once(',').ok_or("expected HOST:API_PORT,HOST:NBD_PORT")?;
-    Ok(Endpoint { name: nbd.into(), api: api.into(), nbd: nbd.into() })
+    match text.split(',').collect::<Vec<_>>()[..] {
+        [api, nbd, ref folder @ ..] if folder.len() <= 1 => {
+            let vhost_dir = folder.first().map(PathBuf::from);
+            Ok(Endpoint { name: nbd.into(), api: api.into(), nbd: nbd.into(), vhost_dir })
+        }
+        _ => Err("expected HOST:API_PORT,HOST:NBD_PORT[,VHOST_DIR]"),
+    }
 }
 
 fn record(options: Record) -> Result<bool> {
-    let cluster = match &options.cluster {
-        Some(path) => serde_json::from_slice(&std::fs::read(path).map_err(at(path))?)
-            .map_err(|source| Error::Json { path: path.clone(), source })?,
-        None => {
-            ClusterFile { secret_file: options.secret_file.expect("--node requires it"), nodes: options.node }
+    let (secret_file, nodes) = match &options.cluster {
+        Some(path) => {
+            let cluster: ClusterFile = serde_json::from_slice(&std::fs::read(path).map_err(at(path))?)
+                .map_err(|source| Error::Json { path: path.clone(), source })?;
+            (cluster.secret_file, cluster.nodes.into_iter().map(LocalNode::endpoint).collect())
         }
+        None => (options.secret_file.expect("--node requires it"), options.node),
     };
     let binary = std::fs::canonicalize(&options.kelpie).map_err(at(&options.kelpie))?;
-    let kelpie = Kelpie { binary, secret_file: cluster.secret_file, members: cluster.nodes.into() };
+    let kelpie = Kelpie { binary, secret_file, members: nodes.into() };
     let recorder = Recorder::new(Journal::create(&options.history)?, kelpie, options.load);
     if options.no_faults {
         recorder.journal.log(Event::FaultsAreKnown);

@@ -77,7 +77,13 @@ impl<'a> Block<'a> {
         for read in touches.iter().filter(|touch| touch.request.op.kind == Kind::Read) {
             for value in read.sectors {
                 if let Some(Value::Data(id)) = value {
-                    block.data.entry(id).and_modify(|s| s.known = s.known.min(read.request.span.end));
+                    let once =
+                        |write: &Touch| !index.sessions[&write.request.session].may_repeat(write.request);
+                    if let Some(source) =
+                        block.data.get_mut(&id).filter(|source| source.write.is_some_and(once))
+                    {
+                        source.known = source.known.min(read.request.span.end);
+                    }
                 }
             }
         }

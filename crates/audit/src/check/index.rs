@@ -12,6 +12,8 @@ pub struct Session<'a> {
     pub attach: &'a Attach,
     pub detach: Option<Detach>,
     pub requests: Vec<&'a Request>,
+    /// When its node was away, in order.
+    pub interruptions: Vec<Span>,
     /// When another node was first known to have the disk.
     pub superseded: Micros,
     /// By when its unanswered writes have happened or never will. A live gateway may still be working
@@ -24,6 +26,17 @@ pub struct Session<'a> {
 impl Session<'_> {
     pub fn open_until(&self) -> Micros {
         self.detach.map_or(NEVER, |detach| detach.at)
+    }
+
+    /// Whether the request may have been run twice, once by each life of its node.
+    pub fn may_repeat(&self, request: &Request) -> bool {
+        self.interruptions.iter().any(|gap| request.span.start <= gap.start && request.span.end >= gap.start)
+    }
+
+    /// Whether any write sent by `time` had yet to be flushed.
+    pub fn unflushed_at(&self, time: Micros) -> bool {
+        let mut writes = self.requests.iter().filter(|r| r.op.changes_data() && r.span.start <= time);
+        writes.any(|write| self.flushed_after(write.span.end) > time)
     }
 
     /// When a flush that covers all that was acknowledged by `time` was first answered.
@@ -60,6 +73,9 @@ impl<'a> Index<'a> {
                 Event::Detach(detach) => {
                     index.sessions.entry(detach.session).and_modify(|s| s.detach = Some(*detach));
                 }
+                Event::Interruption(gap) => {
+                    index.sessions.entry(gap.session).and_modify(|s| s.interruptions.push(gap.span));
+                }
                 Event::Request(request) => {
                     index.sessions.entry(request.session).and_modify(|s| s.requests.push(request));
                 }
@@ -86,6 +102,7 @@ impl<'a> Index<'a> {
                 attach,
                 detach: None,
                 requests: Vec::new(),
+                interruptions: Vec::new(),
                 superseded: NEVER,
                 concluded: NEVER,
                 flushes: Vec::new(),

@@ -29,6 +29,8 @@ pub enum Rule {
     SnapshotChanged,
     /// A request worked on a connection that had lost the disk.
     Fenced,
+    /// A request worked after its guest had been told that cached writes may be lost.
+    HiddenLoss,
     /// A disk was taken from a healthy gateway that had a client.
     Exclusive,
     /// A disk that should have been handed over wasn't, in time.
@@ -57,6 +59,14 @@ pub struct Breaches {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     pub requests: u64,
+    pub nbd_requests: u64,
+    pub vhost_requests: u64,
+    /// Times that a vhost-user session carried on after its node had hung up.
+    pub reconnections: u64,
+    /// Requests that were in flight when their node hung up, and then succeeded.
+    pub resumed_requests: u64,
+    /// Reconnections after which requests failed, since cached writes may have been lost.
+    pub losses_reported: u64,
     pub reads: u64,
     pub writes: u64,
     pub flushes: u64,
@@ -79,7 +89,7 @@ pub struct Counts {
     pub faults: u64,
     /// Nodes that exited on a damaged or full drive.
     pub nodes_gave_up: u64,
-    /// The longest that a request waited, leaving out time for which its own gateway was paused.
+    /// The longest that a request waited, leaving out time for which its own gateway was paused or dead.
     pub longest_stall_ms: u64,
 }
 

@@ -29,7 +29,7 @@ pub fn check(index: &Index, report: &mut Report) {
                     IncidentKind::GaveUp => continue,
                     IncidentKind::Crash => Rule::Crash,
                     IncidentKind::NeverHealthy | IncidentKind::CheckFailed => Rule::Recovery,
-                    IncidentKind::BadNbd => Rule::Protocol,
+                    IncidentKind::BadProtocol => Rule::Protocol,
                     IncidentKind::SecretLogged => Rule::Secret,
                 };
                 let (kind, at) = (incident.kind, seconds(incident.at));
@@ -43,15 +43,22 @@ pub fn check(index: &Index, report: &mut Report) {
 fn check_session(index: &Index, session: &Session, report: &mut Report) {
     let name = index.name(session.attach.target);
     let fenced = first_chance_of_fencing(index, session);
+    let doubted = first_chance_of_loss(index, session);
+    let early = |request: &Request| request.span.length() < EARLIEST_ERROR;
+    let errors = session.requests.iter().filter(|r| matches!(r.reply, Reply::Error(_)) && early(r));
+    let told = errors.map(|error| error.span.end).filter(|end| *end >= doubted).min();
+    report.counts.losses_reported += u64::from(told.is_some());
     for &request in &session.requests {
         let describe = || format!("{name}: {}", index.describe(request));
         match request.reply {
             Reply::Done(_) if request.span.start > session.superseded => report.breach(Rule::Fenced, || {
                 format!("{}, though another node had the disk by {}", describe(), seconds(session.superseded))
             }),
+            Reply::Done(_) if told.is_some_and(|told| request.span.start > told) => {
+                report.breach(Rule::HiddenLoss, describe);
+            }
             Reply::Error(_)
-                if request.span.end < fenced
-                    && (request.span.length() < EARLIEST_ERROR || index.calm(request.span)) =>
+                if request.span.end < fenced.min(doubted) && (early(request) || index.calm(request.span)) =>
             {
                 report.breach(Rule::EarlyError, describe);
             }
@@ -66,17 +73,34 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             }
         }
     }
-    if let Some(detach) = session.detach.filter(|detach| detach.by_server && detach.at < fenced) {
+    let last_word = session.detach.filter(|detach| detach.by_server).map(|detach| detach.at);
+    let hang_ups = session.interruptions.iter().map(|gap| gap.start).chain(last_word);
+    for at in hang_ups.filter(|at| *at < fenced) {
         let node = &session.attach.node;
-        let lifetime = Span { start: session.attach.span.start, end: detach.at };
+        let lifetime = Span { start: session.attach.span.start, end: at };
         let survivable = |fault: &Fault| {
             !fault.nodes.contains(node) || matches!(fault.kind, FaultKind::Isolate | FaultKind::Pause)
         };
         if index.calm_but_for(lifetime, survivable) {
-            let (id, at) = (detach.session, seconds(detach.at));
+            let (id, at) = (session.attach.session, seconds(at));
             report.breach(Rule::EarlyError, || format!("{name}: {node} hung up on session {id} at {at}"));
         }
     }
+}
+
+/// When a `writeback` session's node first died, other than cleanly, with writes unflushed.
+fn first_chance_of_loss(index: &Index, session: &Session) -> Micros {
+    let Target::Volume(volume) = session.attach.target else { return Micros::MAX };
+    let stopped = |at: Micros| {
+        index.faults.iter().any(|(fault, _)| {
+            fault.kind == FaultKind::Stop
+                && fault.nodes.contains(&session.attach.node)
+                && fault.span.overlaps(Span { start: at, end: at })
+        })
+    };
+    let mut deaths = session.interruptions.iter().map(|gap| gap.start);
+    let lossy = |at: &Micros| index.volumes[&volume].writeback && !stopped(*at) && session.unflushed_at(*at);
+    deaths.find(lossy).unwrap_or(Micros::MAX)
 }
 
 /// The earliest time at which something else may have taken the session's disk.
@@ -108,9 +132,9 @@ fn stall(index: &Index, session: &Session, request: &Request) -> Micros {
     let pauses = index.faults.iter().map(|(fault, _)| fault);
     let own =
         pauses.filter(|fault| fault.kind == FaultKind::Pause && fault.nodes.contains(&session.attach.node));
-    let paused =
-        own.map(|pause| pause.span.end.min(span.end).saturating_sub(pause.span.start.max(span.start)));
-    span.length().saturating_sub(paused.sum())
+    let absences = own.map(|pause| pause.span).chain(session.interruptions.iter().copied());
+    let away = absences.map(|gap| gap.end.min(span.end).saturating_sub(gap.start.max(span.start)));
+    span.length().saturating_sub(away.sum())
 }
 
 fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {

@@ -2,7 +2,7 @@
 
 use super::index::Index;
 use super::report::{Counts, Report, Rule};
-use crate::history::{Admission, Event, IncidentKind, Kind, NEVER, Reply, SECOND, Target};
+use crate::history::{Admission, Event, Front, IncidentKind, Kind, NEVER, Reply, SECOND, Target};
 use crate::sector::SECTOR;
 
 pub fn check(index: &Index, least_requests: u64, report: &mut Report) {
@@ -16,11 +16,13 @@ pub fn check(index: &Index, least_requests: u64, report: &mut Report) {
         }
         event => matches!(event, Event::Verified),
     });
+    let tried_vhost = index.events.iter().any(|e| matches!(e, Event::Attach(a) if a.front == Front::Vhost));
     let quotas = [
         ("successful requests", counts.reads + counts.writes + counts.flushes, least_requests),
         ("reads", counts.reads, least_requests / 5),
         ("writes", counts.writes, least_requests / 5),
         ("flushes", counts.flushes, least_requests / 200),
+        ("requests over vhost-user", counts.vhost_requests, if tried_vhost { least_requests / 5 } else { 0 }),
         ("snapshots", counts.snapshots, some),
         ("moves between gateways", counts.moves, some),
         ("final reads", final_reads as u64, some),
@@ -52,6 +54,16 @@ fn count(index: &Index, counts: &mut Counts) {
         for span in spans {
             counts.wakings += u64::from(span.start.saturating_sub(busy_until) >= 6 * SECOND);
             busy_until = busy_until.max(span.end);
+        }
+        let requests = session.requests.len() as u64;
+        match session.attach.front {
+            Front::Nbd => counts.nbd_requests += requests,
+            Front::Vhost => counts.vhost_requests += requests,
+        }
+        for gap in &session.interruptions {
+            let resumed = || session.requests.iter().filter(|r| r.succeeded() && r.span.end > gap.end);
+            counts.reconnections += u64::from(resumed().next().is_some());
+            counts.resumed_requests += resumed().filter(|r| r.span.start < gap.start).count() as u64;
         }
         for request in &session.requests {
             counts.requests += 1;

@@ -44,6 +44,9 @@ pub struct Options {
     /// Put the nodes' folders here, rather than in memory. Scenarios that fill drives still use memory.
     #[arg(long)]
     pub data: Option<PathBuf>,
+    /// Have guests use vhost-user as well as NBD.
+    #[arg(long)]
+    pub vhost: bool,
     /// The binary under test.
     #[arg(long, default_value = crate::DEFAULT_BINARY)]
     pub kelpie: PathBuf,
@@ -83,7 +86,9 @@ pub fn run(mut options: Options) -> Result<bool> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let parallel = options.parallel.unwrap_or(cores / CORES_PER_TRIAL).max(1);
 
-    println!("scenario    seed  seconds  requests  faults  takeovers  snapshots  stall ms  verdict");
+    println!(
+        "scenario    seed  seconds  requests     vhost  faults  takeovers  snapshots  stall ms  verdict"
+    );
     let work = || -> Result<Vec<Row>> {
         let next = || queue.lock().unwrap().next();
         std::iter::from_fn(next).map(|(scenario, seed)| run_trial(&options, scenario, seed)).collect()
@@ -158,8 +163,13 @@ fn print_row(row: &Row, trial: &Trial) {
     let verdict =
         if row.passed { "pass".into() } else { format!("FAIL {:?}: see {folder}", breaches.keys()) };
     println!(
-        "{head} {:>9} {:>7} {:>10} {:>10} {:>9}  {verdict}",
-        counts.requests, counts.faults, counts.takeovers, counts.snapshots, counts.longest_stall_ms
+        "{head} {:>9} {:>9} {:>7} {:>10} {:>10} {:>9}  {verdict}",
+        counts.requests,
+        counts.vhost_requests,
+        counts.faults,
+        counts.takeovers,
+        counts.snapshots,
+        counts.longest_stall_ms
     );
 }
 
@@ -169,10 +179,11 @@ fn summarise(options: &Options, rows: &[Row]) -> Result<bool> {
     let counts = || rows.iter().filter_map(|row| Some(&row.report.as_ref()?.counts));
     let passed = rows.iter().filter(|row| row.passed).count();
     println!(
-        "{passed} of {} trials passed: {} s in all, {} requests, {} faults, longest stall {} ms",
+        "{passed} of {} trials passed: {} s in all, {} requests ({} over vhost-user), {} faults, longest stall {} ms",
         rows.len(),
         rows.iter().map(|row| row.seconds).sum::<u64>(),
         counts().map(|counts| counts.requests).sum::<u64>(),
+        counts().map(|counts| counts.vhost_requests).sum::<u64>(),
         counts().map(|counts| counts.faults).sum::<u64>(),
         counts().map(|counts| counts.longest_stall_ms).max().unwrap_or(0),
     );

@@ -1,5 +1,6 @@
 //! The node processes of one trial.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -21,18 +22,13 @@ pub const MACHINES: usize = MEMBERS + 2;
 const STOP_TIMEOUT: Duration = Duration::from_secs(40);
 
 pub struct Cluster<'a> {
-    trial: &'a Trial,
+    pub trial: &'a Trial,
     pub drives: Vec<Drive>,
     processes: Vec<Option<Child>>,
 }
 
 pub fn name(node: usize) -> String {
     format!("n{node}")
-}
-
-pub fn endpoint(node: usize) -> Endpoint {
-    let ip = address(node);
-    Endpoint { name: name(node), api: format!("{ip}:7401"), nbd: format!("{ip}:7402") }
 }
 
 impl<'a> Cluster<'a> {
@@ -58,7 +54,8 @@ impl<'a> Cluster<'a> {
     fn spawn(&mut self, node: usize, extra: &[&str]) -> Result<()> {
         let (options, path) = (&self.trial.options, self.log_path(node));
         let log = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
-        let Endpoint { name, api, nbd } = endpoint(node);
+        let Endpoint { name, api, nbd, vhost_dir } = self.trial.endpoint(node);
+        let vhost = vhost_dir.iter().flat_map(|folder| [OsStr::new("--vhost-dir"), folder.as_os_str()]);
         let peer = |node| format!("{}:7400", address(node));
         let peers: Vec<_> = (0..MACHINES).map(peer).collect();
         let child = network::inside(node, &options.kelpie)
@@ -69,6 +66,7 @@ impl<'a> Cluster<'a> {
             .arg(self.drives[node].data())
             .arg("--secret-file")
             .arg(self.trial.secret_file())
+            .args(vhost)
             .args(extra)
             .stdin(Stdio::null())
             .stdout(Stdio::null())

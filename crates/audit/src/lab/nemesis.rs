@@ -143,7 +143,7 @@ impl<'a> Nemesis<'a> {
 
     pub fn set_members(&mut self, members: Vec<usize>) {
         *self.recorder.kelpie.members.write().unwrap() =
-            members.iter().copied().map(cluster::endpoint).collect();
+            members.iter().map(|node| self.cluster.trial.endpoint(*node)).collect();
         self.members = members;
     }
 

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use super::batch::Options;
 use super::cluster::{self, Cluster, MACHINES, MEMBERS};
 use super::nemesis::Nemesis;
+use super::network;
 use super::scenario::Scenario;
 use crate::check::{Report, check};
 use crate::error::{Error, Result, at};
 use crate::history::{self, Event, IncidentKind, Journal, SECOND};
-use crate::kelpie::Kelpie;
+use crate::kelpie::{Endpoint, Kelpie};
 use crate::record::Recorder;
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +39,13 @@ impl Trial {
         self.options.data.as_ref().unwrap_or(&self.folder).join(own)
     }
 
+    pub fn endpoint(&self, node: usize) -> Endpoint {
+        let (name, ip) = (cluster::name(node), network::address(node));
+        // The trial has a /run of its own, and a socket's path must be short.
+        let vhost_dir = self.options.vhost.then(|| format!("/run/vhost-{name}").into());
+        Endpoint { name, api: format!("{ip}:7401"), nbd: format!("{ip}:7402"), vhost_dir }
+    }
+
     pub fn run(&self) -> Result<Report> {
         let path = self.folder.join("history");
         let journal = Journal::create(&path)?;
@@ -48,7 +56,7 @@ impl Trial {
         let kelpie = Kelpie {
             binary: self.options.kelpie.clone(),
             secret_file: self.secret_file(),
-            members: (0..MEMBERS).map(cluster::endpoint).collect::<Vec<_>>().into(),
+            members: (0..MEMBERS).map(|node| self.endpoint(node)).collect::<Vec<_>>().into(),
         };
         let recorder = Recorder::new(journal, kelpie, self.options.load.clone());
         if !recorder.await_health(|| ()) {

@@ -7,13 +7,16 @@ use std::thread::{self, Scope};
 use fastrand::Rng;
 
 use super::lane::Lane;
-use super::session::Session;
+use super::link::PROBES;
+use super::session::{Contact, Session};
 use super::workload::Workload;
 use super::{Recorder, Whereabouts, sleep_ms};
 use crate::history::{Micros, Op, SECOND, Target, Volume};
 
 /// Longer than any request may wait.
 const GIVE_UP_AFTER: Micros = 40 * SECOND;
+/// How long a guest waits for its node to be restarted. Some never are.
+const RECONNECT_FOR: Micros = 15 * SECOND;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Pace {
@@ -67,9 +70,8 @@ pub fn run(lane: &Lane, mut rng: Rng) {
 impl Guest<'_, '_> {
     fn attach(&mut self, volume: &Volume, avoid: Option<&str>) -> Option<Visit> {
         let (recorder, workload) = (self.recorder, self.workload);
-        let node = recorder.kelpie.pick(&mut self.rng, avoid);
-        let session = Session::open(recorder, &node, Target::Volume(volume.id), &volume.name, &mut self.rng)?;
-        let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: node.name };
+        let session = Session::open(recorder, avoid, Target::Volume(volume.id), &volume.name, &mut self.rng)?;
+        let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: session.node.clone() };
         recorder.guests.lock().unwrap().insert(self.lane.index, whereabouts);
         workload.lock().unwrap().review();
         let pace = Arc::new(Mutex::new(Pace::Busy));
@@ -114,6 +116,10 @@ impl Guest<'_, '_> {
             if self.rng.u32(0..5) < 2 { GIVE_UP_AFTER } else { self.rng.u64(SECOND / 2..2 * SECOND) };
         while !session.closed() {
             sleep_ms(50);
+            if session.contact() != Contact::Unbroken {
+                self.sit_out_restart(session);
+                continue;
+            }
             let (now, waiting) = (journal.now(), session.waiting());
             if waiting > Some(patience) || session.failed() || now > intrude_at {
                 intrude_at = Micros::MAX;
@@ -140,6 +146,24 @@ impl Guest<'_, '_> {
             }
         }
         None
+    }
+
+    /// Usually reconnects, as QEMU would. The disk isn't sought elsewhere meanwhile: docs/guests.md
+    /// says that the old QEMU must be gone first, since one that reconnects is a new client.
+    fn sit_out_restart(&mut self, session: &Arc<Session>) {
+        let willing = self.rng.u32(0..4) > 0;
+        while !session.closed() {
+            let hopeless = match session.contact() {
+                Contact::Unbroken => return,
+                Contact::Lost(since) => !willing || self.recorder.journal.now() > since + RECONNECT_FOR,
+                Contact::Regaining(_) => session.waiting() > Some(GIVE_UP_AFTER),
+            };
+            if hopeless || session.failed() {
+                return session.close();
+            }
+            session.reconnect();
+            sleep_ms(200);
+        }
     }
 }
 
@@ -178,15 +202,17 @@ fn feed(recorder: &Recorder, session: &Session, pace: &Mutex<Pace>, workload: &M
 
 /// Tries a superseded session for long enough that its node may wake up, or be given the disk again.
 fn probe(recorder: &Recorder, session: &Session, workload: &Mutex<Workload>) {
-    for _ in 0..100 {
-        if session.closed() || recorder.stopping() {
+    for _ in 0..PROBES {
+        if session.closed() || session.contact() != Contact::Unbroken || recorder.stopping() {
             break;
         }
         let op = workload.lock().unwrap().probe();
         session.submit(op);
         sleep_ms(100);
     }
-    while session.waiting().is_some_and(|waited| waited < GIVE_UP_AFTER) {
+    while session.contact() == Contact::Unbroken
+        && session.waiting().is_some_and(|waited| waited < GIVE_UP_AFTER)
+    {
         sleep_ms(100);
     }
     session.close();

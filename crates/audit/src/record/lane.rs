@@ -194,8 +194,7 @@ impl Lane {
     /// Reads all of a target, through one node after another. Returns the session that managed it.
     fn read(&self, target: Target, export: &str, avoid: Option<&str>, rng: &mut Rng) -> Option<Id> {
         while !self.recorder.out_of_time() {
-            let node = self.recorder.kelpie.pick(rng, avoid);
-            match Session::open(&self.recorder, &node, target, export, rng) {
+            match Session::open(&self.recorder, avoid, target, export, rng) {
                 Some(session) if session.read_all() => return Some(session.id),
                 _ => sleep_ms(300),
             }

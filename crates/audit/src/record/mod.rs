@@ -6,6 +6,7 @@
 mod command;
 mod guest;
 mod lane;
+mod link;
 mod session;
 mod workload;
 
@@ -17,8 +18,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::history::{Event, IncidentKind, Journal, NEVER, SECOND};
-use crate::kelpie::Kelpie;
+use crate::history::{Event, Front, IncidentKind, Journal, NEVER, SECOND};
+use crate::kelpie::{Endpoint, Kelpie};
 use crate::sector::{Pattern, SECTOR};
 use lane::Lane;
 
@@ -39,6 +40,9 @@ pub struct Load {
     /// The most requests a second on a disk. They are sent in bursts of the full depth.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
     pub rate: u64,
+    /// The percentage of sessions that use vhost-user, if any node has a folder for its sockets.
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(0..=100))]
+    pub vhost_share: u32,
     /// Seconds that the cluster gets to become healthy after a fault.
     #[arg(long, default_value_t = 120)]
     pub settle: u64,
@@ -141,6 +145,15 @@ impl Recorder {
     /// Those that keep their disks busy.
     pub fn guests(&self) -> Vec<Whereabouts> {
         self.guests.lock().unwrap().range(..self.load.disks).map(|(_, guest)| guest.clone()).collect()
+    }
+
+    fn pick_gateway(&self, rng: &mut Rng, avoid: Option<&str>) -> (Endpoint, Front) {
+        let mut local = self.kelpie.members();
+        local.retain(|node| node.vhost_dir.is_some() && Some(&*node.name) != avoid);
+        if !local.is_empty() && rng.u32(0..100) < self.load.vhost_share {
+            return (local.swap_remove(rng.usize(..local.len())), Front::Vhost);
+        }
+        (self.kelpie.pick(rng, avoid), Front::Nbd)
     }
 
     fn sectors(&self) -> u32 {

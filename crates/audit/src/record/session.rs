@@ -1,25 +1,26 @@
 //! A session: connections to one export through one node, with every request on them recorded.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
-use std::net::{Shutdown, TcpStream};
+use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use fastrand::Rng;
 
 use super::Recorder;
+use super::link::Link;
+use crate::front::{Answer, nbd};
 use crate::history::{
-    Admission, Attach, Detach, Event, Id, IncidentKind, Micros, Op, Reply, Request, SECOND, Span, Target,
+    Admission, Attach, Detach, Event, Front, Id, IncidentKind, Interruption, Micros, Op, Reply, Request,
+    SECOND, Span, Target,
 };
-use crate::kelpie::Endpoint;
-use crate::nbd::{self, Answers, Dialect};
 
 pub struct Session {
     pub id: Id,
     pub node: String,
     recorder: Arc<Recorder>,
-    connections: Vec<TcpStream>,
+    target: Target,
+    link: Link,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -30,42 +31,63 @@ struct State {
     in_flight: BTreeMap<Id, (Op, Micros)>,
     failed: bool,
     closed: bool,
+    contact: Contact,
+    /// When it last reconnected. Waits count from then.
+    reconnected: Micros,
+}
+
+/// An NBD session ends when its node hangs up. Over vhost-user it can carry on.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Contact {
+    #[default]
+    Unbroken,
+    /// The node hung up then.
+    Lost(Micros),
+    /// The node hung up then, and is back. Until a request succeeds, it may still be trying for the disk.
+    Regaining(Micros),
 }
 
 impl Session {
+    /// Through any node but `avoid`.
     pub fn open(
         recorder: &Arc<Recorder>,
-        node: &Endpoint,
+        avoid: Option<&str>,
         target: Target,
         export: &str,
         rng: &mut Rng,
     ) -> Option<Arc<Session>> {
         let journal = &recorder.journal;
+        let (node, front) = recorder.pick_gateway(rng, avoid);
         let (id, start) = (journal.new_id(), journal.now());
-        let connected = connect_all(node, export, rng);
-        let admission = connected.as_ref().map_or_else(Admission::clone, |_| Admission::Granted);
+        let link = Link::open(recorder, &node, front, export, rng);
+        let admission = link.as_ref().map_or_else(Admission::clone, |_| Admission::Granted);
         let span = journal.since(start);
-        journal.log(Event::Attach(Attach { session: id, target, node: node.name.clone(), span, admission }));
+        journal.log(Event::Attach(Attach {
+            session: id,
+            target,
+            node: node.name.clone(),
+            front,
+            span,
+            admission,
+        }));
         let session = Arc::new(Session {
             id,
-            node: node.name.clone(),
+            node: node.name,
             recorder: recorder.clone(),
-            connections: connected.ok()?,
+            target,
+            link: link.ok()?,
             state: Mutex::default(),
             changed: Condvar::new(),
         });
-        for connection in &session.connections {
-            let answers = Answers::new(connection.try_clone().expect("a socket can be duplicated"));
-            let session = session.clone();
-            std::thread::spawn(move || session.listen(answers));
-        }
+        session.start_listening();
         Some(session)
     }
 
-    /// Only one thread at a time may submit. It blocks while the node isn't reading.
-    pub fn submit(&self, op: Op) {
+    /// Over NBD, only one thread at a time may submit, and it blocks while the node isn't reading.
+    pub fn submit(&self, mut op: Op) {
+        // Virtio has no FUA.
+        op.fua &= matches!(self.link, Link::Nbd(_));
         let id = self.recorder.journal.new_id();
-        let bytes = nbd::request(id, op, self.recorder.pattern);
         {
             let mut state = self.state();
             if state.closed {
@@ -73,9 +95,25 @@ impl Session {
             }
             state.in_flight.insert(id, (op, self.recorder.journal.now()));
         }
-        let mut connection = &self.connections[id as usize % self.connections.len()];
-        if let Err(error) = connection.write_all(&bytes) {
+        if let Err(error) = self.link.send(id, op, self.recorder.pattern) {
             self.end(error.kind() != io::ErrorKind::WouldBlock);
+        }
+    }
+
+    pub fn contact(&self) -> Contact {
+        self.state().contact
+    }
+
+    /// Tries once, if contact is lost.
+    pub fn reconnect(self: &Arc<Self>) {
+        let (Contact::Lost(since), Link::Vhost(device)) = (self.contact(), &self.link) else { return };
+        if device.reconnect().is_ok() {
+            let mut state = self.state();
+            state.reconnected = self.log_interruption(since);
+            state.contact = Contact::Regaining(since);
+            drop(state);
+            self.start_listening();
+            self.submit(Op::read(0, 1));
         }
     }
 
@@ -89,8 +127,9 @@ impl Session {
 
     /// How long the oldest request in flight has waited.
     pub fn waiting(&self) -> Option<Micros> {
-        let since = self.state().in_flight.first_key_value().map(|(_, (_, start))| *start)?;
-        Some(self.recorder.journal.now() - since)
+        let state = self.state();
+        let (_, (_, start)) = state.in_flight.first_key_value()?;
+        Some(self.recorder.journal.now() - state.reconnected.max(*start))
     }
 
     /// Whether any request has been answered with an error.
@@ -108,7 +147,10 @@ impl Session {
         let wait_for = |depth| loop {
             if self.has_room(depth) {
                 return !self.failed();
-            } else if self.closed() || self.waiting() > Some(15 * SECOND) {
+            } else if self.closed()
+                || self.contact() != Contact::Unbroken
+                || self.waiting() > Some(15 * SECOND)
+            {
                 return false;
             }
         };
@@ -126,21 +168,30 @@ impl Session {
         self.end(false);
     }
 
-    fn end(&self, by_server: bool) {
+    fn end(&self, mut by_server: bool) {
         let mut state = self.state();
         if std::mem::replace(&mut state.closed, true) {
             return;
         }
         let journal = &self.recorder.journal;
+        match state.contact {
+            Contact::Unbroken => {}
+            Contact::Lost(since) => {
+                by_server = true;
+                self.log_interruption(since);
+            }
+            Contact::Regaining(since) => journal.log(Event::Attach(Attach {
+                session: journal.new_id(),
+                target: self.target,
+                node: self.node.clone(),
+                front: Front::Vhost,
+                span: journal.since(since),
+                admission: Admission::Unknown,
+            })),
+        }
         let at = journal.now();
         journal.log(Event::Detach(Detach { session: self.id, at, by_server }));
-        for mut connection in &self.connections {
-            // Errors mean that the other end has gone already.
-            if state.in_flight.is_empty() {
-                let _ = connection.write_all(&nbd::disconnect());
-            }
-            let _ = connection.shutdown(Shutdown::Both);
-        }
+        self.link.hang_up(state.in_flight.is_empty());
         for (id, (op, start)) in std::mem::take(&mut state.in_flight) {
             let (span, reply) = (Span { start, end: at }, Reply::Unanswered);
             journal.log(Event::Request(Request { id, session: self.id, op, span, reply }));
@@ -148,16 +199,40 @@ impl Session {
         self.changed.notify_all();
     }
 
-    fn listen(&self, mut answers: Answers) {
+    /// Returns when it ended.
+    fn log_interruption(&self, start: Micros) -> Micros {
+        let span = self.recorder.journal.since(start);
+        self.recorder.journal.log(Event::Interruption(Interruption { session: self.id, span }));
+        span.end
+    }
+
+    fn start_listening(self: &Arc<Self>) {
+        let count = if let Link::Nbd(connections) = &self.link { connections.len() } else { 1 };
+        for index in 0..count {
+            let session = self.clone();
+            std::thread::spawn(move || match &session.link {
+                Link::Nbd(connections) => {
+                    let mut answers = nbd::Answers::new(&connections[index]);
+                    session.listen(|| answers.next(|id| session.asked(id)));
+                }
+                Link::Vhost(device) => session.listen(|| device.next(None)),
+            });
+        }
+    }
+
+    fn asked(&self, id: Id) -> Option<Op> {
+        self.state().in_flight.get(&id).map(|(op, _)| *op)
+    }
+
+    fn listen(&self, mut next: impl FnMut() -> io::Result<Answer>) {
         let journal = &self.recorder.journal;
-        let asked = |id| self.state().in_flight.get(&id).map(|(op, _)| *op);
         let error = loop {
-            let answer = match answers.next(asked) {
+            let answer = match next() {
                 Ok(answer) => answer,
                 Err(error) => break error,
             };
             let (id, end) = (answer.id, journal.now());
-            let Some(op) = asked(id) else { return };
+            let Some(op) = self.asked(id) else { return };
             let reply = match answer.error {
                 0 => Reply::Done(self.recorder.pattern.recognise(op.first, &answer.data)),
                 errno => Reply::Error(errno),
@@ -166,6 +241,9 @@ impl Session {
             let mut state = self.state();
             let Some((_, start)) = state.in_flight.remove(&id) else { return };
             state.failed |= answer.error != 0;
+            if answer.error == 0 {
+                state.contact = Contact::Unbroken;
+            }
             journal.log(Event::Request(Request {
                 id,
                 session: self.id,
@@ -176,7 +254,10 @@ impl Session {
             self.changed.notify_all();
         };
         if error.kind() == io::ErrorKind::InvalidData && !self.closed() {
-            journal.incident(IncidentKind::BadNbd, format!("{} sent {error}", self.node));
+            journal.incident(IncidentKind::BadProtocol, format!("{} sent {error}", self.node));
+        } else if matches!(self.link, Link::Vhost(_)) {
+            self.state().contact = Contact::Lost(journal.now());
+            return;
         }
         self.end(true);
     }
@@ -184,15 +265,4 @@ impl Session {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
     }
-}
-
-fn connect_all(node: &Endpoint, export: &str, rng: &mut Rng) -> Result<Vec<TcpStream>, Admission> {
-    // The first connection uses NBD_OPT_GO, so that a refusal can be told from a crash.
-    let mut connections =
-        vec![nbd::connect(&node.nbd, export, Dialect { structured: rng.bool(), export_name: false })?];
-    for _ in 0..rng.usize(0..3) {
-        let dialect = Dialect { structured: rng.bool(), export_name: rng.bool() };
-        connections.push(nbd::connect(&node.nbd, export, dialect).map_err(|_| Admission::Unknown)?);
-    }
-    Ok(connections)
 }

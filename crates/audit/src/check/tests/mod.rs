@@ -3,6 +3,7 @@
 
 mod contents;
 mod model;
+mod restarts;
 mod service;
 
 use super::report::Rule;
@@ -49,7 +50,14 @@ impl Story {
 
     fn try_attach(&mut self, target: Target, node: &str, span: Span, admission: Admission) -> Id {
         let session = self.id();
-        self.events.push(Event::Attach(Attach { session, target, node: node.into(), span, admission }));
+        self.events.push(Event::Attach(Attach {
+            session,
+            target,
+            node: node.into(),
+            front: Front::Nbd,
+            span,
+            admission,
+        }));
         session
     }
 

@@ -122,7 +122,7 @@ fn a_cluster_that_does_not_recover_fails() {
         (incident(IncidentKind::NeverHealthy), Rule::Recovery),
         (incident(IncidentKind::CheckFailed), Rule::Recovery),
         (incident(IncidentKind::Crash), Rule::Crash),
-        (incident(IncidentKind::BadNbd), Rule::Protocol),
+        (incident(IncidentKind::BadProtocol), Rule::Protocol),
         (incident(IncidentKind::SecretLogged), Rule::Secret),
         (Event::FinalRead(Target::Volume(1), None), Rule::Recovery),
     ] {

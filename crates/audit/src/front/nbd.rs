@@ -5,6 +5,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
+use super::{Answer, UNFILLED, invalid};
 use crate::history::{Admission, Id, Kind, Op};
 use crate::sector::{Pattern, SECTOR};
 
@@ -137,21 +138,14 @@ fn byte_offset(op: Op) -> u64 {
     u64::from(op.first) * SECTOR as u64
 }
 
-pub struct Answer {
-    pub id: Id,
-    /// An errno, or zero.
-    pub error: u32,
-    pub data: Vec<u8>,
-}
-
 /// Reads one connection's replies, simple or structured.
-pub struct Answers {
-    stream: BufReader<TcpStream>,
+pub struct Answers<'a> {
+    stream: BufReader<&'a TcpStream>,
     unfinished: HashMap<Id, Answer>,
 }
 
-impl Answers {
-    pub fn new(stream: TcpStream) -> Answers {
+impl Answers<'_> {
+    pub fn new(stream: &TcpStream) -> Answers<'_> {
         Answers { stream: BufReader::with_capacity(64 << 10, stream), unfinished: HashMap::new() }
     }
 
@@ -164,9 +158,8 @@ impl Answers {
             let known = Id::try_from(cookie).ok().and_then(|id| Some((id, asked(id)?)));
             let (id, op) = known.ok_or_else(|| invalid("a reply to no request"))?;
             let mut answer = self.unfinished.remove(&id).unwrap_or_else(|| {
-                // Not zeros, so that a range which no chunk covers reads as garbage.
                 let length = if op.kind == Kind::Read { op.count as usize * SECTOR } else { 0 };
-                Answer { id, error: 0, data: vec![0xee; length] }
+                Answer { id, error: 0, data: vec![UNFILLED; length] }
             });
             match magic {
                 SIMPLE_MAGIC if word != 0 => answer.error = word,
@@ -220,8 +213,4 @@ fn take_payload(stream: &mut impl Read) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; length];
     stream.read_exact(&mut bytes)?;
     Ok(bytes)
-}
-
-fn invalid(what: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what)
 }

@@ -1,0 +1,197 @@
+//! A vhost-user-blk device as QEMU and its guest see it, which outlives the node that serves it.
+
+mod control;
+mod queue;
+
+use std::fs::{self, File};
+use std::io;
+use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::io::Errno;
+
+use super::{Answer, invalid};
+use crate::history::{Admission, Id, Op};
+use crate::sector::Pattern;
+use control::{Control, Message, pair};
+use queue::{AVAILABLE, Dialect, ENTRIES, Queue, REGION_BYTES, SLOTS, USED};
+
+/// Flush, several queues, discard and write-zeroes, if the device offers them.
+const BLOCK_FEATURES: u64 = 1 << 9 | 1 << 12 | 1 << 13 | 1 << 14;
+const INDIRECT_DESCRIPTORS: u64 = 1 << 28;
+const EVENT_INDEX: u64 = 1 << 29;
+/// Virtio 1.0, and vhost-user's protocol features.
+const TRANSPORT_FEATURES: u64 = 1 << 32 | 1 << 30;
+/// Several queues, the configuration space, and the record of what is in flight.
+const PROTOCOL_FEATURES: u64 = 1 | 1 << 9 | 1 << 12;
+
+/// A node that is paused or dead shouldn't hold up the search for another.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+/// No request of a history has this id.
+const FIRST_USE: Id = 0;
+
+pub struct Device {
+    socket: PathBuf,
+    control: Mutex<Arc<Control>>,
+    features: u64,
+    /// The memory that QEMU keeps for the node from one life to the next, and its description.
+    inflight: (Vec<u64>, OwnedFd),
+    queues: Vec<Mutex<Queue>>,
+    call: OwnedFd,
+    pattern: Pattern,
+}
+
+impl Device {
+    /// Asks the node that watches `folder` for a socket, and uses the disk once, since only that tells
+    /// whether we have it. `depth` is the most requests that will be in flight.
+    pub fn attach(
+        folder: &Path,
+        export: &str,
+        depth: usize,
+        pattern: Pattern,
+        rng: &mut Rng,
+    ) -> Result<Device, Admission> {
+        let socket = folder.join(format!("{export}.sock"));
+        let device = Device::plug(socket, depth, pattern, rng).map_err(|_| Admission::Unreachable)?;
+        let first_use = device.start(&device.control()).and_then(|()| {
+            device.submit(FIRST_USE, Op::read(0, 1))?;
+            device.next(Some(ATTACH_TIMEOUT))
+        });
+        let refusal = match first_use {
+            Ok(Answer { error: 0, .. }) => return Ok(device),
+            Ok(Answer { error, .. }) => Admission::Refused(format!("status {error}")),
+            Err(_) => Admission::Unknown,
+        };
+        device.unplug();
+        Err(refusal)
+    }
+
+    fn plug(socket: PathBuf, depth: usize, pattern: Pattern, rng: &mut Rng) -> io::Result<Device> {
+        // It fails if the socket is there already, which is as good.
+        let _ = File::create_new(&socket);
+        let asked = Instant::now();
+        while socket.is_file() && asked.elapsed() < GREETING_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        let (control, offered) = greet(&socket)?;
+        let dialect = Dialect {
+            indirect: offered & INDIRECT_DESCRIPTORS != 0 && rng.bool(),
+            event_index: offered & EVENT_INDEX != 0 && rng.bool(),
+        };
+        let features = offered & (BLOCK_FEATURES | TRANSPORT_FEATURES)
+            | if dialect.indirect { INDIRECT_DESCRIPTORS } else { 0 }
+            | if dialect.event_index { EVENT_INDEX } else { 0 };
+        let count = rng.u64(1..=4).max(depth.div_ceil(SLOTS.into()) as u64);
+        if control.ask_number(Message::GetQueueNum)? < count {
+            return Err(invalid("too few queues"));
+        }
+        // From offset 0, 12 bytes, with no flags.
+        control.ask(Message::GetConfig, &[pair(0, 12), 0, 0])?;
+        let (description, file) =
+            control.ask(Message::GetInflightFd, &[0, 0, count | u64::from(ENTRIES) << 16])?;
+        let queues = (0..count).map(|index| Queue::new((index + 1) << 32, dialect).map(Mutex::new));
+        Ok(Device {
+            socket,
+            control: Arc::new(control).into(),
+            features,
+            inflight: (description, file.ok_or_else(|| invalid("no memory for what is in flight"))?),
+            queues: queues.collect::<io::Result<_>>()?,
+            call: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            pattern,
+        })
+    }
+
+    /// After a hang-up. The requests in flight stay in the queues, for the node to find.
+    pub fn reconnect(&self) -> io::Result<()> {
+        let (control, _) = greet(&self.socket)?;
+        self.start(&control)?;
+        *self.control.lock().unwrap() = Arc::new(control);
+        Ok(())
+    }
+
+    fn start(&self, control: &Control) -> io::Result<()> {
+        let queues: Vec<_> = self.queues.iter().map(|queue| queue.lock().unwrap()).collect();
+        control.tell(Message::SetFeatures, &[self.features], &[])?;
+        control.tell(Message::SetInflightFd, &self.inflight.0, &[self.inflight.1.as_fd()])?;
+        // Addresses in "QEMU" are only ever looked up in this table, so they may as well be the guest's.
+        let regions = queues.iter().flat_map(|queue| [queue.base, REGION_BYTES, queue.base, 0]);
+        let table: Vec<_> = std::iter::once(queues.len() as u64).chain(regions).collect();
+        let files: Vec<_> = queues.iter().map(|queue| queue.file.as_fd()).collect();
+        control.tell(Message::SetMemTable, &table, &files)?;
+        for (index, queue) in (0..).zip(&queues) {
+            let rings = [index.into(), queue.base, queue.base + USED, queue.base + AVAILABLE, 0];
+            control.tell(Message::SetVringNum, &[pair(index, ENTRIES.into())], &[])?;
+            // QEMU can't ask a dead node how far it had read, so it says how far it had answered.
+            control.tell(Message::SetVringBase, &[pair(index, queue.used_index().into())], &[])?;
+            control.tell(Message::SetVringAddr, &rings, &[])?;
+            control.tell(Message::SetVringCall, &[index.into()], &[self.call.as_fd()])?;
+            control.tell(Message::SetVringKick, &[index.into()], &[queue.kick.as_fd()])?;
+            control.tell(Message::SetVringEnable, &[pair(index, 1)], &[])?;
+            queue.notify();
+        }
+        Ok(())
+    }
+
+    pub fn submit(&self, id: Id, op: Op) -> io::Result<()> {
+        let in_turn = self.queues.iter().cycle().skip(id as usize % self.queues.len());
+        let taken =
+            in_turn.take(self.queues.len()).any(|queue| queue.lock().unwrap().offer(id, op, self.pattern));
+        if taken { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+    }
+
+    /// Waits for an answer. Those that the node gave before it hung up come before the error for that.
+    pub fn next(&self, timeout: Option<Duration>) -> io::Result<Answer> {
+        let timeout = timeout.map(|timeout| Timespec::try_from(timeout).expect("it is short"));
+        let mut hung_up = false;
+        loop {
+            for queue in &self.queues {
+                if let Some(answer) = queue.lock().unwrap().reap()? {
+                    return Ok(answer);
+                }
+            }
+            if hung_up {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let control = self.control();
+            let mut files = [PollFd::new(&self.call, PollFlags::IN), PollFd::new(&control.0, PollFlags::IN)];
+            match poll(&mut files, timeout.as_ref()) {
+                Ok(0) => return Err(io::ErrorKind::TimedOut.into()),
+                Ok(_) | Err(Errno::INTR) => hung_up = !files[1].revents().is_empty(),
+                Err(errno) => return Err(errno.into()),
+            }
+            // It fails if there was no call to clear.
+            let _ = rustix::io::read(&self.call, &mut [0; 8]);
+        }
+    }
+
+    pub fn unplug(&self) {
+        // Errors mean that they have gone already.
+        let _ = fs::remove_file(&self.socket);
+        let _ = self.control().0.shutdown(Shutdown::Both);
+    }
+
+    fn control(&self) -> Arc<Control> {
+        self.control.lock().unwrap().clone()
+    }
+}
+
+/// Also returns the features that the device offers.
+fn greet(socket: &Path) -> io::Result<(Control, u64)> {
+    let control = Control(UnixStream::connect(socket)?);
+    control.0.set_read_timeout(Some(GREETING_TIMEOUT))?;
+    let offered = control.ask_number(Message::GetFeatures)?;
+    control.0.set_read_timeout(Some(ATTACH_TIMEOUT))?;
+    if control.ask_number(Message::GetProtocolFeatures)? & PROTOCOL_FEATURES != PROTOCOL_FEATURES {
+        return Err(invalid("too few protocol features"));
+    }
+    control.tell(Message::SetProtocolFeatures, &[PROTOCOL_FEATURES], &[])?;
+    control.tell(Message::SetOwner, &[], &[])?;
+    Ok((control, offered))
+}
