@@ -15,7 +15,7 @@ pub mod sabotage;
 use std::rc::Rc;
 
 pub use files::{ALIGNMENT, File, FileError, Folder};
-pub use network::{Address, Datagrams, Lane, MESSAGE_SIZE_MAX, NetError, Network, Service};
+pub use network::{Address, Datagrams, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service};
 pub use pace::Pacer;
 pub use reread::{READ_PATIENCE, Witness};
 pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task, race, yield_now};

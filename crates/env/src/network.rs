@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Local;
 
@@ -40,6 +41,34 @@ pub enum Lane {
     Repair,
 }
 
+/// Bytes to send, as parts that go end to end, so that bulk data needn't be copied into one buffer.
+/// Most messages have a single part, which takes no allocation.
+pub struct Message(pub SmallVec<[Bytes; 1]>);
+
+impl<T: Into<Bytes>> From<T> for Message {
+    fn from(whole: T) -> Self {
+        Self([whole.into()].into())
+    }
+}
+
+impl Message {
+    pub fn parts(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(|part| &part[..])
+    }
+
+    pub fn size(&self) -> usize {
+        self.parts().map(<[u8]>::len).sum()
+    }
+
+    /// The bytes as they will arrive. This copies them, unless there is only one part.
+    pub fn joined(mut self) -> Bytes {
+        match &mut self.0[..] {
+            [whole] => std::mem::take(whole),
+            parts => parts.concat().into(),
+        }
+    }
+}
+
 /// After any of these, the request may or may not have been carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NetError {
@@ -56,17 +85,7 @@ pub trait Network {
     ///
     /// The wait may be endless, so callers set their own time limit. Requests may be lost,
     /// repeated, reordered, or delivered long after the future was dropped.
-    fn call(&self, to: &Address, lane: Lane, request: Bytes) -> Local<'static, Result<Bytes, NetError>>;
-
-    /// Like [`call`](Self::call), with a request that is `parts` end to end.
-    fn call_in_parts(
-        &self,
-        to: &Address,
-        lane: Lane,
-        parts: Vec<Bytes>,
-    ) -> Local<'static, Result<Bytes, NetError>> {
-        self.call(to, lane, parts.concat().into())
-    }
+    fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>>;
 }
 
 /// The receiving end of [`Network::call`].

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{Address, Datagrams, Lane, Local, MESSAGE_SIZE_MAX, NetError, Network};
+use kelpie_env::{Address, Datagrams, Lane, Local, MESSAGE_SIZE_MAX, Message, NetError, Network};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::executor::Executor;
@@ -202,7 +202,8 @@ impl Answer {
 }
 
 impl Network for Running {
-    fn call(&self, to: &Address, lane: Lane, request: Bytes) -> Local<'static, Result<Bytes, NetError>> {
+    fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
+        let request = request.joined();
         assert!(request.len() <= MESSAGE_SIZE_MAX, "a request of {} bytes is too large", request.len());
         let fabric = &self.host.fabric;
         let (promise, outcome) = Promise::new();

@@ -133,7 +133,7 @@ impl Node {
         limit: Duration,
     ) -> Result<Envelope<Answer>, NetError> {
         let request = codec::encode(&(SERVICE, Envelope { from: self.sender(), body }));
-        let call = self.env.network.call(to, Lane::Control, request);
+        let call = self.env.network.call(to, Lane::Control, request.into());
         let reply = self.env.rt.timeout(limit, call).await.unwrap_or(Err(NetError::Unreachable))?;
         let reply: Envelope<Answer> = codec::decode(&reply).map_err(|_| NetError::Unreachable)?;
         self.met(&reply.from);

@@ -56,7 +56,7 @@ fn main() {
 async fn calls(rt: &Rt, secret: &Secret, to: Address, size: usize, depth: usize) {
     let (network, request) = (PeerNetwork::new(rt.clone(), secret), Bytes::from(vec![1; size]));
     let call = async move || {
-        let reply = network.call(&to, Lane::Guest, request.clone()).await;
+        let reply = network.call(&to, Lane::Guest, request.clone().into()).await;
         assert_eq!(reply.unwrap(), REPLY[..]);
     };
     measure("call", size, depth, call).await;

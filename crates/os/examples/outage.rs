@@ -48,7 +48,8 @@ fn main() {
 
         let (mut answered, mut errors) = (rt.now(), 0);
         let end = answered + Duration::from_secs(seconds as u64);
-        while let Ok(reply) = rt.deadline(end, network.call(&address(0), Lane::Guest, request.clone())).await
+        while let Ok(reply) =
+            rt.deadline(end, network.call(&address(0), Lane::Guest, request.clone().into())).await
         {
             if reply.is_err() {
                 errors += 1;

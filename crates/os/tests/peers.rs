@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use kelpie_env::{Address, Lane, Local, MESSAGE_SIZE_MAX, NetError, Network, Rt, Service, Signal};
+use kelpie_env::{Address, Lane, Local, MESSAGE_SIZE_MAX, Message, NetError, Network, Rt, Service, Signal};
 use kelpie_os::{BindError, PeerListener, PeerNetwork, Secret, frame, run};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -75,7 +75,7 @@ impl Pair {
         self.address.to_string().as_str().into()
     }
 
-    fn call(&self, lane: Lane, request: impl Into<Bytes>) -> Local<'static, Result<Bytes, NetError>> {
+    fn call(&self, lane: Lane, request: impl Into<Message>) -> Local<'static, Result<Bytes, NetError>> {
         self.network.call(&self.to(), lane, request.into())
     }
 

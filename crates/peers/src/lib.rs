@@ -19,12 +19,11 @@ pub use envelope::{Call, Kind};
 use envelope::{Header, Rejection};
 use futures::FutureExt;
 use futures::future::select_ok;
-use kelpie_env::{Address, Instant, Lane, Local, NetError, Network, Rt, race};
+use kelpie_env::{Address, Instant, Lane, Local, Message, NetError, Network, Rt, race};
 use kelpie_epoch::{View, Views};
 use kelpie_types::codec::encode_in_parts;
 use kelpie_types::{Map, NodeId, codec};
 use promptness::Promptness;
-use smallvec::SmallVec;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 /// After any of these, the request may or may not have been carried out.
@@ -194,7 +193,7 @@ impl Peers {
         let Ok((header, _)) = codec::decode_prefix::<Header>(request) else {
             return envelope::reject(Rejection::Unreadable);
         };
-        let call = self.transmit(self.address(header.to), lane, [message.slice_ref(request)].into());
+        let call = self.transmit(self.address(header.to), lane, message.slice_ref(request).into());
         let Some(call) = call else { return envelope::reject(Rejection::NoWay) };
         let this = self.clone();
         Box::pin(async move {
@@ -415,11 +414,11 @@ impl Peers {
         // That a relay is gone says nothing about the node.
         let absent = if way == Way::Listed { CallError::NoSuchNode } else { NetError::Unreachable.into() };
         let call = match way {
-            Way::Listed => self.transmit(self.listed_address(to), lane, encode_in_parts(&message)),
-            Way::Moved(address) => self.transmit(Some(address), lane, encode_in_parts(&message)),
+            Way::Listed => self.transmit(self.listed_address(to), lane, Message(encode_in_parts(&message))),
+            Way::Moved(address) => self.transmit(Some(address), lane, Message(encode_in_parts(&message))),
             Way::Relay(via) => {
                 let message = (self.header(Kind::Relay, via), lane, message);
-                self.transmit(self.address(via), lane, encode_in_parts(&message))
+                self.transmit(self.address(via), lane, Message(encode_in_parts(&message)))
             }
         };
         let this = self.clone();
@@ -448,18 +447,10 @@ impl Peers {
         }
     }
 
-    fn transmit(
-        &self,
-        to: Option<Address>,
-        lane: Lane,
-        mut parts: SmallVec<[Bytes; 1]>,
-    ) -> Option<Transmission> {
+    fn transmit(&self, to: Option<Address>, lane: Lane, message: Message) -> Option<Transmission> {
         let to = to?;
-        parts.iter().for_each(|part| self.count_sent(part));
-        Some(match &mut parts[..] {
-            [whole] => self.0.network.call(&to, lane, std::mem::take(whole)),
-            _ => self.0.network.call_in_parts(&to, lane, parts.into_vec()),
-        })
+        self.0.bytes_sent.update(|sent| sent + message.size() as u64);
+        Some(self.0.network.call(&to, lane, message))
     }
 
     fn count_sent(&self, bytes: &Bytes) {

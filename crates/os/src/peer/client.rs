@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Lane, Local, NetError, Network, Rt, yield_now};
+use kelpie_env::{Address, Lane, Local, Message, NetError, Network, Rt, yield_now};
 use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::frame::Frame;
-use super::outbox::{Body, Outbox};
+use super::outbox::Outbox;
 use super::ticker::{Ticker, ticks};
 use super::wire::Wire;
 use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, protocol_name, tcp};
@@ -96,22 +96,7 @@ impl PeerNetwork {
 }
 
 impl Network for PeerNetwork {
-    fn call(&self, to: &Address, lane: Lane, request: Bytes) -> Local<'static, Result<Bytes, NetError>> {
-        self.queue(to, lane, Body::Whole(request))
-    }
-
-    fn call_in_parts(
-        &self,
-        to: &Address,
-        lane: Lane,
-        parts: Vec<Bytes>,
-    ) -> Local<'static, Result<Bytes, NetError>> {
-        self.queue(to, lane, Body::Parts(parts))
-    }
-}
-
-impl PeerNetwork {
-    fn queue(&self, to: &Address, lane: Lane, request: Body) -> Local<'static, Result<Bytes, NetError>> {
+    fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
         let shared = self.0.link(to, lane);
         let mut link = shared.borrow_mut();
         let congested = link.outbox.weight() >= queue_limit(lane);

@@ -5,33 +5,17 @@ use std::io::{self, IoSlice, Write};
 use std::iter::once;
 use std::task::Waker;
 
-use bytes::Bytes;
-use kelpie_env::MESSAGE_SIZE_MAX;
+use kelpie_env::{MESSAGE_SIZE_MAX, Message};
 
 use super::frame::{self, HEADER_SIZE};
 
 /// Roughly what keeping track of a message costs, so that tiny ones can't pile up without limit.
 const MESSAGE_OVERHEAD: usize = 256;
 
-pub enum Body {
-    Whole(Bytes),
-    Parts(Vec<Bytes>),
-}
-
-impl Body {
-    fn parts(&self) -> impl Iterator<Item = &[u8]> {
-        let parts = match self {
-            Self::Whole(whole) => std::slice::from_ref(whole),
-            Self::Parts(parts) => parts,
-        };
-        parts.iter().map(|part| &part[..])
-    }
-}
-
 struct Queued {
     call: u64,
     header: [u8; HEADER_SIZE],
-    body: Body,
+    body: Message,
     length: usize,
 }
 
@@ -45,8 +29,8 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, call: u64, body: Body) {
-        let length = body.parts().map(<[u8]>::len).sum();
+    pub fn push(&mut self, call: u64, body: Message) {
+        let length = body.size();
         assert!(length <= MESSAGE_SIZE_MAX, "a message of {length} bytes is too long");
         self.weight += length + MESSAGE_OVERHEAD;
         self.queue.push_back(Queued { call, header: frame::header(call, length as u32), body, length });
@@ -119,9 +103,9 @@ mod tests {
     #[test]
     fn only_untouched_messages_can_be_withdrawn() {
         let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
-        outbox.push(1, Body::Parts(vec!["be".into(), "".into(), "gun".into()]));
-        outbox.push(2, Body::Whole("withdrawn".into()));
-        outbox.push(3, Body::Whole("".into()));
+        outbox.push(1, Message(vec!["be".into(), "".into(), "gun".into()].into()));
+        outbox.push(2, "withdrawn".into());
+        outbox.push(3, "".into());
         outbox.write_to(&mut stream, 5).unwrap();
         outbox.withdraw(1);
         outbox.withdraw(2);

@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::frame::{Frame, Unfinished};
 use super::handshakes::Handshakes;
-use super::outbox::{Body, Outbox};
+use super::outbox::Outbox;
 use super::ticker::{Ticker, ticks};
 use super::wire::{STEP_SIZE, Wire};
 use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, protocol_name, tcp};
@@ -252,7 +252,7 @@ impl Server {
             work.finish(weight);
             caller.running.set(caller.running.get() - 1);
             if let Some(replies) = &mut *caller.replies.borrow_mut() {
-                replies.push(call, Body::Whole(reply));
+                replies.push(call, reply.into());
             }
         });
     }
