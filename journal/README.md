@@ -31,7 +31,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
 | [memory](memory.md) | two allocators and a slab |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
-| [scale](scale.md) | bottlenecks met on separate machines |
+| [scale](scale.md) | bottlenecks met on separate machines, and the figures that took one-off tools |
 
 | Proof | |
 |---|---|

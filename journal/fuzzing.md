@@ -28,3 +28,22 @@ writes never wait for this. Only thought about: cutting the largest holder at on
 burst into reconnections.
 
 Replies have no such pool: a node has at most one arriving on each connection, and asked for it.
+
+## The long runs
+
+Each fuzzer ran for at least 10 CPU-minutes, after its last finding was fixed. That was on the working tree between fixes, so no one commit
+was measured. The counts were written down in 3db12f6, before staged writes and the work on speed.
+
+| Fuzzer | Executions |
+|---|--:|
+| `nbd` | 2,560,035 |
+| `vhost_chains` | 25,936,437 |
+| `api` | 2,588,414 |
+| `commands` | 53,524 |
+| `peer_frames` | 105,369,676 |
+| `peer_messages` | 78,418 |
+| `heartbeats` | 266,366 |
+| `wal_files` | 1,470,909 |
+| `store_files` | 167,379 |
+| `member_files` | 3,240,027 |
+| `inode_pages` | 16,001,599 |

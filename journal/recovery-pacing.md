@@ -2,7 +2,7 @@
 
 **Problem.** Recovery went at 60 MiB/s in 128 KiB chunks, whatever the link. With 600 simulated nodes on links of 2 MiB/s, losing
 a rack took durable-write p99 from 15 to 398 ms, and a disk waited 1.1 s. At 1 Gbit/s (ten nodes) p99 still grew 2.1 to 2.5 times.
-The scenario and all its figures are in `docs/scale.md`.
+`docs/scale.md` describes the scenario, and [the figures of the time](#the-first-simulated-storms) are below.
 
 **Choice.** Every eighth chunk is a single block. What larger chunks take beyond those is the price of their bytes, on the source's
 drive and both links. Beside guests, recovery takes a third of that speed, up to 60 MiB/s, in chunks that take 1 ms (8 to 128 KiB).
@@ -52,3 +52,29 @@ The first found ceilings under 1 MB/s while the disks were being filled on a sta
 **What it costs.** The rack took 269 s instead of 106, though twice the healthy p99 would have allowed more speed. Hosts got well under
 the 9 MB/s or so that they allowed themselves, and some began 20 s late. The likely reason, not traced, is that a source finishes each batch
 with all its targets before it begins the next.
+
+## The first simulated storms
+
+These were written down in d6c56c0, just after the first pacing (b48ab72) and before the second. The commit that ran wasn't noted,
+nor were the options for 10, 30 and 100 nodes, so those sizes can't be compared closely with the runs that `docs/scale.md` has now.
+The first table is the rack's loss, and the second the lone host's.
+
+| Nodes (dead) | Recovery | Healthy nodes down | Copied ÷ lost | Longest wait | Write p99, ms: healthy, in repair | 90% copied | Health ok |
+|---|---|---|---|---|---|---|---|
+| 1,000 (25) | adaptive | 0 | 1.00 | 0.12 s | 15, 24 | 7.8 s | 20 s |
+| 600 (20) | adaptive | 0 | 1.00 | 0.15 s | 15, 24 | 7.8 s | 37 s |
+| 600 (20) | fixed | 0 | 1.00 | **1.1 s** | 15, **398** | 2.8 s | 7 s |
+| 600 (20) | control | 0 | 1.00 | **1.7 s** | 17, **913** | 2.9 s | 8 s |
+| 600 (20), 512 KiB/s | adaptive | 0 | 1.01 | 0.29 s | 96, 141 | 27 s | 124 s |
+| 600 (20), 512 KiB/s | control | **3** | 1.02 | **12 s** | 106, **4,900** | 11 s | 32 s |
+
+| Nodes | 30 | 100 | 600 | 1,000 |
+|---|---|---|---|---|
+| 90% copied, s | 33.5 | 11.8 | 3.5 | 3.2 |
+| Health ok, s | 51 | 22 | 8.5 | 8.5 |
+| Write p99 in repair ÷ healthy | **2.2** | **2.1** | 1.6 | 1.6 |
+
+At 30 and 100 nodes, p99 was 2.0 to 2.2 times the healthy figure in three of four losses, and already 1.5 to 2.2 times before any
+repair began. The node that joined made the bytes copied 1.18 times the loss at 30 nodes, and up to 1.55 at 10.
+
+On 6cd0336 the slow control no longer has healthy nodes marked down. We haven't traced which change did that.

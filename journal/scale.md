@@ -1,6 +1,7 @@
 # Bottlenecks met on separate machines
 
-The figures are in [docs/scale.md](../docs/scale.md).
+The figures that the repository's commands give are in [docs/scale.md](../docs/scale.md). Most of those here came from scripts
+that were written for one run and not kept: they sampled `/proc` and `/metrics` on each machine, and added up the results.
 
 - **Attached disks cost CPU even when nearly idle.** We guessed that six nodes would fit on two cores. With 360 nodes, 24,000 disks
   and 50 I/Os a second a node, every machine was 100% busy (28% stolen, 20% tunnel) with 14,000 sockets. A living node was marked
@@ -55,3 +56,33 @@ Commit e2bbd24, on 150 machines of 4 cores. We expected the stalls to be gone an
   had to go down to 50 I/Os a second a node.
 - **`kelpie check` doesn't use the cluster's size.** It takes four disks at a time through one node: about 85 a second here, and 555 s in all
   for disks of 1 MiB, with that node using an eighth of a core when we looked. It now takes up to 64 at a time; that wasn't timed.
+
+## Figures from one-off tools
+
+These were once in docs/scale.md, which says what "d43331b+" is. No command in the repository repeats them.
+
+**The machines.** Their speeds differed by up to 2.4 times, and round trips took up to about 2 ms. The node processes got 15 to 30% of a loaded one.
+
+**Calls and packets for each I/O,** on d43331b+. Calls are from `kelpie_peer_calls_total`.
+
+| Load on each host | Among 10 | Among 33 | Among 100 |
+|---|---|---|---|
+| open, 1,000 | 1.53, 3.6 | 1.78, 4.3 | 1.91, 5.0 |
+| open, 3,300 | 1.31, 2.0 | 1.35, 2.4 | 1.28, 2.7 |
+| closed | 1.68, 1.2 | 1.92, 2.7 | 2.01, 3.9 |
+
+**300 nodes on 100 machines,** on d43331b+. At 283 I/Os a second a node, the machines were 92% busy. Every event loop was probed twice a
+second, and none took 0.7 s to answer.
+
+**The lost host on capped links,** on d43331b+. The two rack-mates that went on alone copied about 7 MiB/s.
+
+**600 nodes on 150 machines,** on e2bbd24.
+
+- The machines were 48% idle at 29,000 I/Os a second, 33% at 88,000, 28% at 175,000 and 25% at 262,000. By their whole use, the
+  line that gives 530 cores for 2 million I/Os a second gives 1,400.
+- The median machine had 3 to 5% of its time stolen. The starved one served 500 to 1,700 I/Os a second of the 1,200 offered.
+- Only the frozen nodes ever took 0.7 s to answer a probe.
+- A node held about 3,100 sockets, and at most 3,900. There were 65 detours round a link, 63 of them to or from the starved machine.
+
+**Overload on one machine.** 600 nodes on 16 cores, with 40,000 disks, were offered 8,000 I/Os a second, spread evenly. Requests failed
+after 25 s. The commit wasn't noted; it had resting leases. `scripts/crowd --rate 8000 --disk-skew 0` offers that load.

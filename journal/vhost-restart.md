@@ -50,3 +50,27 @@ flush every second. The mark errs on the safe side: the log has usually saved th
 **Migration over NBD** (thought about, not built). A special export name could attach at its first request. But the source
 QEMU keeps its connection until it exits, and a destination that lay in wait would snatch the disk if the source's gateway
 merely restarted. The docs say to use vhost-user.
+
+## The first comparison with NBD
+
+`scripts/bench-front-ends` gave these before the work on speed, on a 32-core machine with a load average of 43. They were written
+down in 473d645, but the commit that ran wasn't noted. The data was in memory, because flushes on the shared drive made write rates
+swing tenfold from one second to the next. Up to depth 16, vhost-user was about a tenth slower for reads.
+
+| 4 KiB | Depth | NBD, thousands a second | Gateway µs each | vhost-user | Gateway µs each |
+|---|---|---|---|---|---|
+| cached reads | 1 | 17.6 (17.1 to 19.1) | 26.5 | 15.6 (14.2 to 16.2) | 26.3 |
+| cached reads | 16 | 157.0 (147.5 to 168.8) | 5.4 | 139.0 (125.7 to 148.1) | 4.5 |
+| cached reads | 64 | 308.8 (272.8 to 335.3) | 3.2 | 369.7 (331.9 to 418.5) | 2.5 |
+| cached reads | 128 | 301.9 (297.3 to 340.9) | 3.3 | 441.2 (391.7 to 450.5) | 2.3 |
+| saved writes | 1 | 2.2 (2.0 to 2.4) | 246.6 | 2.1 (2.0 to 2.5) | 280.0 |
+| saved writes | 16 | 15.5 (13.5 to 16.6) | 50.7 | 14.2 (13.3 to 16.2) | 44.4 |
+| saved writes | 64 | 18.1 (12.1 to 20.4) | 45.8 | 20.0 (13.4 to 23.3) | 39.4 |
+| saved writes | 128 | 16.7 (12.0 to 19.3) | 45.2 | 17.7 (14.4 to 23.7) | 39.4 |
+
+| Emulated guest, requests a second | 1 reader | 1 writer | 32 readers | 32 writers |
+|---|---|---|---|---|
+| NBD | 2534 | 921 | 6033 | 3064 |
+| vhost-user | 2963 | 914 | 6237 | 4143 |
+| NBD | 2844 | 1201 | 5690 | 3011 |
+| vhost-user | 4463 | 1159 | 5942 | 4590 |
