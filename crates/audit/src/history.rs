@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result, at};
 use crate::sector::Value;
 
-const MAGIC: &[u8] = b"kelpie-audit history 2\n";
+const MAGIC: &[u8] = b"kelpie-audit history 3\n";
 
 /// Microseconds since the recorder started.
 pub type Micros = u64;
@@ -58,6 +58,10 @@ pub enum Event {
     Healthy(Micros),
     /// The target was still there at the end, and this session, if any, read it all.
     FinalRead(Target, Option<Id>),
+    /// Something was seen to happen this many more times.
+    Tally(String, u64),
+    /// The run proves nothing unless this is tallied.
+    Needed(String),
     /// `kelpie check` passed after everything else.
     Verified,
 }
@@ -67,6 +71,7 @@ pub enum Event {
 pub struct Volume {
     pub id: Id,
     pub name: String,
+    /// At first. It may grow.
     pub sectors: u32,
     pub writeback: bool,
     /// The snapshot that it starts as; otherwise it starts as zeros.
@@ -78,6 +83,7 @@ pub struct Snapshot {
     pub id: Id,
     pub name: String,
     pub volume: Id,
+    pub sectors: u32,
     pub span: Span,
 }
 
@@ -102,6 +108,8 @@ pub struct Attach {
 pub enum Front {
     Nbd,
     Vhost,
+    /// `disk import` or `disk export`.
+    Transfer,
 }
 
 /// From when a node hung up on a vhost-user session until the session reconnected or ended. The requests
@@ -229,6 +237,7 @@ pub enum FaultKind {
     Rot,
     Full,
     Join,
+    Drain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,6 +272,10 @@ impl Journal {
         let mut file = BufWriter::new(File::create(path).map_err(at(path))?);
         file.write_all(MAGIC).map_err(at(path))?;
         Ok(Journal { path: path.to_owned(), file: file.into(), began: Instant::now(), next_id: 1.into() })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn now(&self) -> Micros {

@@ -8,6 +8,8 @@ use crate::history::Id;
 pub const SECTOR: usize = 512;
 /// Sectors in a 4 KiB block, the unit of atomicity.
 pub const BLOCK: u32 = 8;
+/// Sectors in a MiB.
+pub const MIB: u32 = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {

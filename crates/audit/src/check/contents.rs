@@ -46,7 +46,10 @@ fn requests_by_block<'a>(index: &'a Index, volume: &Volume) -> Vec<Vec<(&'a Requ
     let all = index.sessions_on(Target::Volume(volume.id)).flat_map(|session| &session.requests);
     let mut requests: Vec<_> = all.filter(|r| r.op.changes_data() || r.succeeded()).collect();
     requests.sort_by_key(|request| request.span.start);
-    let mut blocks = vec![Vec::new(); volume.sectors.div_ceil(BLOCK) as usize];
+    // The disk may have grown.
+    let snapshots = index.snapshots.values().filter(|snapshot| snapshot.volume == volume.id);
+    let ends = requests.iter().map(|r| r.op.first + r.op.count).chain(snapshots.map(|s| s.sectors));
+    let mut blocks = vec![Vec::new(); ends.fold(volume.sectors, u32::max).div_ceil(BLOCK) as usize];
     for &request in requests {
         let (op, saved) = (request.op, index.saved(volume, request));
         for number in op.first / BLOCK..(op.first + op.count).div_ceil(BLOCK) {
@@ -74,8 +77,9 @@ fn sectors_of(request: &Request, first: u32) -> Sectors {
     sectors
 }
 
+/// What a disk gains by growing is zeros.
 fn cut(image: &Image, first: u32) -> Sectors {
-    std::array::from_fn(|sector| image[first as usize + sector])
+    std::array::from_fn(|sector| image.get(first as usize + sector).copied().unwrap_or(Some(Value::Zero)))
 }
 
 /// The search for the moment that a snapshot shows. Each sector narrows it from both ends.
@@ -90,9 +94,14 @@ struct Point<'a> {
 
 impl<'a> Point<'a> {
     fn new(index: &Index, volume: &Volume, snapshot: &'a Snapshot, report: &mut Report) -> Point<'a> {
-        let mut image: Image = vec![None; volume.sectors as usize];
+        let mut image: Image = vec![None; snapshot.sectors as usize];
         for read in index.sessions_on(Target::Snapshot(snapshot.id)).flat_map(|session| &session.requests) {
             let Reply::Done(runs) = &read.reply else { continue };
+            if read.op.changes_data() {
+                report.breach(Rule::SnapshotChanged, || {
+                    format!("{} took {}", snapshot.name, index.describe(read))
+                });
+            }
             let values = runs.iter().flat_map(|&(count, value)| std::iter::repeat_n(value, count as usize));
             for (sector, value) in (read.op.first as usize..).zip(values) {
                 let before = *image[sector].get_or_insert(value);
@@ -208,7 +217,7 @@ impl Judge<'_, '_> {
 
     fn narrow(&mut self, horizons: &Horizons, sector: usize, point: &mut Point) {
         let number = self.first as usize + sector;
-        let Some(value) = point.image[number] else { return };
+        let Some(&Some(value)) = point.image.get(number) else { return };
         let (index, snapshot) = (self.index, point.snapshot);
         let expiry = |witness: Option<Witness>| witness.map_or(NEVER, |witness| witness.binds);
         let sources = self.block.sources(sector, value, NEVER);

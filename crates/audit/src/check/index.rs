@@ -82,7 +82,11 @@ impl<'a> Index<'a> {
                 Event::Fault(fault) => index.faults.push((fault, fault.span)),
                 Event::Healthy(at) => healthy.push(*at),
                 Event::Command(command) => index.commands.push(command),
-                Event::Incident(_) | Event::FinalRead(..) | Event::Verified => {}
+                Event::Incident(_)
+                | Event::FinalRead(..)
+                | Event::Tally(..)
+                | Event::Needed(_)
+                | Event::Verified => {}
             }
         }
         for (fault, aftermath) in &mut index.faults {
@@ -128,17 +132,21 @@ impl<'a> Index<'a> {
         self.faults_known && self.faults.iter().all(|(fault, felt)| ignore(fault) || !felt.overlaps(span))
     }
 
-    /// Whether the session's gateway is known to have been alive and in touch with most of its keepers,
-    /// from its attach until `until`: no cut in the network, and at most two other nodes disturbed.
+    /// Whether the session was open, and its gateway sound, from its attach until `until`.
     pub fn secure(&self, session: &Session, until: Micros) -> bool {
-        use FaultKind::*;
         let span = Span { start: session.attach.span.start, end: until };
+        session.open_until() > until && self.sound(&session.attach.node, span)
+    }
+
+    /// Whether a gateway is known to have been alive and in touch with most of its keepers throughout:
+    /// no cut in the network, and at most two other nodes disturbed.
+    fn sound(&self, gateway: &String, span: Span) -> bool {
+        use FaultKind::*;
         let felt = || self.faults.iter().filter(|(_, felt)| felt.overlaps(span)).map(|(fault, _)| fault);
         let disturbed: BTreeSet<_> = felt().flat_map(|fault| &fault.nodes).collect();
         self.faults_known
-            && session.open_until() > until
             && !felt().any(|fault| matches!(fault.kind, Isolate | OneWay | Bridge | Flap))
-            && !disturbed.contains(&session.attach.node)
+            && !disturbed.contains(gateway)
             && disturbed.len() <= 2
     }
 
@@ -149,12 +157,16 @@ impl<'a> Index<'a> {
             return request.span.end;
         }
         let flushed = session.flushed_after(request.span.end);
-        // Cached writes may be lost only if their gateway dies, not when it hands over or stops cleanly.
-        let until_handover = Span { start: request.span.start, end: session.superseded };
-        if session.superseded < flushed && self.calm_but_for(until_handover, |f| f.kind == FaultKind::Stop) {
-            return session.superseded.max(request.span.end);
+        // Cached writes may be lost only if their gateway dies or is cut off. Not when it hands over or
+        // stops cleanly, nor when its client leaves, nor when other nodes fail.
+        let exposed = Span { start: request.span.start, end: flushed.min(session.superseded) };
+        if self.sound(&session.attach.node, exposed) {
+            request.span.end
+        } else if session.superseded < flushed && self.calm_but_for(exposed, |f| f.kind == FaultKind::Stop) {
+            session.superseded.max(request.span.end)
+        } else {
+            flushed
         }
-        flushed
     }
 
     pub fn name(&self, target: Target) -> String {

@@ -67,6 +67,8 @@ pub struct Counts {
     pub resumed_requests: u64,
     /// Reconnections after which requests failed, since cached writes may have been lost.
     pub losses_reported: u64,
+    /// The most requests that were in flight on one session.
+    pub deepest_queue: u64,
     pub reads: u64,
     pub writes: u64,
     pub flushes: u64,
@@ -96,6 +98,8 @@ pub struct Counts {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub counts: Counts,
+    /// The nodes' own counters, the commands that were done, and other evidence of what was exercised.
+    pub tallies: BTreeMap<String, u64>,
     pub breaches: BTreeMap<Rule, Breaches>,
 }
 
@@ -116,6 +120,9 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:#?}", self.counts)?;
+        for (name, count) in &self.tallies {
+            writeln!(f, "{name}: {count}")?;
+        }
         for (rule, breaches) in &self.breaches {
             writeln!(f, "BROKEN: {rule:?}, {} times", breaches.count)?;
             for example in &breaches.examples {

@@ -3,8 +3,8 @@
 use super::index::{Index, Session};
 use super::report::{Report, Rule, seconds};
 use crate::history::{
-    Admission, Attach, Command, Event, Fault, FaultKind, IncidentKind, Micros, Reply, Request, SECOND, Span,
-    Target,
+    Admission, Attach, Command, Event, Fault, FaultKind, Front, IncidentKind, Micros, Reply, Request, SECOND,
+    Span, Target,
 };
 
 /// Allowed on top of each promised time, since the recorder shares its machine with the nodes.
@@ -22,7 +22,7 @@ pub fn check(index: &Index, report: &mut Report) {
     }
     for event in index.events {
         match event {
-            Event::Attach(attach) => check_attach(index, attach, report),
+            Event::Attach(attach) if attach.front != Front::Transfer => check_attach(index, attach, report),
             Event::Command(command) => check_command(index, command, report),
             Event::Incident(incident) => {
                 let rule = match incident.kind {
@@ -43,6 +43,7 @@ pub fn check(index: &Index, report: &mut Report) {
 fn check_session(index: &Index, session: &Session, report: &mut Report) {
     let name = index.name(session.attach.target);
     let fenced = first_chance_of_fencing(index, session);
+    let read_only = matches!(session.attach.target, Target::Snapshot(_));
     let doubted = first_chance_of_loss(index, session);
     let early = |request: &Request| request.span.length() < EARLIEST_ERROR;
     let errors = session.requests.iter().filter(|r| matches!(r.reply, Reply::Error(_)) && early(r));
@@ -57,6 +58,7 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             Reply::Done(_) if told.is_some_and(|told| request.span.start > told) => {
                 report.breach(Rule::HiddenLoss, describe);
             }
+            Reply::Error(_) if read_only && request.op.changes_data() => {}
             Reply::Error(_)
                 if request.span.end < fenced.min(doubted) && (early(request) || index.calm(request.span)) =>
             {

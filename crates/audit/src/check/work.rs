@@ -2,11 +2,12 @@
 
 use super::index::Index;
 use super::report::{Counts, Report, Rule};
-use crate::history::{Admission, Event, Front, IncidentKind, Kind, NEVER, Reply, SECOND, Target};
+use crate::history::{Admission, Event, Front, IncidentKind, Kind, NEVER, Reply, SECOND, Span, Target};
 use crate::sector::SECTOR;
 
 pub fn check(index: &Index, least_requests: u64, report: &mut Report) {
     count(index, &mut report.counts);
+    tally(index, report);
     let counts = &report.counts;
     let some = least_requests.min(1);
     let final_reads = index.events.iter().filter(|event| matches!(event, Event::FinalRead(..))).count();
@@ -40,9 +41,44 @@ pub fn check(index: &Index, least_requests: u64, report: &mut Report) {
     }
 }
 
+fn tally(index: &Index, report: &mut Report) {
+    for event in index.events {
+        let (name, count) = match event {
+            Event::Tally(name, count) => (name.clone(), *count),
+            Event::Fault(fault) => (format!("fault {:?}", fault.kind), 1),
+            Event::Command(command) if command.done() => {
+                (command.line.split(' ').take(2).collect::<Vec<_>>().join(" "), 1)
+            }
+            _ => continue,
+        };
+        *report.tallies.entry(name).or_default() += count;
+    }
+    for event in index.events {
+        if let Event::Needed(name) = event
+            && report.tallies.get(name).is_none_or(|count| *count == 0)
+        {
+            report.breach(Rule::TooLittleWork, || format!("no sign of {name}"));
+        }
+    }
+}
+
+/// `spans` are in order of start.
+fn most_at_once(spans: &[Span]) -> u64 {
+    let mut ends: Vec<_> = spans.iter().map(|span| span.end).collect();
+    ends.sort_unstable();
+    let ended_by = |time| ends.partition_point(|end| *end < time) as u64;
+    (1..).zip(spans).map(|(begun, span)| begun - ended_by(span.start)).max().unwrap_or(0)
+}
+
 fn count(index: &Index, counts: &mut Counts) {
     let (mut sectors_read, mut sectors_written) = (0, 0);
     for session in index.sessions.values() {
+        let requests = session.requests.len() as u64;
+        match session.attach.front {
+            Front::Nbd => counts.nbd_requests += requests,
+            Front::Vhost => counts.vhost_requests += requests,
+            Front::Transfer => continue,
+        }
         counts.sessions += 1;
         counts.moves += u64::from(session.superseded != NEVER);
         counts.takeovers += u64::from(session.superseded < session.open_until());
@@ -50,15 +86,11 @@ fn count(index: &Index, counts: &mut Counts) {
         let live = u64::from(matches!(session.attach.target, Target::Volume(_)));
         let mut spans: Vec<_> = session.requests.iter().map(|request| request.span).collect();
         spans.sort_by_key(|span| span.start);
+        counts.deepest_queue = counts.deepest_queue.max(most_at_once(&spans));
         let mut busy_until = session.attach.span.end;
         for span in spans {
             counts.wakings += u64::from(span.start.saturating_sub(busy_until) >= 6 * SECOND);
             busy_until = busy_until.max(span.end);
-        }
-        let requests = session.requests.len() as u64;
-        match session.attach.front {
-            Front::Nbd => counts.nbd_requests += requests,
-            Front::Vhost => counts.vhost_requests += requests,
         }
         for gap in &session.interruptions {
             let resumed = || session.requests.iter().filter(|r| r.succeeded() && r.span.end > gap.end);

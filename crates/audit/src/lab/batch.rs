@@ -9,6 +9,7 @@ use std::time::Instant;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
+use super::mode::Mode;
 use super::scenario::Scenario;
 use super::tool;
 use super::trial::Trial;
@@ -23,6 +24,9 @@ pub struct Options {
     /// The scenarios to run, separated by commas [default: all]
     #[arg(long, value_delimiter = ',')]
     scenario: Vec<Scenario>,
+    /// The modes to run each scenario in, separated by commas [default: the scenario's usual one]
+    #[arg(long, value_delimiter = ',')]
+    mode: Vec<Mode>,
     /// The first seed. It fixes the choice of faults and requests, but not their timing.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -44,9 +48,6 @@ pub struct Options {
     /// Put the nodes' folders here, rather than in memory. Scenarios that fill drives still use memory.
     #[arg(long)]
     pub data: Option<PathBuf>,
-    /// Have guests use vhost-user as well as NBD.
-    #[arg(long)]
-    pub vhost: bool,
     /// The binary under test.
     #[arg(long, default_value = crate::DEFAULT_BINARY)]
     pub kelpie: PathBuf,
@@ -66,6 +67,7 @@ pub struct Options {
 #[derive(Serialize)]
 struct Row {
     scenario: Scenario,
+    mode: Mode,
     seed: u64,
     seconds: u64,
     passed: bool,
@@ -80,18 +82,16 @@ pub fn run(mut options: Options) -> Result<bool> {
     tool(isolated().args(["nft", "flush", "ruleset"]), "")
         .map_err(|error| Error::NoNamespaces(error.into()))?;
 
-    let scenarios = if options.scenario.is_empty() { Scenario::value_variants() } else { &options.scenario };
-    let seeds = options.seed..options.seed + options.seeds;
-    let queue = Mutex::new(seeds.flat_map(|seed| scenarios.iter().map(move |scenario| (*scenario, seed))));
+    let queue = Mutex::new(plan(&options).into_iter());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let parallel = options.parallel.unwrap_or(cores / CORES_PER_TRIAL).max(1);
 
     println!(
-        "scenario    seed  seconds  requests     vhost  faults  takeovers  snapshots  stall ms  verdict"
+        "scenario   mode      seed  seconds  requests     vhost  faults  takeovers  snapshots  stall ms  verdict"
     );
     let work = || -> Result<Vec<Row>> {
         let next = || queue.lock().unwrap().next();
-        std::iter::from_fn(next).map(|(scenario, seed)| run_trial(&options, scenario, seed)).collect()
+        std::iter::from_fn(next).map(|trial| run_trial(&trial)).collect()
     };
     let rows = std::thread::scope(|scope| {
         let workers: Vec<_> = (0..parallel).map(|_| scope.spawn(work)).collect();
@@ -101,6 +101,26 @@ pub fn run(mut options: Options) -> Result<bool> {
             .collect::<Result<Vec<_>>>()
     })?;
     summarise(&options, &rows.into_iter().flatten().collect::<Vec<_>>())
+}
+
+fn plan(options: &Options) -> Vec<Trial> {
+    let scenarios = if options.scenario.is_empty() { Scenario::value_variants() } else { &options.scenario };
+    let mut trials = Vec::new();
+    for seed in options.seed..options.seed + options.seeds {
+        for &scenario in scenarios {
+            let usual = [scenario.usual_mode()];
+            let modes = if options.mode.is_empty() { &usual[..] } else { &options.mode };
+            // Each mode gets a seed of its own, or they would all meet the same faults.
+            for (&mode, seed) in modes.iter().zip((seed..).step_by(options.seeds as usize)) {
+                let mut trial =
+                    Trial { scenario, mode, seed, folder: PathBuf::new(), options: options.clone() };
+                trial.folder = options.out.join(trial.name());
+                mode.adjust(&mut trial.options);
+                trials.push(trial);
+            }
+        }
+    }
+    trials
 }
 
 /// `unshare`, ready for the program to run as the first process of new namespaces.
@@ -115,10 +135,8 @@ fn isolated() -> Command {
     command
 }
 
-fn run_trial(options: &Options, scenario: Scenario, seed: u64) -> Result<Row> {
-    let mut trial = Trial { scenario, seed, folder: PathBuf::new(), options: options.clone() };
-    trial.folder = options.out.join(trial.name());
-    let folder = &trial.folder;
+fn run_trial(trial: &Trial) -> Result<Row> {
+    let &Trial { scenario, mode, seed, ref folder, ref options } = trial;
     if folder.exists() {
         fs::remove_dir_all(folder).map_err(at(folder))?;
     }
@@ -129,7 +147,7 @@ fn run_trial(options: &Options, scenario: Scenario, seed: u64) -> Result<Row> {
     let spawn_error = |source| Error::Spawn { program: "unshare".into(), source };
     let mut child = isolated()
         .arg(std::env::current_exe().map_err(spawn_error)?)
-        .args(["trial", &serde_json::to_string(&trial).expect("paths given as arguments are UTF-8")])
+        .args(["trial", &serde_json::to_string(trial).expect("paths given as arguments are UTF-8")])
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(File::create(&log).map_err(at(&log))?)
@@ -149,15 +167,16 @@ fn run_trial(options: &Options, scenario: Scenario, seed: u64) -> Result<Row> {
     } else if let Some(report) = &report {
         fs::write(folder.join("report.txt"), format!("{report}\n")).map_err(at(folder))?;
     }
-    let row = Row { scenario, seed, seconds: began.elapsed().as_secs(), passed, report };
-    print_row(&row, &trial);
+    let row = Row { scenario, mode, seed, seconds: began.elapsed().as_secs(), passed, report };
+    print_row(&row, trial);
     Ok(row)
 }
 
 fn print_row(row: &Row, trial: &Trial) {
     let folder = trial.folder.display();
-    let head = format!("{:<10} {:>5} {:>8}", row.scenario.name(), row.seed, row.seconds);
-    let Some(Report { counts, breaches }) = &row.report else {
+    let head =
+        format!("{:<10} {:<8} {:>5} {:>8}", row.scenario.name(), row.mode.name(), row.seed, row.seconds);
+    let Some(Report { counts, breaches, .. }) = &row.report else {
         return println!("{head}  didn't finish: see {folder}/audit.log");
     };
     let verdict =

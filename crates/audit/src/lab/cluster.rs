@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::fs::OFlags;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::drive::Drive;
@@ -68,6 +69,7 @@ impl<'a> Cluster<'a> {
             .arg(self.trial.secret_file())
             .args(vhost)
             .args(extra)
+            .envs(self.trial.mode.environment().iter().copied())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log)
@@ -114,6 +116,20 @@ impl<'a> Cluster<'a> {
         let status = self.processes[node].as_mut()?.try_wait().expect("a child can be waited for")?;
         self.processes[node] = None;
         Some(status)
+    }
+
+    /// Whether the node has an io_uring, and whether it has a file open for direct I/O.
+    pub fn engine(&self, node: usize) -> (bool, bool) {
+        let Some(child) = &self.processes[node] else { return (false, false) };
+        let files = fs::read_dir(format!("/proc/{}/fdinfo", child.id())).into_iter().flatten().flatten();
+        let files: Vec<_> = files.filter_map(|file| fs::read_to_string(file.path()).ok()).collect();
+        let lines = || files.iter().flat_map(|file| file.lines());
+        let mut flags =
+            lines().filter_map(|line| u32::from_str_radix(line.strip_prefix("flags:\t")?, 8).ok());
+        (
+            lines().any(|line| line.starts_with("SqMask:")),
+            flags.any(|flags| flags & OFlags::DIRECT.bits() != 0),
+        )
     }
 
     pub fn log(&self, node: usize) -> String {

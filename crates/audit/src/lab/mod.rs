@@ -6,8 +6,10 @@
 pub mod batch;
 mod cluster;
 mod drive;
+mod mode;
 mod nemesis;
 mod network;
+mod orders;
 mod scenario;
 pub mod trial;
 

@@ -5,6 +5,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use super::cluster::MACHINES;
+use super::mode::Mode;
 use super::nemesis::Nemesis;
 use crate::error::Result;
 use crate::history::{FaultKind, IncidentKind};
@@ -13,10 +14,32 @@ use crate::history::{FaultKind, IncidentKind};
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scenario {
+    /// Any of the faults below, in random order
+    Medley,
     /// Most nodes paused for longer than a request may wait, so that requests fail
     Outage,
-    /// All the others in random order, some with another node cut off meanwhile
+    /// Outage and all from `older` on, in random order, some with another node cut off meanwhile
     Shuffle,
+    /// A partition heals during repair, and comes back, twice
+    Tide,
+    /// Every node is restarted in turn while links stay cut
+    Detour,
+    /// Two nodes are emptied in turn, each while the other is catching up, twice
+    Relapse,
+    /// A gateway is killed, then the next in mid-takeover, then the next
+    Succession,
+    /// A gateway is paused and replaced, and wakes as its replacement is paused
+    Boomerang,
+    /// A gateway is killed again and again, as its guests reconnect
+    Rebound,
+    /// Nodes are killed or paused in the middle of snapshots, clones and other commands
+    Ambush,
+    /// A fault strikes just as an idle disk wakes
+    Awakening,
+    /// Two nodes stall for moments at a time, and then two others are killed
+    Limp,
+    /// Nodes are killed during a drain, which is then called off
+    Drain,
     /// Nodes come back on older copies of their folders
     Older,
     /// A node is lost for good, and new ones join during the recovery
@@ -56,17 +79,47 @@ pub enum Scenario {
 }
 
 impl Scenario {
+    pub const ORDERS: [Scenario; 10] = {
+        use Scenario::*;
+        [Tide, Detour, Relapse, Succession, Boomerang, Rebound, Ambush, Awakening, Limp, Drain]
+    };
+
+    /// Between them, the scenarios use every mode.
+    pub fn usual_mode(self) -> Mode {
+        match self {
+            Scenario::Medley | Scenario::Succession => Mode::Vhost,
+            Scenario::Tide => Mode::Threads,
+            Scenario::Detour => Mode::Unpolled,
+            Scenario::Relapse => Mode::Staged,
+            Scenario::Boomerang => Mode::Clones,
+            Scenario::Rebound => Mode::Deep,
+            Scenario::Ambush => Mode::Chores,
+            Scenario::Awakening => Mode::Drowsy,
+            Scenario::Limp => Mode::Serial,
+            Scenario::Drain => Mode::Hogs,
+            _ => Mode::Plain,
+        }
+    }
+
+    /// Tallies that must not be zero, or the trial has missed its point.
+    pub fn evidence(self) -> &'static [&'static str] {
+        match self {
+            Scenario::Ambush | Scenario::Awakening => &["faults on cue"],
+            _ => &[],
+        }
+    }
+
     pub fn name(self) -> String {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
     }
 
     pub fn fills_drives(self) -> bool {
-        matches!(self, Scenario::Full | Scenario::Shuffle)
+        matches!(self, Scenario::Full | Scenario::Shuffle | Scenario::Medley)
     }
 
-    fn harms_data(self) -> bool {
+    pub fn harms_data(self) -> bool {
         use Scenario::*;
-        matches!(self, Older | Join | Rot | Holders | Keepers | Empty)
+        matches!(self, Older | Join | Rot | Holders | Keepers | Empty | Relapse)
     }
 }
 
@@ -85,6 +138,20 @@ impl Nemesis<'_> {
                 self.pause(&victims, 28_000..=33_000)
             }
             Scenario::Shuffle => self.shuffle(),
+            Scenario::Medley => self.medley(),
+            Scenario::Tide => self.tide(),
+            Scenario::Detour => self.detour(),
+            Scenario::Relapse => self.relapse(),
+            Scenario::Succession => {
+                let gateway = self.victims(1, self.gateways());
+                self.succession(gateway[0], 2)
+            }
+            Scenario::Boomerang => self.boomerang(),
+            Scenario::Rebound => self.rebound(),
+            Scenario::Ambush => self.ambush(),
+            Scenario::Awakening => self.awakening(),
+            Scenario::Limp => self.limp(),
+            Scenario::Drain => self.drain(),
             Scenario::Older => self.roll_back(),
             Scenario::Join => self.join(),
             Scenario::Rot => self.rot(),
@@ -132,9 +199,9 @@ impl Nemesis<'_> {
     fn shuffle(&mut self) -> Result<()> {
         use Scenario::*;
         let rare = self.rng.u32(0..4) == 0;
-        let all = Scenario::value_variants().iter().copied();
+        let all = Scenario::value_variants().iter().copied().filter(|s| !Scenario::ORDERS.contains(s));
         let choices: Vec<_> =
-            all.filter(|s| !matches!(s, Shuffle | Calm) && (rare || *s != Outage)).collect();
+            all.filter(|s| !matches!(s, Medley | Shuffle | Calm) && (rare || *s != Outage)).collect();
         let scenario = self.rng.choice(choices).expect("there are scenarios");
         if matches!(scenario, Kill | Pause | Empty | Older | Holders | Keepers | Full)
             && self.rng.u32(0..3) == 0
@@ -157,7 +224,7 @@ impl Nemesis<'_> {
         if scenario.harms_data() { self.settle() } else { Ok(()) }
     }
 
-    fn kill(&mut self, nodes: &[usize], down_ms: std::ops::RangeInclusive<u64>) -> Result<()> {
+    pub(super) fn kill(&mut self, nodes: &[usize], down_ms: std::ops::RangeInclusive<u64>) -> Result<()> {
         self.fault(FaultKind::Kill, nodes, |this| {
             this.cluster.kill(nodes);
             this.hold(down_ms)?;
@@ -165,7 +232,7 @@ impl Nemesis<'_> {
         })
     }
 
-    fn pause(&mut self, nodes: &[usize], paused_ms: std::ops::RangeInclusive<u64>) -> Result<()> {
+    pub(super) fn pause(&mut self, nodes: &[usize], paused_ms: std::ops::RangeInclusive<u64>) -> Result<()> {
         self.fault(FaultKind::Pause, nodes, |this| {
             this.cluster.signal(nodes, Signal::STOP);
             this.hold(paused_ms)?;
@@ -187,12 +254,16 @@ impl Nemesis<'_> {
         })
     }
 
-    fn isolate(&mut self, side: &[usize], meanwhile: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    pub(super) fn isolate(
+        &mut self,
+        side: &[usize],
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         self.fault(FaultKind::Isolate, side, |this| this.cut(side, &this.others(side), true, meanwhile))
     }
 
     /// Empties the folders of `victims`. The `bystanders` are killed with them, but keep theirs.
-    fn destroy(
+    pub(super) fn destroy(
         &mut self,
         victims: &[usize],
         bystanders: &[usize],
@@ -308,5 +379,18 @@ impl Nemesis<'_> {
         self.fault(FaultKind::Bridge, &parted, |this| {
             this.cut(left, right, true, |this| this.hold(3000..=12_000))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_of_every_scenario_uses_every_mode() {
+        let used: Vec<_> = Scenario::value_variants().iter().map(|scenario| scenario.usual_mode()).collect();
+        for mode in Mode::value_variants() {
+            assert!(used.contains(mode), "{mode:?}");
+        }
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::batch::Options;
 use super::cluster::{self, Cluster, MACHINES, MEMBERS};
+use super::mode::Mode;
 use super::nemesis::Nemesis;
 use super::network;
 use super::scenario::Scenario;
@@ -20,6 +21,7 @@ use crate::record::Recorder;
 #[derive(Serialize, Deserialize)]
 pub struct Trial {
     pub scenario: Scenario,
+    pub mode: Mode,
     pub seed: u64,
     pub folder: PathBuf,
     pub options: Options,
@@ -27,7 +29,7 @@ pub struct Trial {
 
 impl Trial {
     pub fn name(&self) -> String {
-        format!("{}-{}", self.scenario.name(), self.seed)
+        format!("{}-{}-{}", self.scenario.name(), self.mode.name(), self.seed)
     }
 
     pub fn secret_file(&self) -> PathBuf {
@@ -42,7 +44,7 @@ impl Trial {
     pub fn endpoint(&self, node: usize) -> Endpoint {
         let (name, ip) = (cluster::name(node), network::address(node));
         // The trial has a /run of its own, and a socket's path must be short.
-        let vhost_dir = self.options.vhost.then(|| format!("/run/vhost-{name}").into());
+        let vhost_dir = (self.mode != Mode::Plain).then(|| format!("/run/vhost-{name}").into());
         Endpoint { name, api: format!("{ip}:7401"), nbd: format!("{ip}:7402"), vhost_dir }
     }
 
@@ -52,6 +54,9 @@ impl Trial {
         let epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         eprintln!("the history's clock starts at Unix time {:.3}", epoch.as_secs_f64());
         journal.log(Event::FaultsAreKnown);
+        for name in self.scenario.evidence().iter().chain(self.mode.evidence()) {
+            journal.log(Event::Needed((*name).into()));
+        }
         let cluster = Cluster::found(self)?;
         let kelpie = Kelpie {
             binary: self.options.kelpie.clone(),
@@ -70,6 +75,11 @@ impl Trial {
             recorder.verify(!nemesis.rotten.is_empty());
         }
         nemesis.watch()?;
+        for (ring, direct) in nemesis.members.iter().map(|node| nemesis.cluster.engine(*node)) {
+            let engine = if ring { "nodes on io_uring" } else { "nodes on threads" };
+            recorder.journal.log(Event::Tally(engine.into(), 1));
+            recorder.journal.log(Event::Tally("nodes with direct I/O".into(), direct.into()));
+        }
         nemesis.cluster.kill(&nemesis.members);
 
         let secret = fs::read_to_string(self.secret_file()).map_err(at(&self.secret_file()))?;

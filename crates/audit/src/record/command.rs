@@ -3,7 +3,7 @@
 use fastrand::Rng;
 
 use super::session::Session;
-use super::{Recorder, sleep_ms};
+use super::{Moment, Recorder, sleep_ms};
 use crate::history::{Command, Event, Id, Span};
 use crate::kelpie::COMMAND_TIMEOUT;
 
@@ -15,17 +15,23 @@ pub struct Evidence {
     listing: String,
     name: String,
     present: bool,
+    /// In bytes, where that matters.
+    size: Option<u64>,
 }
 
 impl Evidence {
     pub fn disk(name: &str, present: bool) -> Option<Evidence> {
-        Some(Evidence { listing: "disk list".into(), name: name.into(), present })
+        Some(Evidence { listing: "disk list".into(), name: name.into(), present, size: None })
+    }
+
+    pub fn size(name: &str, bytes: u64) -> Option<Evidence> {
+        Some(Evidence { size: Some(bytes), ..Evidence::disk(name, true)? })
     }
 
     /// `name` is DISK@SNAP.
     pub fn snapshot(name: &str, present: bool) -> Option<Evidence> {
         let (disk, name) = name.split_once('@')?;
-        Some(Evidence { listing: format!("snapshot list {disk}"), name: name.into(), present })
+        Some(Evidence { listing: format!("snapshot list {disk}"), name: name.into(), present, size: None })
     }
 }
 
@@ -100,6 +106,7 @@ impl Recorder {
 
     fn attempt(&self, command: &mut Command, rng: &mut Rng) {
         let node = self.kelpie.pick(rng, None);
+        self.cues.give(Moment::Command, &node.name);
         let outcome = self.kelpie.run(&node, &command.line, COMMAND_TIMEOUT);
         command.span.end = self.journal.now();
         command.exits.push(outcome.exit);
@@ -111,7 +118,8 @@ impl Recorder {
     fn look(&self, evidence: &Evidence, rng: &mut Rng) -> Option<bool> {
         while !self.out_of_time() {
             if let Some(listing) = self.kelpie.query(&self.kelpie.pick(rng, None), &evidence.listing) {
-                let present = listing.as_array()?.iter().any(|entry| entry["name"] == evidence.name);
+                let mut named = listing.as_array()?.iter().filter(|entry| entry["name"] == evidence.name);
+                let present = named.any(|entry| evidence.size.is_none_or(|size| entry["size"] == size));
                 return Some(present == evidence.present);
             }
             sleep_ms(200);

@@ -8,9 +8,10 @@ use fastrand::Rng;
 
 use super::lane::Lane;
 use super::link::PROBES;
+use super::load::Appetite;
 use super::session::{Contact, Session};
 use super::workload::Workload;
-use super::{Recorder, Whereabouts, sleep_ms};
+use super::{Moment, Recorder, Whereabouts, sleep_ms};
 use crate::history::{Micros, Op, SECOND, Target, Volume};
 
 /// Longer than any request may wait.
@@ -42,13 +43,15 @@ struct Guest<'scope, 'env> {
     recorder: &'env Arc<Recorder>,
     workload: &'env Mutex<Workload>,
     rng: Rng,
+    /// Whether its last session ended with its node.
+    orphaned: bool,
 }
 
 pub fn run(lane: &Lane, mut rng: Rng) {
     let recorder = &lane.recorder;
-    let workload = Mutex::new(Workload::new(rng.fork(), recorder.sectors()));
+    let workload = Mutex::new(Workload::new(rng.fork(), recorder.first_sectors()));
     thread::scope(|scope| {
-        let mut guest = Guest { scope, lane, recorder, workload: &workload, rng };
+        let mut guest = Guest { scope, lane, recorder, workload: &workload, rng, orphaned: false };
         while !recorder.stopping() {
             let Some(volume) = lane.volume(&mut guest.rng) else { continue };
             let mut visit = guest.attach(&volume, None);
@@ -68,15 +71,26 @@ pub fn run(lane: &Lane, mut rng: Rng) {
 }
 
 impl Guest<'_, '_> {
-    fn attach(&mut self, volume: &Volume, avoid: Option<&str>) -> Option<Visit> {
+    fn attach(&mut self, volume: &Volume, rival: Option<&Session>) -> Option<Visit> {
         let (recorder, workload) = (self.recorder, self.workload);
-        let session = Session::open(recorder, avoid, Target::Volume(volume.id), &volume.name, &mut self.rng)?;
+        let gateway = recorder.pick_gateway(&mut self.rng, rival.map(|session| &*session.node));
+        if self.orphaned
+            || rival.is_some_and(|session| session.failed() || session.waiting() > Some(SECOND / 2))
+        {
+            recorder.cues.give(Moment::Takeover, &gateway.0.name);
+        }
+        let sectors = self.lane.sectors();
+        let session =
+            Session::open(recorder, gateway, Target::Volume(volume.id), &volume.name, &mut self.rng)?;
+        workload.lock().unwrap().confine(sectors);
+        self.orphaned = false;
         let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: session.node.clone() };
         recorder.guests.lock().unwrap().insert(self.lane.index, whereabouts);
         workload.lock().unwrap().review();
         let pace = Arc::new(Mutex::new(Pace::Busy));
         let visit = Visit { session: session.clone(), pace: pace.clone() };
-        self.scope.spawn(move || feed(recorder, &session, &pace, workload));
+        let appetite = recorder.load.appetite(self.lane.index);
+        self.scope.spawn(move || feed(recorder, &session, appetite, &pace, workload));
         Some(visit)
     }
 
@@ -87,9 +101,13 @@ impl Guest<'_, '_> {
         recorder.doze(self.rng.u64(100..1000));
         *visit.pace.lock().unwrap() = Pace::Idle;
         recorder.doze(self.rng.u64(6000..12_000));
+        if recorder.cues.give(Moment::Waking, &session.node) {
+            // The fault comes before, with or just after the first request.
+            sleep_ms(self.rng.u64(0..200));
+        }
         match self.rng.u32(0..5) {
             0..3 => {
-                if let Some(next) = self.attach(volume, Some(&session.node)) {
+                if let Some(next) = self.attach(volume, Some(session)) {
                     *visit.pace.lock().unwrap() = Pace::Superseded;
                     return Some(next);
                 }
@@ -123,7 +141,7 @@ impl Guest<'_, '_> {
             let (now, waiting) = (journal.now(), session.waiting());
             if waiting > Some(patience) || session.failed() || now > intrude_at {
                 intrude_at = Micros::MAX;
-                if let Some(next) = self.attach(volume, Some(&session.node)) {
+                if let Some(next) = self.attach(volume, Some(session)) {
                     *visit.pace.lock().unwrap() = Pace::Superseded;
                     return Some(next);
                 }
@@ -145,6 +163,7 @@ impl Guest<'_, '_> {
                 }
             }
         }
+        self.orphaned = session.dropped();
         None
     }
 
@@ -167,14 +186,20 @@ impl Guest<'_, '_> {
     }
 }
 
-fn feed(recorder: &Recorder, session: &Session, pace: &Mutex<Pace>, workload: &Mutex<Workload>) {
-    let (journal, load) = (&recorder.journal, &recorder.load);
+fn feed(
+    recorder: &Recorder,
+    session: &Session,
+    appetite: Appetite,
+    pace: &Mutex<Pace>,
+    workload: &Mutex<Workload>,
+) {
+    let (journal, Appetite { depth, rate }) = (&recorder.journal, appetite);
     let (mut burst_left, mut next_burst) = (0, 0);
     while !session.closed() {
         let current = *pace.lock().unwrap();
         match current {
             Pace::Busy if burst_left > 0 => {
-                if session.has_room(load.depth) {
+                if session.has_room(depth) {
                     let op = workload.lock().unwrap().next();
                     session.submit(op);
                     burst_left -= 1;
@@ -182,8 +207,8 @@ fn feed(recorder: &Recorder, session: &Session, pace: &Mutex<Pace>, workload: &M
             }
             Pace::Busy if journal.now() >= next_burst => {
                 // Twice the depth, so that the second half starts while the first is being answered.
-                burst_left = 2 * load.depth as u64;
-                next_burst = journal.now() + burst_left * SECOND / load.rate;
+                burst_left = 2 * depth as u64;
+                next_burst = journal.now() + burst_left * SECOND / rate;
             }
             Pace::Busy | Pace::Idle => sleep_ms(5),
             Pace::Flushing | Pace::Finishing => {

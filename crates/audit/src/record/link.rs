@@ -29,9 +29,10 @@ impl Link {
     ) -> Result<Link, Admission> {
         match front {
             Front::Nbd => connect_all(node, export, rng).map(Link::Nbd),
+            Front::Transfer => unreachable!("guests don't use it"),
             Front::Vhost => {
                 let folder = node.vhost_dir.as_ref().expect("the node was chosen for having one");
-                let depth = recorder.load.depth + PROBES + 1;
+                let depth = recorder.load.greatest_depth() + PROBES + 1;
                 vhost::Device::attach(folder, export, depth, recorder.pattern, rng).map(Link::Vhost)
             }
         }

@@ -4,10 +4,14 @@
 //! keeps requests in flight, and an operator (`lane`) that takes, reads and deletes snapshots meanwhile.
 
 mod command;
+mod counters;
+mod cue;
 mod guest;
 mod lane;
 mod link;
+mod load;
 mod session;
+mod transfer;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -20,33 +24,11 @@ use fastrand::Rng;
 
 use crate::history::{Event, Front, IncidentKind, Journal, NEVER, SECOND};
 use crate::kelpie::{Endpoint, Kelpie};
-use crate::sector::{Pattern, SECTOR};
+use crate::sector::{MIB, Pattern};
+use cue::Cues;
+pub use cue::Moment;
 use lane::Lane;
-
-#[derive(Clone, clap::Args, serde::Serialize, serde::Deserialize)]
-pub struct Load {
-    /// Disks under load at once; every other one is writeback.
-    #[arg(long, default_value_t = 4)]
-    pub disks: usize,
-    /// Further disks, whose guests keep falling idle for 6 to 12 seconds.
-    #[arg(long, default_value_t = 2)]
-    pub drowsy_disks: usize,
-    /// The size of each disk, in MiB.
-    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(8..=65536))]
-    pub disk_mib: u32,
-    /// The most requests in flight on a disk.
-    #[arg(long, default_value_t = 64)]
-    pub depth: usize,
-    /// The most requests a second on a disk. They are sent in bursts of the full depth.
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
-    pub rate: u64,
-    /// The percentage of sessions that use vhost-user, if any node has a folder for its sockets.
-    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(0..=100))]
-    pub vhost_share: u32,
-    /// Seconds that the cluster gets to become healthy after a fault.
-    #[arg(long, default_value_t = 120)]
-    pub settle: u64,
-}
+pub use load::{Load, UNLIMITED_RATE};
 
 /// Where a lane's guest is now, so that faults can be aimed.
 #[derive(Clone)]
@@ -59,6 +41,7 @@ pub struct Recorder {
     pub journal: Journal,
     pub kelpie: Kelpie,
     pub load: Load,
+    pub cues: Cues,
     pattern: Pattern,
     guests: Mutex<BTreeMap<usize, Whereabouts>>,
     stopping: AtomicBool,
@@ -74,6 +57,7 @@ impl Recorder {
             load,
             // Not from the seed: a repeat of a run on the same cluster must not share names or data with it.
             pattern: Pattern { salt: fastrand::u64(..) },
+            cues: Cues::default(),
             guests: Mutex::default(),
             stopping: false.into(),
             deadline: NEVER.into(),
@@ -84,8 +68,13 @@ impl Recorder {
     pub fn record<T>(self: &Arc<Self>, seed: u64, meanwhile: impl FnOnce() -> T) -> T {
         let mut rng = Rng::with_seed(seed);
         let lanes = 0..self.load.disks + self.load.drowsy_disks;
-        let lanes: Vec<_> = lanes.map(|index| Lane::new(self.clone(), index)).collect();
+        let images = if self.load.from_images { 0..2 } else { 0..0 };
+        let images: Vec<_> =
+            images.map(|index| Lane::new(self.clone(), index, None).make_image(&mut rng)).collect();
+        let lanes: Vec<_> =
+            lanes.map(|index| Lane::new(self.clone(), index, images.get(index % 2).cloned())).collect();
         let result = thread::scope(|scope| {
+            scope.spawn(|| counters::follow(self));
             for lane in &lanes {
                 let (guest_rng, operator_rng) = (rng.fork(), rng.fork());
                 scope.spawn(move || guest::run(lane, guest_rng));
@@ -148,16 +137,19 @@ impl Recorder {
     }
 
     fn pick_gateway(&self, rng: &mut Rng, avoid: Option<&str>) -> (Endpoint, Front) {
-        let mut local = self.kelpie.members();
-        local.retain(|node| node.vhost_dir.is_some() && Some(&*node.name) != avoid);
-        if !local.is_empty() && rng.u32(0..100) < self.load.vhost_share {
-            return (local.swap_remove(rng.usize(..local.len())), Front::Vhost);
+        let mut nodes = self.kelpie.members();
+        nodes.truncate(self.load.gateways.map_or(usize::MAX, |count| count as usize));
+        rng.shuffle(&mut nodes);
+        let allowed = || nodes.iter().filter(|node| Some(&*node.name) != avoid);
+        match allowed().find(|node| node.vhost_dir.is_some()) {
+            Some(node) if rng.u32(0..100) < self.load.vhost_share => (node.clone(), Front::Vhost),
+            _ => (allowed().next().unwrap_or(&nodes[0]).clone(), Front::Nbd),
         }
-        (self.kelpie.pick(rng, avoid), Front::Nbd)
     }
 
-    fn sectors(&self) -> u32 {
-        self.load.disk_mib * ((1 << 20) / SECTOR as u32)
+    /// The size that every disk starts with.
+    fn first_sectors(&self) -> u32 {
+        self.load.disk_mib * MIB
     }
 
     fn stopping(&self) -> bool {

@@ -14,6 +14,7 @@ use crate::history::{
     Admission, Attach, Detach, Event, Front, Id, IncidentKind, Interruption, Micros, Op, Reply, Request,
     SECOND, Span, Target,
 };
+use crate::kelpie::Endpoint;
 
 pub struct Session {
     pub id: Id,
@@ -31,6 +32,7 @@ struct State {
     in_flight: BTreeMap<Id, (Op, Micros)>,
     failed: bool,
     closed: bool,
+    dropped: bool,
     contact: Contact,
     /// When it last reconnected. Waits count from then.
     reconnected: Micros,
@@ -48,16 +50,14 @@ pub enum Contact {
 }
 
 impl Session {
-    /// Through any node but `avoid`.
     pub fn open(
         recorder: &Arc<Recorder>,
-        avoid: Option<&str>,
+        (node, front): (Endpoint, Front),
         target: Target,
         export: &str,
         rng: &mut Rng,
     ) -> Option<Arc<Session>> {
         let journal = &recorder.journal;
-        let (node, front) = recorder.pick_gateway(rng, avoid);
         let (id, start) = (journal.new_id(), journal.now());
         let link = Link::open(recorder, &node, front, export, rng);
         let admission = link.as_ref().map_or_else(Admission::clone, |_| Admission::Granted);
@@ -141,8 +141,13 @@ impl Session {
         self.state().closed
     }
 
+    /// Whether it was the node that ended it.
+    pub fn dropped(&self) -> bool {
+        self.state().dropped
+    }
+
     /// Reads the whole export, unless it fails or stalls. Then closes the session.
-    pub fn read_all(&self) -> bool {
+    pub fn read_all(&self, sectors: u32) -> bool {
         const STEP: u32 = 512;
         let wait_for = |depth| loop {
             if self.has_room(depth) {
@@ -154,7 +159,7 @@ impl Session {
                 return false;
             }
         };
-        let asked = (0..self.recorder.sectors()).step_by(STEP as usize).all(|first| {
+        let asked = (0..sectors).step_by(STEP as usize).all(|first| {
             self.submit(Op::read(first, STEP));
             wait_for(16)
         });
@@ -189,6 +194,7 @@ impl Session {
                 admission: Admission::Unknown,
             })),
         }
+        state.dropped = by_server;
         let at = journal.now();
         journal.log(Event::Detach(Detach { session: self.id, at, by_server }));
         self.link.hang_up(state.in_flight.is_empty());

@@ -29,6 +29,12 @@ impl Workload {
         Workload { rng, sectors, recent_writes: VecDeque::new(), planned: VecDeque::new() }
     }
 
+    /// A session keeps to the size that its disk was known to have before it began.
+    pub fn confine(&mut self, sectors: u32) {
+        self.sectors = sectors;
+        self.recent_writes.retain(|op| op.first + op.count <= sectors);
+    }
+
     /// Starts a session by reading the latest writes, which are the likeliest to have been lost.
     pub fn review(&mut self) {
         self.planned = self.recent_writes.iter().rev().map(|op| Op::read(op.first, op.count)).collect();

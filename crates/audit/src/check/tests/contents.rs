@@ -211,3 +211,48 @@ fn a_clone_or_rollback_starts_as_its_snapshot() {
     story.write(second, 10, 11);
     story.read(second, 12, 13, kept).breaks(Rule::Saved);
 }
+
+#[test]
+fn cached_writes_outlive_their_client_and_the_loss_of_other_nodes() {
+    for next in ["n0", "n1"] {
+        let mut story = Story::new(true);
+        let first = story.attach("n0", 0);
+        story.write(first, 1, 2);
+        story.detach(first, 3, false);
+        let second = story.attach(next, 4);
+        story.read(second, 5, 6, Zero).passes();
+        story.know_faults().fault(FaultKind::Kill, "n2", span(0, 9)).breaks(Rule::Saved);
+        story.fault(FaultKind::Kill, "n0", span(3, 4)).passes();
+    }
+}
+
+#[test]
+fn what_a_disk_gains_by_growing_is_zeros_until_it_is_written() {
+    let mut story = Story::new(false);
+    let parent = story.attach("n0", 0);
+    let snapshot = story.snapshot(span(1, 2), [Zero, Zero]);
+    let beyond = |kind| op(kind, SECTORS, 8);
+    let value = story.request(parent, beyond(Kind::Write), span(3, 4), done());
+    let seeing = |story: &Story, session, value| {
+        let mut story = story.clone();
+        story.request(session, beyond(Kind::Read), span(8, 9), Reply::Done(vec![(8, value)]));
+        story
+    };
+    seeing(&story, parent, value).passes();
+    seeing(&story, parent, Zero).breaks(Rule::Saved);
+    story.begin_volume(false, Some(snapshot));
+    let clone = story.attach("n0", 5);
+    seeing(&story, clone, Zero).passes();
+    seeing(&story, clone, value).breaks(Rule::Foreign);
+}
+
+#[test]
+fn a_snapshot_takes_no_write() {
+    let mut story = Story::new(false);
+    let snapshot = story.snapshot(span(1, 2), [Zero, Zero]);
+    let session = story.try_attach(Target::Snapshot(snapshot), "n0", span(3, 3), Admission::Granted);
+    story.request(session, op(Kind::Trim, 0, 8), span(4, 4), Reply::Error(1));
+    story.passes();
+    story.write(session, 5, 6);
+    story.breaks(Rule::SnapshotChanged);
+}

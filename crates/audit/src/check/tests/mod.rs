@@ -91,7 +91,13 @@ impl Story {
 
     fn snapshot(&mut self, span: Span, blocks: [Value; 2]) -> Id {
         let (id, volume) = (self.id(), self.volume);
-        self.events.push(Event::Snapshot(Snapshot { id, name: format!("s{id}"), volume, span }));
+        self.events.push(Event::Snapshot(Snapshot {
+            id,
+            name: format!("s{id}"),
+            volume,
+            sectors: SECTORS,
+            span,
+        }));
         self.read_snapshot(id, span.end, blocks.map(|value| (8, value)).to_vec());
         id
     }

@@ -131,7 +131,8 @@ impl Model {
             }
             Some((start, copy)) => {
                 let (id, span) = (self.story.id(), Span { start, end: self.now });
-                let snapshot = Snapshot { id, name: String::new(), volume: self.story.volume, span };
+                let snapshot =
+                    Snapshot { id, name: String::new(), volume: self.story.volume, sectors: SECTORS, span };
                 self.story.events.push(Event::Snapshot(snapshot));
                 self.story.read_snapshot(id, self.now, copy.into_iter().map(|value| (1, value)).collect());
             }

@@ -144,3 +144,12 @@ fn a_run_must_do_enough_and_reach_its_end() {
     assert!(check(&story.events, 2).passed());
     assert!(check(&story.events, 3).breaches.contains_key(&Rule::TooLittleWork));
 }
+
+#[test]
+fn a_run_that_missed_the_path_it_was_meant_for_fails() {
+    let (mut story, _) = attached();
+    story.events.extend([Event::Needed("staged".into()), Event::Tally("staged".into(), 0)]);
+    story.breaks(Rule::TooLittleWork);
+    story.events.push(Event::Tally("staged".into(), 1));
+    story.passes();
+}

@@ -1,5 +1,7 @@
 //! A lane's disks and snapshots, and what an operator does to them.
 
+mod chores;
+
 use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
@@ -14,7 +16,9 @@ const MOST_SNAPSHOTS: usize = 3;
 pub struct Lane {
     pub recorder: Arc<Recorder>,
     pub index: usize,
-    /// Only the guest changes this, and only while it holds `estate`.
+    /// What new disks are cloned from.
+    image: Option<Snapshot>,
+    /// Only the guest changes which volume this is. The operator may change its size.
     current: Mutex<Option<Volume>>,
     /// The operator holds this for as long as a command takes, so the guest only ever tries for it.
     estate: Mutex<Estate>,
@@ -28,11 +32,35 @@ struct Estate {
     parent: Option<Volume>,
     /// A name freed by a delete. Using it again would show up anything that is remembered by name.
     free_name: Option<String>,
+    /// The greatest size that the current disk may have. A rollback needn't shrink it.
+    largest: u32,
+    /// Whether the current disk is a clone that nobody has tried to flatten.
+    shares: bool,
+}
+
+/// What can be opened and read.
+#[derive(Clone, Copy)]
+struct Export<'a> {
+    target: Target,
+    name: &'a str,
+    sectors: u32,
+}
+
+impl<'a> From<&'a Volume> for Export<'a> {
+    fn from(volume: &'a Volume) -> Export<'a> {
+        Export { target: Target::Volume(volume.id), name: &volume.name, sectors: volume.sectors }
+    }
+}
+
+impl<'a> From<&'a Snapshot> for Export<'a> {
+    fn from(snapshot: &'a Snapshot) -> Export<'a> {
+        Export { target: Target::Snapshot(snapshot.id), name: &snapshot.name, sectors: snapshot.sectors }
+    }
 }
 
 impl Lane {
-    pub fn new(recorder: Arc<Recorder>, index: usize) -> Lane {
-        Lane { recorder, index, current: Mutex::default(), estate: Mutex::default() }
+    pub fn new(recorder: Arc<Recorder>, index: usize, image: Option<Snapshot>) -> Lane {
+        Lane { recorder, index, image, current: Mutex::default(), estate: Mutex::default() }
     }
 
     /// A store may treat a disk that nobody has used for a while differently from a busy one.
@@ -43,15 +71,35 @@ impl Lane {
     /// The volume to work on, which is created if there is none.
     pub fn volume(&self, rng: &mut Rng) -> Option<Volume> {
         if self.current().is_none() {
-            let name = self.estate.lock().unwrap().free_name.take().unwrap_or_else(|| self.new_name());
-            let writeback = self.index % 2 == 1;
-            let cache = if writeback { "writeback" } else { "writethrough" };
-            let line = format!("disk create {name} --size {}M --cache {cache}", self.recorder.load.disk_mib);
-            if let Verdict::Done(_) = self.recorder.command(&line, Evidence::disk(&name, true), rng) {
-                self.begin_volume(name, writeback, None);
+            let mut estate = self.estate.lock().unwrap();
+            let name = estate.free_name.take().unwrap_or_else(|| self.new_name());
+            (estate.largest, estate.shares) = (0, false);
+            match &self.image {
+                Some(image) => _ = self.clone_as(&mut estate, image, name, rng),
+                None if self.recorder.load.chores && self.index % 4 < 2 => self.import(name, rng),
+                None => self.create(name, rng),
             }
         }
         self.current()
+    }
+
+    /// A snapshot of a disk that has data, for other lanes to clone.
+    pub fn make_image(&self, rng: &mut Rng) -> Snapshot {
+        loop {
+            match self.current() {
+                None => self.import(self.new_name(), rng),
+                Some(volume) => {
+                    if let Some(snapshot) = self.take_snapshot(&volume, rng) {
+                        return snapshot;
+                    }
+                }
+            }
+        }
+    }
+
+    /// The current disk is known to have at least this many.
+    pub fn sectors(&self) -> u32 {
+        self.current().map_or(self.recorder.first_sectors(), |volume| volume.sectors)
     }
 
     /// The operator's thread.
@@ -65,6 +113,10 @@ impl Lane {
             }
             let mut estate = self.estate.lock().unwrap();
             let Some(volume) = self.current() else { continue };
+            if self.recorder.load.chores && rng.bool() {
+                self.do_chore(&mut estate, &volume, rng);
+                continue;
+            }
             let count = estate.snapshots.len();
             if count == 0 || (count < MOST_SNAPSHOTS && rng.bool()) {
                 estate.snapshots.extend(self.take_snapshot(&volume, rng));
@@ -72,7 +124,7 @@ impl Lane {
             }
             let chosen = rng.usize(..count);
             let snapshot = &estate.snapshots[chosen];
-            self.read(Target::Snapshot(snapshot.id), &snapshot.name, None, rng);
+            self.read(snapshot.into(), None, rng);
             if rng.bool() && self.delete_snapshot(snapshot, rng) {
                 estate.snapshots.remove(chosen);
             }
@@ -85,7 +137,7 @@ impl Lane {
         let Some(volume) = self.current() else { return };
         let Some(snapshot) = rng.choice(&estate.snapshots).cloned() else { return };
         // The last chance to see what the volume holds.
-        self.read(Target::Volume(volume.id), &volume.name, None, rng);
+        self.read((&volume).into(), None, rng);
         match rng.u32(0..5) {
             0 | 1 => self.roll_back(&volume, &snapshot, rng),
             2 | 3 => self.move_to_clone(&mut estate, volume, &snapshot, rng),
@@ -103,7 +155,7 @@ impl Lane {
         match (self.recorder.command_despite(&line, evidence, session, rng), snapshot) {
             (Verdict::Refused, _) => {}
             (Verdict::Done(_), Some(snapshot)) => {
-                self.begin_volume(volume.name, volume.writeback, Some(snapshot.id));
+                self.begin_volume(volume.name, volume.writeback, Some(&snapshot));
             }
             _ => self.forget_current(&mut estate),
         }
@@ -112,12 +164,46 @@ impl Lane {
     pub fn read_everything(&self, mut rng: Rng) {
         let estate = self.estate.lock().unwrap();
         let last_gateway = self.recorder.guests.lock().unwrap().get(&self.index).map(|g| g.gateway.clone());
-        let volumes = self.current().into_iter().chain(estate.parent.clone());
-        let snapshots = estate.snapshots.iter().map(|s| (Target::Snapshot(s.id), s.name.clone()));
-        for (target, export) in volumes.map(|v| (Target::Volume(v.id), v.name)).chain(snapshots) {
-            let session = self.read(target, &export, last_gateway.as_deref(), &mut rng);
-            self.recorder.journal.log(Event::FinalRead(target, session));
+        let current = self.current();
+        let volumes = current.iter().chain(&estate.parent).map(Export::from);
+        for export in volumes.chain(estate.snapshots.iter().map(Export::from)) {
+            let session = self.read(export, last_gateway.as_deref(), &mut rng);
+            self.recorder.journal.log(Event::FinalRead(export.target, session));
         }
+    }
+
+    fn cache_mode(&self) -> (bool, &'static str) {
+        if self.index % 2 == 1 { (true, "writeback") } else { (false, "writethrough") }
+    }
+
+    fn create(&self, name: String, rng: &mut Rng) {
+        let (writeback, cache) = self.cache_mode();
+        let line = format!("disk create {name} --size {}M --cache {cache}", self.recorder.load.disk_mib);
+        if let Verdict::Done(_) = self.recorder.command(&line, Evidence::disk(&name, true), rng) {
+            self.begin_volume(name, writeback, None);
+        }
+    }
+
+    fn import(&self, name: String, rng: &mut Rng) {
+        let (writeback, cache) = self.cache_mode();
+        if let Some(image) = self.recorder.import(&name, cache, rng) {
+            self.recorder.imported(self.begin_volume(name, writeback, None), image);
+        }
+    }
+
+    /// Whether the clone was made. If so it is now the current disk.
+    fn clone_as(&self, estate: &mut Estate, snapshot: &Snapshot, name: String, rng: &mut Rng) -> bool {
+        let recorder = &self.recorder;
+        let line = format!("disk clone {} {name}", snapshot.name);
+        let Verdict::Done(_) = recorder.command(&line, Evidence::disk(&name, true), rng) else {
+            return false;
+        };
+        // The interface doesn't say which mode a clone gets. Unless told, assume the one that promises less.
+        let shown = recorder.kelpie.query(&recorder.kelpie.pick(rng, None), &format!("disk show {name}"));
+        let writeback = shown.is_none_or(|disk| disk["cache"] != "writethrough");
+        self.begin_volume(name, writeback, Some(snapshot));
+        estate.shares = true;
+        true
     }
 
     fn take_snapshot(&self, volume: &Volume, rng: &mut Rng) -> Option<Snapshot> {
@@ -127,9 +213,9 @@ impl Lane {
         let Verdict::Done(span) = self.recorder.command(&line, Evidence::snapshot(&name, true), rng) else {
             return None;
         };
-        let snapshot = Snapshot { id, name, volume: volume.id, span };
+        let snapshot = Snapshot { id, name, volume: volume.id, sectors: volume.sectors, span };
         self.recorder.journal.log(Event::Snapshot(snapshot.clone()));
-        if self.read(Target::Snapshot(id), &snapshot.name, None, rng).is_none() {
+        if self.read((&snapshot).into(), None, rng).is_none() {
             self.recorder.journal.log(Event::FinalRead(Target::Snapshot(id), None));
             return None;
         }
@@ -147,7 +233,7 @@ impl Lane {
 
     fn roll_back(&self, volume: &Volume, snapshot: &Snapshot, rng: &mut Rng) {
         match self.recorder.command(&rollback_line(snapshot), None, rng) {
-            Verdict::Done(_) => self.begin_volume(volume.name.clone(), volume.writeback, Some(snapshot.id)),
+            Verdict::Done(_) => _ = self.begin_volume(volume.name.clone(), volume.writeback, Some(snapshot)),
             Verdict::Refused => {}
             Verdict::Unknown => *self.current.lock().unwrap() = None,
         }
@@ -155,16 +241,11 @@ impl Lane {
 
     /// Then takes away what the clone was made from, which must do it no harm.
     fn move_to_clone(&self, estate: &mut Estate, volume: Volume, snapshot: &Snapshot, rng: &mut Rng) {
-        let (recorder, name) = (&self.recorder, self.new_name());
-        let line = format!("disk clone {} {name}", snapshot.name);
-        let Verdict::Done(_) = recorder.command(&line, Evidence::disk(&name, true), rng) else { return };
-        // The interface doesn't say which mode a clone gets. Unless told, assume the one that promises less.
-        let shown = recorder.kelpie.query(&recorder.kelpie.pick(rng, None), &format!("disk show {name}"));
-        let writeback = shown.is_none_or(|disk| disk["cache"] != "writethrough");
-        self.begin_volume(name, writeback, Some(snapshot.id));
-
+        if !self.clone_as(estate, snapshot, self.new_name(), rng) {
+            return;
+        }
         if let Some(grandparent) = estate.parent.take() {
-            self.read(Target::Volume(grandparent.id), &grandparent.name, None, rng);
+            self.read((&grandparent).into(), None, rng);
             self.delete_disk(&grandparent, rng);
         }
         let snapshots = std::mem::take(&mut estate.snapshots);
@@ -192,21 +273,27 @@ impl Lane {
     }
 
     /// Reads all of a target, through one node after another. Returns the session that managed it.
-    fn read(&self, target: Target, export: &str, avoid: Option<&str>, rng: &mut Rng) -> Option<Id> {
+    fn read(&self, export: Export, avoid: Option<&str>, rng: &mut Rng) -> Option<Id> {
         while !self.recorder.out_of_time() {
-            match Session::open(&self.recorder, avoid, target, export, rng) {
-                Some(session) if session.read_all() => return Some(session.id),
+            match self.open(export, avoid, rng) {
+                Some(session) if session.read_all(export.sectors) => return Some(session.id),
                 _ => sleep_ms(300),
             }
         }
         None
     }
 
-    fn begin_volume(&self, name: String, writeback: bool, base: Option<Id>) {
-        let (id, sectors) = (self.recorder.journal.new_id(), self.recorder.sectors());
-        let volume = Volume { id, name, sectors, writeback, base };
+    fn open(&self, export: Export, avoid: Option<&str>, rng: &mut Rng) -> Option<Arc<Session>> {
+        Session::open(&self.recorder, self.recorder.pick_gateway(rng, avoid), export.target, export.name, rng)
+    }
+
+    fn begin_volume(&self, name: String, writeback: bool, base: Option<&Snapshot>) -> Id {
+        let id = self.recorder.journal.new_id();
+        let sectors = base.map_or(self.recorder.first_sectors(), |snapshot| snapshot.sectors);
+        let volume = Volume { id, name, sectors, writeback, base: base.map(|snapshot| snapshot.id) };
         self.recorder.journal.log(Event::Volume(volume.clone()));
         *self.current.lock().unwrap() = Some(volume);
+        id
     }
 
     fn forget_current(&self, estate: &mut Estate) {

@@ -1,0 +1,77 @@
+//! Settings of the nodes and of the load, each of which steers the work onto one of Kelpie's fast paths.
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+use super::batch::Options;
+use crate::record::UNLIMITED_RATE;
+
+/// In all but the first, guests use both front ends.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    /// NBD alone
+    Plain,
+    /// NBD and vhost-user, and nothing else special
+    Vhost,
+    /// Writes of 16 KiB and more go straight to their holders
+    Staged,
+    /// 384 requests in flight on each disk
+    Deep,
+    /// One request after another with no pause, which makes nodes poll
+    Serial,
+    /// The same, with polling switched off
+    Unpolled,
+    /// Disks that saturate their gateways, beside quiet ones
+    Hogs,
+    /// Clones of shared images, on two gateways with room to cache them
+    Clones,
+    /// Many disks that fall idle, and so give up their leases
+    Drowsy,
+    /// Resize, flatten, import and export
+    Chores,
+    /// The threads I/O engine, in place of io_uring
+    Threads,
+}
+
+impl Mode {
+    pub fn name(self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().to_owned()
+    }
+
+    /// For the nodes, on top of our own.
+    pub fn environment(self) -> &'static [(&'static str, &'static str)] {
+        match self {
+            Mode::Staged => &[("KELPIE_STAGE_FROM", "16K"), ("KELPIE_STAGE_ABOVE", "0")],
+            Mode::Unpolled => &[("KELPIE_POLLING", "off")],
+            Mode::Threads => &[("KELPIE_IO_ENGINE", "threads")],
+            _ => &[],
+        }
+    }
+
+    pub fn adjust(self, options: &mut Options) {
+        let load = &mut options.load;
+        match self {
+            Mode::Plain | Mode::Vhost | Mode::Staged | Mode::Threads => {}
+            Mode::Deep => (load.depth, load.rate) = (384, 4000),
+            Mode::Serial | Mode::Unpolled => (load.depth, load.rate) = (1, UNLIMITED_RATE),
+            Mode::Hogs => (load.hogs, load.gateways, load.depth, load.rate) = (2, Some(2), 1, 200),
+            Mode::Clones => {
+                (load.from_images, load.gateways) = (true, Some(2));
+                options.cache_size = "128M".into();
+            }
+            Mode::Drowsy => (load.disks, load.drowsy_disks) = (2, 10),
+            Mode::Chores => load.chores = true,
+        }
+    }
+
+    /// Tallies that must not be zero, or the trial has missed its point.
+    pub fn evidence(self) -> &'static [&'static str] {
+        match self {
+            Mode::Staged => &["kelpie_staged_bytes_total"],
+            Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
+            Mode::Chores => &["disk import"],
+            _ => &[],
+        }
+    }
+}
