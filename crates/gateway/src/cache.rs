@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
+use kelpie_front::NodeMetrics;
 use kelpie_inode::{Page, PageRef, Pages, Root, Unreadable, stored};
 use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position};
 use quick_cache::Weighter;
@@ -101,9 +102,9 @@ impl Cache {
         self.inodes.borrow_mut().remove(&id);
     }
 
-    /// Bytes held, hits and misses.
-    pub fn figures(&self) -> (u64, u64, u64) {
-        (self.blocks.borrow().weight() + self.inodes.borrow().weight(), self.hits.get(), self.misses.get())
+    pub fn measure(&self, metrics: &mut NodeMetrics) {
+        metrics.cached_bytes = self.blocks.borrow().weight() + self.inodes.borrow().weight();
+        (metrics.cache_hits, metrics.cache_misses) = (self.hits.get(), self.misses.get());
     }
 }
 

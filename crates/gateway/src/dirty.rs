@@ -20,6 +20,11 @@ pub(crate) struct Run {
 }
 
 impl Run {
+    /// The position that must be committed before a read may show it.
+    pub fn shown_after(&self) -> Position {
+        if self.acknowledged { Position::ZERO } else { self.position }
+    }
+
     fn part(&self, blocks: Range<u64>) -> Self {
         let offset = |block: u64| (block - self.blocks.start) as usize * BLOCK_SIZE;
         let bytes = if self.bytes.is_empty() {
@@ -79,6 +84,24 @@ impl DirtyMap {
     }
 }
 
+/// The stretches that hold data, sorted by start, when `dirty` runs lie over those that are `stored`.
+/// Both are in order.
+pub(crate) fn overlay(dirty: &[Run], stored: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let has_data = |run: &&Run| run.absent || !run.bytes.is_empty();
+    let mut data: Vec<_> = dirty.iter().filter(has_data).map(|run| run.blocks.clone()).collect();
+    for mut stretch in stored {
+        let later = &dirty[dirty.partition_point(|run| run.blocks.end <= stretch.start)..];
+        for run in later.iter().take_while(|run| run.blocks.start < stretch.end) {
+            data.push(stretch.start..run.blocks.start);
+            stretch.start = run.blocks.end;
+        }
+        data.push(stretch);
+    }
+    data.retain(|stretch| !stretch.is_empty());
+    data.sort_unstable_by_key(|stretch| stretch.start);
+    data
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -99,5 +122,15 @@ mod tests {
         assert_eq!(map.within(1..20).collect::<Vec<_>>(), expected);
         map.clean(Position(2));
         assert_eq!(map.within(5..10).collect::<Vec<_>>(), [run(5..6, 3), run(9..10, 4)]);
+    }
+
+    #[test]
+    fn a_dirty_trim_makes_a_hole_in_stored_data_and_an_absent_write_does_not() {
+        let trim = Run { bytes: Bytes::new(), ..run(2..4, 1) };
+        let absent = Run { bytes: Bytes::new(), absent: true, ..run(7..9, 2) };
+        assert_eq!(
+            overlay(&[trim, absent, run(20..21, 3)], vec![0..6, 8..12]),
+            [0..2, 4..6, 7..9, 9..12, 20..21]
+        );
     }
 }

@@ -7,22 +7,36 @@ use futures::future::try_join_all;
 use kelpie_front::Extent;
 use kelpie_holder::ReadError;
 use kelpie_inode::{Layer, Pages, slot_runs};
-use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, BlockMask, ObjectId, Position};
+use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position};
 use smallvec::SmallVec;
 
 use crate::Gateway;
 use crate::cache::Vintage;
 
+pub(crate) const BLOCK: u64 = BLOCK_SIZE as u64;
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 /// Longer reads of a live disk are taken for a scan, and would only push better blocks out.
 const CACHED_READ_BLOCKS: usize = 16;
 /// How much of a disk one request for extents looks at.
-pub(crate) const EXTENT_BLOCKS: u64 = 1 << 18;
+const EXTENT_BLOCKS: u64 = 1 << 18;
+
+/// The blocks that a range of bytes touches.
+pub(crate) fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
+}
+
+/// The answer to a look for data.
+pub(crate) struct Mapped {
+    /// The blocks that hold some, sorted by start.
+    pub stretches: Vec<Range<u64>>,
+    /// The block at which the look ended.
+    pub end: u64,
+}
 
 /// The blocks of one read. Those not found yet are `None`.
 pub(crate) struct Gathered {
-    pub first: u64,
-    pub blocks: SmallVec<[Option<Bytes>; 2]>,
+    first: u64,
+    blocks: SmallVec<[Option<Bytes>; 2]>,
 }
 
 impl Gathered {
@@ -30,7 +44,7 @@ impl Gathered {
         Self { first: blocks.start, blocks: blocks.map(|_| None).collect() }
     }
 
-    pub fn range(&self) -> Range<u64> {
+    fn range(&self) -> Range<u64> {
         self.first..self.first + self.blocks.len() as u64
     }
 
@@ -92,9 +106,7 @@ impl Gateway {
         };
         let root = self.root(root).await.map_err(|_| ReadError::Unavailable)?;
         let first = gathered.first;
-        let at = |object: ObjectId, index: u16| {
-            (u64::from(object.slot.0) * BLOCKS_PER_OBJECT as u64 + u64::from(index) - first) as usize
-        };
+        let at = |object: ObjectId, index: u16| (object.slot.block(index) - first) as usize;
         let mut misses: SmallVec<[Miss; 1]> = SmallVec::new();
         for (slot, indices) in slot_runs(gathered.range()) {
             let Some(page) = root.page_for(slot) else { continue };
@@ -132,14 +144,14 @@ impl Gateway {
         Ok(())
     }
 
-    /// The stretches of `blocks` that the inode maps, in order, and where the look ended. That is at
-    /// least [`EXTENT_BLOCKS`] on, and further where there are no pages.
+    /// The stretches of `blocks` that the inode maps, looking at least
+    /// [`EXTENT_BLOCKS`] on, and further where there are no pages.
     pub(crate) async fn mapped(
         &self,
         root: Option<ObjectId>,
         blocks: Range<u64>,
-    ) -> Result<(Vec<Range<u64>>, u64), ReadError> {
-        let Some(root) = root else { return Ok((Vec::new(), blocks.end)) };
+    ) -> Result<Mapped, ReadError> {
+        let Some(root) = root else { return Ok(Mapped { stretches: Vec::new(), end: blocks.end }) };
         let root = self.root(root).await.map_err(|_| ReadError::Unavailable)?;
         let pages = &root.pages()[root.pages().partition_point(|page| page.blocks().end <= blocks.start)..];
         let start = pages.first().map_or(blocks.end, |page| page.blocks().start).max(blocks.start);
@@ -147,22 +159,18 @@ impl Gateway {
         let mut stretches = Vec::new();
         for page in pages.iter().take_while(|page| page.blocks().start < end) {
             for layer in self.page(page).await.map_err(|_| ReadError::Unavailable)?.layers() {
-                let base = u64::from(layer.object.slot.0) * BLOCKS_PER_OBJECT as u64;
-                let runs =
-                    layer.blocks.runs().map(|run| base + u64::from(run.start)..base + u64::from(run.end));
-                stretches.extend(
-                    runs.map(|run| run.start.max(blocks.start)..run.end.min(end))
-                        .filter(|run| !run.is_empty()),
-                );
+                let runs = layer.runs().map(|run| run.start.max(blocks.start)..run.end.min(end));
+                stretches.extend(runs.filter(|run| !run.is_empty()));
             }
         }
         stretches.sort_unstable_by_key(|run| run.start);
-        Ok((stretches, end))
+        Ok(Mapped { stretches, end })
     }
 }
 
-/// Describes `bytes` of a disk, given the blocks in it that hold data, sorted by start.
-pub(crate) fn extents(data: impl IntoIterator<Item = Range<u64>>, bytes: Range<u64>) -> Vec<Extent> {
+/// Describes `bytes` of a disk, as far as the look went.
+pub(crate) fn extents(mapped: Mapped, bytes: Range<u64>) -> Vec<Extent> {
+    let bytes = bytes.start..bytes.end.min(mapped.end * BLOCK);
     let mut extents: Vec<Extent> = Vec::new();
     let mut at = bytes.start;
     let mut extend = |to: u64, hole: bool| {
@@ -174,9 +182,9 @@ pub(crate) fn extents(data: impl IntoIterator<Item = Range<u64>>, bytes: Range<u
             _ => {}
         }
     };
-    for run in data {
-        extend(run.start * BLOCK_SIZE as u64, true);
-        extend(run.end * BLOCK_SIZE as u64, false);
+    for run in mapped.stretches {
+        extend(run.start * BLOCK, true);
+        extend(run.end * BLOCK, false);
     }
     extend(bytes.end, true);
     extents

@@ -11,8 +11,11 @@ mod disk;
 mod fairness;
 mod image;
 mod messages;
+mod meter;
 mod order;
+mod remote;
 mod slab;
+mod snapshot;
 mod volume;
 
 use std::cell::{Cell, RefCell};
@@ -112,7 +115,7 @@ impl Gateway {
         metrics.attached_disks = self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
         metrics.staged_bytes = self.staged_bytes.get();
         metrics.dirty_bytes = self.budget.used();
-        (metrics.cached_bytes, metrics.cache_hits, metrics.cache_misses) = self.cache.figures();
+        self.cache.measure(metrics);
     }
 
     /// Whether some disk's writes are held up by full drives. That can be so while each has a little room.

@@ -1,23 +1,19 @@
 //! A client's handle on a disk or a snapshot: bounds, time limits and counting.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::Instant;
 use kelpie_front::{
-    CacheMode, Error, Extent, Histogram, IoError, REQUEST_SIZE_MAX, Refusal, Traffic, Volume, VolumeInfo,
+    CacheMode, Error, Extent, Histogram, IoError, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
 };
-use kelpie_inode::Snapshot;
 use kelpie_types::{BLOCK_SIZE, DiskId};
 
 use crate::disk::{Client, Data};
-use crate::image::{Gathered, extents};
+use crate::image::{BLOCK, blocks_of, extents};
+use crate::snapshot::OpenSnapshot;
 use crate::{Gateway, PATIENCE};
-
-const BLOCK: u64 = BLOCK_SIZE as u64;
 
 pub struct Handle {
     gateway: Rc<Gateway>,
@@ -26,12 +22,7 @@ pub struct Handle {
 
 enum Target {
     Live(Client),
-    Snapshot { disk: DiskId, snapshot: Snapshot, deleted: Cell<bool> },
-}
-
-/// The blocks that a range of bytes touches.
-pub(crate) fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
-    bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
+    Snapshot(OpenSnapshot),
 }
 
 impl Gateway {
@@ -53,10 +44,7 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<Handle, Error> {
         let (_, snapshot) = self.stored_snapshot(disk, name, deadline).await?;
-        Ok(Handle {
-            gateway: self.clone(),
-            target: Target::Snapshot { disk, snapshot, deleted: Cell::new(false) },
-        })
+        Ok(Handle { gateway: self.clone(), target: Target::Snapshot(OpenSnapshot::new(disk, snapshot)) })
     }
 }
 
@@ -101,42 +89,15 @@ impl Handle {
     }
 
     async fn change(&self, bytes: Range<u64>, data: Data, fua: bool) -> Result<(), IoError> {
-        let size = if let Data::Bytes(data) = &data { data.len() as u64 } else { 0 };
+        let size = data.size();
         self.gateway.traffic.borrow_mut().bytes_written += size;
         self.serve(size, |traffic| &mut traffic.writes, self.client()?.write(bytes, data, fua)).await
-    }
-
-    /// Tries `attempt` on a snapshot until it works, or the snapshot turns out to have been deleted.
-    async fn persist<T, E>(&self, attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, IoError> {
-        let Target::Snapshot { disk, snapshot, deleted } = &self.target else {
-            unreachable!("only snapshots are read so")
-        };
-        let rt = self.gateway.rt();
-        while !deleted.get() {
-            if let Ok(value) = attempt().await {
-                return Ok(value);
-            }
-            deleted.set(
-                match Box::pin(self.gateway.describe(*disk, false, rt.now() + Duration::from_secs(1))).await {
-                    Ok(now) => !now.meta.snapshots.iter().any(|other| other.position == snapshot.position),
-                    Err(error) => error == Refusal::NoSuchDisk.into(),
-                },
-            );
-            rt.sleep(Duration::from_millis(50)).await;
-        }
-        Err(IoError::Fenced)
     }
 
     async fn read_blocks(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
         match &self.target {
             Target::Live(client) => client.read(blocks).await,
-            Target::Snapshot { snapshot, .. } => {
-                Box::pin(self.persist(async || {
-                    let mut gathered = Gathered::new(blocks.clone());
-                    self.gateway.gather(&snapshot.root, &mut gathered).await.map(|()| gathered.finish())
-                }))
-                .await
-            }
+            Target::Snapshot(snapshot) => Box::pin(snapshot.read(&self.gateway, blocks)).await,
         }
     }
 }
@@ -145,7 +106,7 @@ impl Volume for Handle {
     fn info(&self) -> VolumeInfo {
         match &self.target {
             Target::Live(client) => VolumeInfo { size: client.size(), read_only: false },
-            Target::Snapshot { snapshot, .. } => VolumeInfo { size: snapshot.size, read_only: true },
+            Target::Snapshot(snapshot) => VolumeInfo { size: snapshot.size(), read_only: true },
         }
     }
 
@@ -186,13 +147,10 @@ impl Volume for Handle {
         let mapped = async {
             match &self.target {
                 Target::Live(client) => client.mapped(blocks.clone()).await,
-                Target::Snapshot { snapshot, .. } => {
-                    self.persist(async || self.gateway.mapped(snapshot.root, blocks.clone()).await).await
-                }
+                Target::Snapshot(snapshot) => snapshot.mapped(&self.gateway, blocks.clone()).await,
             }
         };
-        let (data, end) =
-            self.gateway.rt().timeout(PATIENCE, mapped).await.map_err(|_| IoError::TimedOut)??;
-        Ok(extents(data, offset..bytes.end.min(end * BLOCK)))
+        let mapped = self.gateway.rt().timeout(PATIENCE, mapped).await.map_err(|_| IoError::TimedOut)??;
+        Ok(extents(mapped, bytes))
     }
 }

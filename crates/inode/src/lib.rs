@@ -19,7 +19,7 @@ pub use fold::{Folded, fold};
 use kelpie_types::ObjectId;
 pub use meta::{Attached, Meta, Snapshot};
 pub use op::{Action, Op, Step};
-pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, slot_runs, stored};
+pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, born_with, slot_runs, stored};
 
 /// An inode page could not be read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -129,6 +129,11 @@ impl Meta {
         self.deleted && self.snapshots.is_empty()
     }
 
+    /// Whether the catalog has yet to hear of a change to it, or to bury it.
+    pub fn has_chores(&self) -> bool {
+        self.unlisted.is_some() || self.is_dead()
+    }
+
     /// Whether a command should be appended (`true`), or needs nothing more done (`false`).
     pub fn vet(&self, ticket: u64, seen: u64, action: &Action) -> Result<bool, Refusal> {
         let novelty =

@@ -108,6 +108,10 @@ impl Step {
 }
 
 impl Op {
+    pub fn act(ticket: u64, action: Action) -> Self {
+        Self::Act { ticket, action: Box::new(action) }
+    }
+
     pub fn serial(&self) -> u64 {
         match *self {
             Self::Write { serial, .. } | Self::Zero { serial, .. } | Self::Staged { serial, .. } => serial,

@@ -2,7 +2,11 @@
 
 use std::ops::Range;
 
-use kelpie_types::{BLOCKS_PER_OBJECT, BlockMask, DiskId, ObjectId, Position, Slot};
+use bytes::Bytes;
+use kelpie_types::{
+    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Change, Content, Coverage, DiskId, ObjectId,
+    Position, Slot,
+};
 use serde::{Deserialize, Serialize};
 
 /// A page maps 512 MiB. Even with every block in a different object it fits in one object itself.
@@ -60,6 +64,25 @@ pub fn slot_runs(blocks: Range<u64>) -> impl Iterator<Item = (Slot, Range<u16>)>
     })
 }
 
+/// All of an object that is written only once, at its birth: whole blocks, from index `first` on.
+pub fn born_with(object: ObjectId, first: u16, bytes: &Bytes) -> Change {
+    let blocks = bytes.chunks(BLOCK_SIZE).zip(first..).map(|(chunk, index)| Block {
+        index,
+        position: object.birth,
+        floor: Position::ZERO,
+        content: Content::Data(BlockData::new(object, index, bytes.slice_ref(chunk))),
+    });
+    Change { object, coverage: Coverage::up_to(object.birth), blocks: blocks.collect() }
+}
+
+impl Layer {
+    /// The stretches of the disk's blocks that it has, in order.
+    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
+        let slot = self.object.slot;
+        self.blocks.runs().map(move |run| slot.block(run.start)..slot.block(run.end))
+    }
+}
+
 impl Page {
     pub fn layers(&self) -> &[Layer] {
         &self.0
@@ -110,7 +133,7 @@ impl Root {
 /// A page or a root as an object: its length, then its encoding, padded to whole blocks.
 pub mod stored {
     use bytes::Bytes;
-    use kelpie_types::{BLOCK_SIZE, Block, BlockData, Change, Content, Coverage, ObjectId, Position, codec};
+    use kelpie_types::{BLOCK_SIZE, BlockData, Change, ObjectId, codec};
     use serde::Serialize;
     use serde::de::DeserializeOwned;
 
@@ -120,14 +143,7 @@ pub mod stored {
         let mut bytes = (encoded.len() as u32).to_le_bytes().to_vec();
         bytes.extend_from_slice(&encoded);
         bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
-        let bytes = Bytes::from(bytes);
-        let blocks = bytes.chunks(BLOCK_SIZE).zip(0..).map(|(chunk, index)| Block {
-            index,
-            position: object.birth,
-            floor: Position::ZERO,
-            content: Content::Data(BlockData::new(object, index, bytes.slice_ref(chunk))),
-        });
-        Change { object, coverage: Coverage::up_to(object.birth), blocks: blocks.collect() }
+        super::born_with(object, 0, &Bytes::from(bytes))
     }
 
     /// How many blocks there are, going by the first.

@@ -75,6 +75,16 @@ impl Slot {
     /// The list of an inode's pages.
     pub const ROOT: Self = Self(u32::MAX);
 
+    /// The slot that a block of a disk lies in.
+    pub fn of_block(block: u64) -> Self {
+        Self((block / crate::BLOCKS_PER_OBJECT as u64) as u32)
+    }
+
+    /// The number, within its disk, of the slot's block at `index`.
+    pub fn block(self, index: u16) -> u64 {
+        u64::from(self.0) * crate::BLOCKS_PER_OBJECT as u64 + u64::from(index)
+    }
+
     pub fn is_inode(self) -> bool {
         self >= Self::FIRST_PAGE
     }

@@ -1,18 +1,13 @@
-//! A guest's use of a disk through this node.
+//! A guest's use of a disk through this node, and carrying it from one session into the next.
 
 use std::cell::Cell;
-use std::rc::Rc;
-use std::time::Duration;
 
-use kelpie_env::{Instant, Pacer, Rt};
-use kelpie_front::{CacheMode, DiskLoad, IoError};
-use kelpie_inode::{Meta, Op, Snapshot};
+use kelpie_env::{Instant, Rt};
+use kelpie_inode::{Attached, Op, Snapshot, Step};
 
-use super::Disk;
-use super::session::Session;
-use crate::fairness::{Admission, Queue};
-
-const LOAD_WINDOW: Duration = Duration::from_secs(2);
+use super::session::{Answer, Session};
+use crate::fairness::Queue;
+use crate::meter::Meter;
 
 pub(super) struct Attachment {
     pub id: u64,
@@ -20,23 +15,10 @@ pub(super) struct Attachment {
     pub fenced: Cell<bool>,
     /// When another node's wish for the disk last ended a rest.
     pub roused_at: Cell<Option<Instant>>,
-    clients: Cell<usize>,
+    pub clients: Cell<usize>,
     serial: Cell<u64>,
-    queue: Queue,
-    requests: Pacer,
-    bytes: Pacer,
-    load: Cell<Windows>,
-}
-
-/// When the present window began, its requests and bytes, and those of the one before.
-type Windows = (Instant, (u64, u64), (u64, u64));
-
-/// One connection's share in an attachment.
-pub(crate) struct Client {
-    pub(super) disk: Rc<Disk>,
-    pub(super) attachment: Rc<Attachment>,
-    pub cache: CacheMode,
-    size: Cell<u64>,
+    pub queue: Queue,
+    pub meter: Meter,
 }
 
 impl Attachment {
@@ -49,9 +31,7 @@ impl Attachment {
             clients: Cell::new(0),
             serial: Cell::new(0),
             queue: Queue::default(),
-            requests: Pacer::new(rt.clone(), Duration::ZERO),
-            bytes: Pacer::new(rt.clone(), Duration::ZERO),
-            load: Cell::default(),
+            meter: Meter::new(rt),
         }
     }
 
@@ -66,9 +46,8 @@ impl Attachment {
 
     /// Carries on in a new session, re-appending the changes that didn't survive the old one, each
     /// exactly once and in order. Says no if the attachment has ended meanwhile.
-    pub fn resume(&self, old: Option<&Session>, new: &Session) -> bool {
-        let (attached, snapshot) = (new.head.borrow().attached, new.head.borrow().snapshots.last().cloned());
-        let (Some(attached), Some(old)) = (attached.filter(|attached| attached.id == self.id), old) else {
+    pub fn resume(&self, old: &Session, new: &Session) -> bool {
+        let Some(attached) = new.head.borrow().attached.filter(|attached| attached.id == self.id) else {
             return false;
         };
         if old.abandoned.get() {
@@ -81,19 +60,9 @@ impl Attachment {
         if !lost.is_empty() && new.must_leap() {
             return false;
         }
-        let acknowledged = |position| position <= old.last_acknowledged.get();
-        // A snapshot that the old session had before any of them is rightly without them.
-        let came_first = |snapshot: &Snapshot| {
-            let is_same = |own: &Snapshot| (own.position, &own.name) == (snapshot.position, &snapshot.name);
-            snapshot.position <= old.writer.committed()
-                || (old.head.borrow().snapshots.iter().any(is_same)
-                    && lost.iter().all(|step| step.position > snapshot.position))
-        };
-        // Another node has taken a snapshot without writes that were answered before it. They have
-        // been shown to be lost, so they must stay lost, and the guest must be told.
-        if snapshot.is_some_and(|snapshot| snapshot.position > attached.position && !came_first(&snapshot))
-            && lost.iter().any(|step| acknowledged(step.position))
-        {
+        let was_answered = |step: &Step| step.position <= old.last_acknowledged.get();
+        // Answered writes that a snapshot has shown to be lost must stay lost, and the guest must be told.
+        if lost.iter().any(|step| was_answered(step)) && has_snapshot_without(&lost, attached, old, new) {
             return false;
         }
         for step in lost.into_iter().rev() {
@@ -103,99 +72,24 @@ impl Attachment {
                 ref other => other.clone(),
             };
             // Some of these were never answered, so none may be shown before it commits.
-            let position = new.append(op, step.body.clone(), false);
-            if acknowledged(step.position) {
+            let position = new.append(op, step.body.clone(), Answer::OnCommit);
+            if was_answered(step) {
                 new.last_acknowledged.set(position);
             }
         }
         true
     }
-
-    fn windows(&self, now: Instant) -> Windows {
-        match self.load.get() {
-            (began, ..) if now - began >= 2 * LOAD_WINDOW => (now, (0, 0), (0, 0)),
-            (began, present, _) if now - began >= LOAD_WINDOW => (began + LOAD_WINDOW, (0, 0), present),
-            unchanged => unchanged,
-        }
-    }
-
-    pub fn load(&self, now: Instant, node: String) -> Option<DiskLoad> {
-        let (.., (requests, bytes)) = self.windows(now);
-        let seconds = LOAD_WINDOW.as_secs();
-        (requests > 0).then(|| DiskLoad {
-            name: self.name.clone(),
-            node,
-            iops: requests / seconds,
-            bytes_per_second: bytes / seconds,
-        })
-    }
 }
 
-impl Client {
-    pub(super) fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, meta: &Meta) -> Self {
-        attachment.clients.update(|clients| clients + 1);
-        Self { disk, attachment, cache: meta.cache, size: Cell::new(meta.size) }
-    }
-
-    /// The running session, once there is one.
-    pub(super) async fn session(&self) -> Result<Rc<Session>, IoError> {
-        let ended = if self.disk.gateway.stopping.get() { IoError::ShuttingDown } else { IoError::Fenced };
-        let check =
-            || if self.attachment.fenced.get() { Some(Err(ended)) } else { self.disk.live_session().map(Ok) };
-        self.disk.changed.until(check).await
-    }
-
-    pub fn size(&self) -> u64 {
-        if let Some(session) = self.disk.session.borrow().as_ref().filter(|_| !self.attachment.fenced.get()) {
-            // Growth shows only once it is committed, or a write could land beyond the real end.
-            if session.last_command.get() <= session.writer.committed() {
-                self.size.set(session.head.borrow().size);
-            }
-        }
-        self.size.get()
-    }
-
-    pub fn is_resting(&self) -> bool {
-        self.disk.live_session().is_some_and(|session| session.writer.is_resting())
-    }
-
-    pub fn lacks_space(&self) -> bool {
-        self.disk.lacks_space()
-    }
-
-    /// Counts a request, and holds it back as far as the disk's limits and its neighbours demand.
-    pub async fn throttle(&self, bytes: u64) -> Admission<'_> {
-        let (attachment, rt) = (&self.attachment, self.disk.gateway.rt());
-        let (began, (requests, total), before) = attachment.windows(rt.now());
-        attachment.load.set((began, (requests + 1, total + bytes), before));
-
-        let limits = self
-            .disk
-            .session
-            .borrow()
-            .as_ref()
-            .map(|session| session.head.borrow().limits)
-            .unwrap_or_default();
-        if limits.iops.is_some() || limits.bytes_per_second.is_some() {
-            // A little slack makes up for timers that fire late.
-            let burst = Duration::from_secs(limits.burst_seconds.into()).max(Duration::from_millis(20));
-            let by_count = limits.iops.map(|rate| attachment.requests.charge_with_burst(1, rate, burst));
-            let by_size =
-                limits.bytes_per_second.map(|rate| attachment.bytes.charge_with_burst(bytes, rate, burst));
-            if let Some(due) = by_count.max(by_size).filter(|&due| due > rt.now()) {
-                rt.sleep_until(due).await;
-            }
-        }
-        self.disk.gateway.fairness.admit(&attachment.queue, rt.now()).await
-    }
-}
-
-impl Drop for Client {
-    fn drop(&mut self) {
-        self.attachment.clients.update(|clients| clients - 1);
-        if let Some(session) = self.disk.session.borrow().as_ref() {
-            session.last_use.set(session.rt.now());
-        }
-        self.disk.changed.notify();
-    }
+/// Whether another node has taken a snapshot that lacks the `lost` changes, although they came before it.
+fn has_snapshot_without(lost: &[&Step], attached: Attached, old: &Session, new: &Session) -> bool {
+    // A snapshot that the old session had before any of them is rightly without them.
+    let came_first = |snapshot: &Snapshot| {
+        let is_same = |own: &Snapshot| (own.position, &own.name) == (snapshot.position, &snapshot.name);
+        snapshot.position <= old.writer.committed()
+            || (old.head.borrow().snapshots.iter().any(is_same)
+                && lost.iter().all(|step| step.position > snapshot.position))
+    };
+    let head = new.head.borrow();
+    head.snapshots.last().is_some_and(|newest| newest.position > attached.position && !came_first(newest))
 }

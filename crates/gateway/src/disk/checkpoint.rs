@@ -1,36 +1,95 @@
 //! Write-back. A checkpoint goes: data and inode pages on three hosts, the record committed, the log
 //! trimmed, and only then is anything freed.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{Instant, yield_now};
-use kelpie_holder::{Garbage, Space, Terms};
-use kelpie_inode::{Census, Folded, Op, Step, Suspect, Unreadable, fold, slot_runs};
+use kelpie_env::{Instant, Signal, yield_now};
+use kelpie_holder::{Space, Terms};
+use kelpie_inode::{Folded, Op, Step, Suspect, fold};
 use kelpie_log::Deposed;
-use kelpie_types::{Content, Map, ObjectId, Position, Set, codec};
+use kelpie_types::{Content, Map, ObjectId, Position, codec};
 
-use super::session::{Base, CHECKPOINT_AT, Session, weight};
+use super::session::{Base, Session, weight};
+use super::sweep::free_early;
 use crate::Gateway;
+use crate::budget::Share;
 use crate::cache::Vintage;
 
 /// Waiting lets overwrites merge. A checkpoint comes this long after the last write, or the first.
 const QUIET: Duration = Duration::from_secs(2);
 const AGE_MAX: Duration = Duration::from_secs(15);
 const LEISURE_MAX: Duration = Duration::from_secs(1);
-/// At this share of its allowance a disk writes back as fast as it can.
+/// At this share of its allowance a disk starts a checkpoint, and at this it writes back as fast as it can.
+const CHECKPOINT_AT: f64 = 0.4;
 const HURRY_AT: f64 = 0.65;
-const RETRY: Duration = Duration::from_millis(250);
+pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// Written blocks stay cached if they came in writes of at most this many.
 const CACHED_WRITE_BLOCKS: usize = 8;
-const SWEEP_TRIES: u32 = 3;
+/// How many blocks are cached between chances for other tasks to run.
+const BLOCKS_PER_TURN: usize = 256;
+/// The records that an empty tail keeps room for.
+const IDLE_TAIL_CAPACITY: usize = 16;
+
+/// What decides when the next checkpoint is made.
+pub(super) struct Schedule {
+    /// When the oldest record that no checkpoint has taken up was appended, and the newest.
+    dirty_since: Cell<Instant>,
+    last_append: Cell<Instant>,
+    /// Somebody is waiting for a checkpoint that covers this.
+    wanted: Cell<Position>,
+    /// The next checkpoint may be due sooner than was thought.
+    pub due: Signal,
+}
+
+impl Schedule {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            dirty_since: now.into(),
+            last_append: now.into(),
+            wanted: Cell::default(),
+            due: Signal::default(),
+        }
+    }
+
+    pub fn note_append(&self, now: Instant, is_first_in_tail: bool, share: &Share) {
+        self.last_append.set(now);
+        if is_first_in_tail {
+            self.dirty_since.set(now);
+        }
+        if is_first_in_tail || share.fullness() >= CHECKPOINT_AT {
+            self.due.notify();
+        }
+    }
+}
 
 impl Session {
+    pub fn ask_for_checkpoint(&self, position: Position) {
+        self.schedule.wanted.update(|wanted| wanted.max(position));
+        self.schedule.due.notify();
+    }
+
+    /// Waits for a checkpoint that covers `position`, asking for one if need be.
+    pub async fn settle(&self, position: Position) -> Result<(), Deposed> {
+        if self.base.borrow().through >= position {
+            return Ok(());
+        }
+        self.ask_for_checkpoint(position);
+        self.while_writer(self.checkpointed.until(|| (self.base.borrow().through >= position).then_some(())))
+            .await
+    }
+
+    /// Waits for a checkpoint that covers every change so far.
+    pub async fn settle_all(&self) -> Result<(), Deposed> {
+        self.settle(self.last_in_tail()).await
+    }
+
     /// Makes checkpoints for as long as the session lasts.
     pub async fn write_back(&self, gateway: &Gateway) {
         loop {
-            let prompted = self.checkpoint_due.notified();
+            let prompted = self.schedule.due.notified();
             match self.checkpoint_time() {
                 None => prompted.await,
                 Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
@@ -43,22 +102,18 @@ impl Session {
     }
 
     fn checkpoint_time(&self) -> Option<Instant> {
-        let is_wanted = self.wanted.get() > self.base.borrow().through;
+        let (head, through) = (self.head.borrow(), self.base.borrow().through);
+        let is_wanted = self.schedule.wanted.get() > through;
         // Nothing can be cloned from a snapshot, or read from it, until it is in objects.
-        let has_new_snapshot = self
-            .head
-            .borrow()
-            .snapshots
-            .last()
-            .is_some_and(|last| last.position > self.base.borrow().through);
-        if self.head.borrow().is_dead() || (self.writer.is_trimmed() && !is_wanted) {
+        let has_new_snapshot = head.snapshots.last().is_some_and(|last| last.position > through);
+        if head.is_dead() || (self.writer.is_trimmed() && !is_wanted) {
             None
         } else if is_wanted || has_new_snapshot || self.share.fullness() >= CHECKPOINT_AT {
             Some(Instant::default())
         } else {
             // Disks that were attached together shouldn't keep writing back together.
             let age = AGE_MAX - AGE_MAX * (self.number % 256) as u32 / 1024;
-            Some((self.last_append.get() + QUIET).min(self.dirty_since.get() + age))
+            Some((self.schedule.last_append.get() + QUIET).min(self.schedule.dirty_since.get() + age))
         }
     }
 
@@ -67,7 +122,7 @@ impl Session {
         self.writer.commit(through).await?;
         let began = self.rt.now();
         // Half as long as it took to gather, so that it is done before the next is due.
-        let leisure = ((began - self.dirty_since.replace(began)) / 2).min(LEISURE_MAX);
+        let leisure = ((began - self.schedule.dirty_since.replace(began)) / 2).min(LEISURE_MAX);
         let steps: Vec<_> =
             self.tail.borrow().iter().take_while(|step| step.position <= through).cloned().collect();
         let Some(folded) = self.store(gateway, &steps, through, leisure).await else { return Ok(()) };
@@ -82,31 +137,33 @@ impl Session {
         suspects.extend(self.stager.spent.borrow_mut().extract_if(.., is_spent).map(Suspect::whole));
         suspects
             .extend(steps.iter().filter_map(|step| step.inherited_staging(meta.disk)).map(Suspect::whole));
-        self.writer
-            .checkpoint(through, codec::encode(&meta), meta.unlisted.is_some() || meta.is_dead())
-            .await?;
+        let has_chores = meta.has_chores();
+        self.writer.checkpoint(through, codec::encode(&meta), has_chores).await?;
 
-        self.base.replace(Rc::new(Base { meta, through }));
+        self.move_base(Base { meta, through }, &steps, began);
+        self.sweeper.add(suspects, retired);
+        self.checkpointed.notify();
+        Ok(())
+    }
+
+    /// Lets go of the `steps` that a committed checkpoint covers. Work on it `began` then.
+    fn move_base(&self, base: Base, steps: &[Step], began: Instant) {
+        let through = base.through;
+        self.base.replace(Rc::new(base));
         self.dirty.borrow_mut().clean(through);
         self.stager.stagings.borrow_mut().retain(|&position, _| position > through);
         let mut tail = self.tail.borrow_mut();
         tail.drain(..steps.len());
         if tail.is_empty() {
-            tail.shrink_to(16);
+            tail.shrink_to(IDLE_TAIL_CAPACITY);
         }
-        drop(tail);
-        let bytes: u64 = steps.iter().map(weight).sum();
+        let bytes = steps.iter().map(weight).sum();
         self.share.give_back(bytes);
-        self.overdraft.set(0);
-        self.brake.forgive();
+        self.brake.release();
+        // Only a checkpoint that had writes coming in beside it shows how fast they may come.
         if self.share.fullness() > 0.0 {
-            self.drain_rate
-                .set(((bytes as f64 / (self.rt.now() - began).as_secs_f64()) as u64).max(256 << 10));
+            self.brake.note_drain(bytes, self.rt.now() - began);
         }
-        self.suspects.borrow_mut().extend(suspects);
-        self.retired.borrow_mut().extend(retired);
-        self.checkpointed.notify();
-        Ok(())
     }
 
     /// Folds the steps and gets the result onto three hosts. Gives up only if they have no room.
@@ -139,7 +196,7 @@ impl Session {
             stagings: &stagings,
             space: if frees { Space::Reserve } else { Space::Normal },
             leisure,
-            is_urgent: &|| self.wanted.get() > base.through || self.share.fullness() >= HURRY_AT,
+            is_urgent: &|| self.schedule.wanted.get() > base.through || self.share.fullness() >= HURRY_AT,
         };
         if gateway.objects.store(&changes, &terms).await.is_ok() {
             self.out_of_space.set(false);
@@ -174,79 +231,10 @@ impl Session {
                 }
             }
             work += change.blocks.len();
-            if work >= 256 {
+            if work >= BLOCKS_PER_TURN {
                 work = 0;
                 yield_now().await;
             }
         }
-    }
-
-    /// Frees what checkpoints have given up, for as long as the session lasts. Whatever this misses,
-    /// the holders' own audits find.
-    pub async fn sweep(&self, gateway: &Gateway) {
-        loop {
-            self.checkpointed.until(|| self.has_garbage().then_some(())).await;
-            self.sweeping.set(true);
-            let (suspects, retired) = (self.suspects.take(), self.retired.take());
-            for _ in 0..SWEEP_TRIES {
-                let base = self.base.borrow().clone();
-                if let Ok(garbage) = find_garbage(gateway, &base, &suspects, &retired).await {
-                    for garbage in &garbage {
-                        if let Garbage::Blocks { object, .. } = garbage {
-                            gateway.cache.drop_inode(*object);
-                        }
-                    }
-                    gateway.objects.free(garbage).await;
-                    break;
-                }
-                self.rt.sleep(RETRY).await;
-            }
-            self.sweeping.set(false);
-        }
-    }
-
-    pub fn has_garbage(&self) -> bool {
-        !self.suspects.borrow().is_empty() || !self.retired.borrow().is_empty()
-    }
-}
-
-async fn find_garbage(
-    gateway: &Gateway,
-    base: &Base,
-    suspects: &[Suspect],
-    retired: &[ObjectId],
-) -> Result<Vec<Garbage>, Unreadable> {
-    let (as_of, mut suspects) = (base.through, suspects.to_vec());
-    let census = Census { meta: &base.meta, as_of, pages: gateway };
-    for &root in retired {
-        // An audit may have got there first, and freed the pages.
-        suspects.extend(census.released_by(root).await.unwrap_or_default());
-    }
-    Ok(census
-        .pins(&suspects)
-        .await?
-        .into_iter()
-        .map(|(object, pins)| Garbage::Blocks { object, as_of, pins })
-        .collect())
-}
-
-/// With no room for a checkpoint, frees the data that it would have. The records are committed, and
-/// any successor folds them the same way, so they are proof enough. Inode pages stay, for that fold.
-async fn free_early(gateway: &Gateway, folded: Folded, steps: &[Step], through: Position) {
-    let Folded { meta, data, mut suspects, retired, .. } = folded;
-    // Trims within an object that lives on are among the changes that found no room.
-    let trimmed =
-        data.iter().filter(|change| change.blocks.iter().any(|block| block.content == Content::Discarded));
-    suspects.extend(trimmed.map(|change| Suspect::whole(change.object)));
-    if let Ok(mut garbage) = find_garbage(gateway, &Base { meta, through }, &suspects, &retired).await {
-        // So do slots with staged writes, whose bytes that fold may have to read from the object itself.
-        let staged = steps.iter().filter(|step| matches!(step.op, Op::Staged { .. }));
-        let staged: Set<_> = staged
-            .flat_map(|step| slot_runs(step.blocks().unwrap_or_default()))
-            .map(|(slot, _)| slot)
-            .collect();
-        let may_go = |object: &ObjectId| !object.slot.is_inode() && !staged.contains(&object.slot);
-        garbage.retain(|garbage| matches!(garbage, Garbage::Blocks { object, .. } if may_go(object)));
-        gateway.objects.free(garbage).await;
     }
 }

@@ -1,8 +1,8 @@
 //! What a disk's writer owes the rest of the cluster, and when it may go home.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kelpie_catalog::Listing;
 use kelpie_holder::Garbage;
 use kelpie_inode::{Action, Op};
@@ -19,23 +19,29 @@ const POLL: Duration = Duration::from_millis(20);
 /// How long it waits for keepers that can't be put in order. They will adopt the log when they can be.
 const SETTLE_PATIENCE: Duration = Duration::from_secs(10);
 
+/// What a session has passed on to the catalog.
+#[derive(Default)]
+pub(super) struct Told {
+    /// The newest change to the disk's listing.
+    listed: Cell<Position>,
+    /// The disk has its tombstone.
+    pub buried: Cell<bool>,
+}
+
 impl Disk {
     /// Passes the disk's changes on to the catalog and its parent. Returns once the disk has its tombstone.
     pub(super) async fn do_chores(&self, session: &Session) {
         let (catalog, rt) = (&self.gateway.catalog, self.gateway.rt());
         loop {
-            let has_chores = || {
-                Some(session.head.borrow())
-                    .filter(|head| head.unlisted.is_some() || head.is_dead())
-                    .map(|head| head.clone())
-            };
-            let meta = session.commanded.until(has_chores).await;
-            if session.writer.commit(session.last_command.get()).await.is_err() {
+            let with_chores =
+                || Some(session.head.borrow()).filter(|head| head.has_chores()).map(|head| head.clone());
+            let meta = session.commanded.until(with_chores).await;
+            if session.commit_commands().await.is_err() {
                 return;
             }
             if meta.is_dead() {
                 if catalog.bury(self.id, rt.now() + PATIENCE).await.is_ok() {
-                    session.buried.set(true);
+                    session.told.buried.set(true);
                     session.commanded.notify();
                     return;
                 }
@@ -46,7 +52,7 @@ impl Disk {
             if catalog.update(self.id, listing, rt.now() + PATIENCE).await.is_err() {
                 continue;
             }
-            session.listed.set(as_of);
+            session.told.listed.set(as_of);
             session.commanded.notify();
             if let Some(parent) = meta.parent.filter(|_| !meta.needs_parent()) {
                 // Until a checkpoint covers the change, a replay may still read the parent's pages.
@@ -56,11 +62,7 @@ impl Disk {
                     continue;
                 }
             }
-            session.append(
-                Op::Act { ticket: 0, action: Box::new(Action::Listed(as_of)) },
-                Bytes::new(),
-                false,
-            );
+            session.append_action(Action::Listed(as_of));
         }
     }
 
@@ -81,12 +83,8 @@ impl Disk {
             rt.sleep_until((session.last_use.get() + LINGER).max(rt.now() + POLL)).await;
             if is_unused() {
                 session.detach(&self.gateway);
-                let _ = session.tidy(&self.gateway).await;
-                let head = session.head.borrow();
-                let is_done = head.unlisted.is_none()
-                    && !head.is_dead()
-                    && !session.has_garbage()
-                    && !session.sweeping.get();
+                let _ = session.tidy().await;
+                let is_done = !session.head.borrow().has_chores() && session.sweeper.is_idle();
                 if is_unused() && is_done && session.writer.is_trimmed() {
                     return;
                 }
@@ -96,21 +94,28 @@ impl Disk {
 }
 
 impl Session {
+    /// Waits until the catalog knows of the change at `position`, if there is one.
+    pub(super) async fn catalog_informed(&self, position: Option<Position>) -> Result<(), Deposed> {
+        let is_informed =
+            || position.is_none_or(|position| self.told.listed.get() >= position) || self.told.buried.get();
+        self.while_writer(self.commanded.until(|| is_informed().then_some(()))).await
+    }
+
     /// Notes in the log that this node's attachment has ended, if the log names one.
     pub(super) fn detach(&self, gateway: &Gateway) -> Option<Position> {
         let is_mine =
             self.head.borrow().attached.is_some_and(|attached| attached.gateway == gateway.peers.me());
-        (is_mine && !self.owes_guest()).then(|| self.append(Op::Detach, Bytes::new(), false))
+        (is_mine && !self.owes_guest()).then(|| self.append_command(Op::Detach))
     }
 
     /// Trims the log, and waits until its keepers are in order.
-    pub async fn tidy(&self, gateway: &Gateway) -> Result<(), Deposed> {
+    pub async fn tidy(&self) -> Result<(), Deposed> {
         if !self.writer.is_trimmed() {
             self.settle(self.writer.last()).await?;
         }
-        let (deadline, mut pause) = (gateway.rt().now() + SETTLE_PATIENCE, POLL / 4);
-        while !self.writer.is_settled() && gateway.rt().now() < deadline {
-            self.while_writer(gateway.rt().sleep(pause)).await?;
+        let (deadline, mut pause) = (self.rt.now() + SETTLE_PATIENCE, POLL / 4);
+        while !self.writer.is_settled() && self.rt.now() < deadline {
+            self.while_writer(self.rt.sleep(pause)).await?;
             pause = (pause * 2).min(10 * POLL);
         }
         Ok(())

@@ -3,11 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kelpie_front::{CacheMode, Refusal};
-use kelpie_inode::{Action, Op, Pages};
+use kelpie_inode::{Action, Op};
 use kelpie_log::Deposed;
-use kelpie_types::{BLOCKS_PER_OBJECT, NodeId, Position};
+use kelpie_types::{LogId, NodeId};
 
 use super::Disk;
 use super::handover::Absentee;
@@ -19,20 +18,18 @@ use crate::messages::{Command, Description, Reply, Request};
 const PATIENCE: Duration = Duration::from_secs(5);
 const SETTLE_WAIT: Duration = Duration::from_secs(1);
 const ABSENT_GATEWAY_WAIT: Duration = Duration::from_secs(17);
-const FLATTEN_TIME: Duration = Duration::from_secs(1);
-const FLATTEN_BLOCKS: u64 = 256;
 
 impl Gateway {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Reply> {
         // The lowest ids are the catalog's logs, which must never be taken over as a disk.
-        let disk = self.disk(kelpie_types::LogId::from(request.disk).disk()?);
-        let session = disk.acquire(false).await.ok()?;
+        let disk = self.disk(LogId::from(request.disk).disk()?);
+        let session = disk.acquire().await.ok()?;
         session.last_use.set(self.rt().now());
         let work = async {
             match request.command {
                 Command::Describe { settle } => disk.describe(&session, settle).await,
                 Command::Act { ticket, seen, action } => disk.act(&session, ticket, seen, action).await,
-                Command::Flatten => disk.flatten(&session).await,
+                Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),
             }
         };
         let reply = self.rt().timeout(PATIENCE, work).await;
@@ -54,9 +51,9 @@ impl Disk {
         session.writer.lease().await?;
         let (mut meta, base) = (session.head.borrow().clone(), session.base.borrow().clone());
         meta.root = base.meta.root;
-        let pending = session.tail.borrow().back().map_or(Position::ZERO, |step| step.position);
+        let pending = session.last_in_tail();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
-        session.writer.commit(session.last_command.get()).await?;
+        session.commit_commands().await?;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
         if meta.deleted {
             session.catalog_informed(meta.unlisted).await?;
@@ -93,19 +90,19 @@ impl Disk {
             Ok(_) | Err(Refusal::Superseded | Refusal::NoSuchDisk) => {}
             Err(_) if was_refused => {}
             Err(_) => {
-                session.append(Op::Act { ticket, action: Box::new(Action::Refused) }, Bytes::new(), false);
+                session.append_command(Op::act(ticket, Action::Refused));
             }
         }
         let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
         if outcome == Ok(true) {
-            let position = session.append(Op::Act { ticket, action: Box::new(action) }, Bytes::new(), false);
+            let position = session.append_command(Op::act(ticket, action));
             if frees {
                 session.ask_for_checkpoint(position);
             }
         }
         // A refusal, too, rests on what was appended before it.
         let unlisted = session.head.borrow().unlisted;
-        session.writer.commit(session.last_command.get()).await?;
+        session.commit_commands().await?;
         session.catalog_informed(unlisted).await?;
         Ok(outcome.map_or_else(Reply::Refused, |_| Reply::Done))
     }
@@ -124,67 +121,5 @@ impl Disk {
             rt.sleep(SETTLE_WAIT / 4).await;
         }
         Ok(())
-    }
-
-    /// Rewrites some inherited blocks as the disk's own, through the log like any other write.
-    async fn flatten(&self, session: &Session) -> Result<Reply, Deposed> {
-        session.settle_all().await?;
-        session.writer.lease().await?;
-        let (base, head) = (session.base.borrow().clone(), session.head.borrow().clone());
-        if !head.inherits {
-            return session.catalog_informed(head.unlisted).await.map(|()| Reply::Done);
-        }
-        let (rt, gateway) = (self.gateway.rt(), &*self.gateway);
-        let is_unchanged = || {
-            let head = session.head.borrow();
-            head.rolled_back == base.meta.rolled_back && !head.deleted
-        };
-        let Ok(root) = (match base.meta.root {
-            Some(root) => gateway.root(root).await,
-            None => Ok(Rc::default()),
-        }) else {
-            return Ok(Reply::Done);
-        };
-        let mut inherited = root.pages().iter().filter(|page| page.inherited(self.id) > 0).peekable();
-        if inherited.peek().is_none() && is_unchanged() {
-            session.append(Op::Act { ticket: 0, action: Box::new(Action::Flattened) }, Bytes::new(), false);
-            let unlisted = session.head.borrow().unlisted;
-            return session.catalog_informed(unlisted).await.map(|()| Reply::Done);
-        }
-        let stop = rt.now() + FLATTEN_TIME;
-        for page in inherited {
-            let Ok(page) = gateway.page(page).await else { break };
-            for layer in page.layers().iter().filter(|layer| layer.object.disk != self.id) {
-                let start = u64::from(layer.object.slot.0) * BLOCKS_PER_OBJECT as u64;
-                for run in
-                    layer.blocks.runs().map(|run| start + u64::from(run.start)..start + u64::from(run.end))
-                {
-                    for block in run.clone().step_by(FLATTEN_BLOCKS as usize) {
-                        let blocks = block..run.end.min(block + FLATTEN_BLOCKS);
-                        session.admit(gateway, 1 << 20).await?;
-                        // In the guest's order, so that a newer write is read and not overwritten.
-                        let _turn = self.order.turn(blocks.clone()).await;
-                        let (parts, _) = session.read(gateway, blocks).await?;
-                        if !is_unchanged() {
-                            return Ok(Reply::Done);
-                        }
-                        session.append_blocks(block, parts.concat().into(), || 0, false);
-                        if rt.now() > stop {
-                            return Ok(Reply::Done);
-                        }
-                    }
-                }
-            }
-        }
-        Ok(Reply::Done)
-    }
-}
-
-impl Session {
-    /// Waits until the catalog knows of the change at `position`, if there is one.
-    async fn catalog_informed(&self, position: Option<Position>) -> Result<(), Deposed> {
-        let is_informed =
-            || position.is_none_or(|position| self.listed.get() >= position) || self.buried.get();
-        self.while_writer(self.commanded.until(|| is_informed().then_some(()))).await
     }
 }

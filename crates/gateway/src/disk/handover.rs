@@ -32,23 +32,6 @@ pub(super) enum Absentee {
     Silent,
 }
 
-/// Counts a client as arriving, however that ends.
-pub(super) struct Arrival<'a>(&'a Disk);
-
-impl<'a> Arrival<'a> {
-    pub fn begin(disk: &'a Disk) -> Self {
-        disk.arriving.update(|count| count + 1);
-        Self(disk)
-    }
-}
-
-impl Drop for Arrival<'_> {
-    fn drop(&mut self) {
-        self.0.arriving.update(|count| count - 1);
-        self.0.changed.notify();
-    }
-}
-
 impl Disk {
     /// Lets the node that has the disk attached take the log back, which ends this session.
     pub(super) async fn defer_to_gateway(&self, session: &Session) -> Result<Absentee, Deposed> {
@@ -111,7 +94,7 @@ impl Gateway {
             session.writer.lease().await?;
             let attached = session.head.borrow().attached.map(|attached| attached.id);
             if request.resuming.is_some_and(|id| attached != Some(id)) {
-                return session.writer.commit(session.last_command.get()).await.map(|()| Yielded::Superseded);
+                return session.commit_commands().await.map(|()| Yielded::Superseded);
             }
             if request.resuming.is_none() {
                 // First come, first served. Or newcomers would take the log from each other for ever,

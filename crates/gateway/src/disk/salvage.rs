@@ -3,8 +3,7 @@
 //! Holders may have blocks and pages from those. So the objects that exist take no more writes, and
 //! the log leaps past every position that was lost before it takes any.
 
-use bytes::Bytes;
-use kelpie_inode::{Action, Op, fold};
+use kelpie_inode::{Action, fold};
 use kelpie_log::Deposed;
 
 use super::session::Session;
@@ -13,7 +12,7 @@ use crate::Gateway;
 impl Session {
     /// On record, so that whoever is the writer next knows too.
     pub fn note_salvage(&self) {
-        self.append(Op::Act { ticket: 0, action: Box::new(Action::Salvaged) }, Bytes::new(), false);
+        self.append_action(Action::Salvaged);
     }
 
     /// Until it has, the disk can be read and commanded, but not written.

@@ -13,13 +13,12 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kelpie_env::{Instant, Pacer, Rt};
 use kelpie_holder::{Staging, Stagings};
-use kelpie_inode::{Folded, Op, Step, slot_runs};
+use kelpie_inode::{Folded, Op, Step, born_with, slot_runs};
 use kelpie_log::Deposed;
-use kelpie_types::{
-    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, Coverage, DiskId, ObjectId, Position,
-};
+use kelpie_types::{BLOCK_SIZE, Content, DiskId, ObjectId, Position, Slot};
 
-use super::session::Session;
+use super::session::{Answer, Session};
+use super::write::Writes;
 use crate::Gateway;
 
 /// One staged object holds this much. A write this long is bulk work, however slowly they come.
@@ -123,11 +122,11 @@ impl Stager {
 }
 
 impl Session {
-    /// Whether a write of this many whole blocks' bytes should be staged, with `writing` under way, and
-    /// some without a break `since` then.
-    pub(super) fn should_stage(&self, bytes: usize, writing: usize, since: Instant) -> bool {
+    /// Whether a write of this many whole blocks' bytes should be staged.
+    pub(super) fn should_stage(&self, bytes: usize, writes: &Writes) -> bool {
         // A mere burst stays on the log, which needn't wait for a slow host as staging must.
-        let is_deep = writing >= DEEP_QUEUE && self.rt.now() - since >= BUSY_BURST;
+        let is_deep =
+            writes.under_way.get() >= DEEP_QUEUE && self.rt.now() - writes.since.get() >= BUSY_BURST;
         let weight = if is_deep { DEEP_QUEUE } else { 1 };
         bytes as u64 >= self.stager.policy.bytes_min.max(1)
             && (self.stager.is_busy(weight * bytes, self.rt.now()) || bytes >= STAGED_BYTES_MAX)
@@ -142,51 +141,49 @@ impl Session {
         first: u64,
         mut bytes: Bytes,
     ) -> Vec<Piece<'_>> {
-        let (mut parts, mut block) = (Vec::new(), first);
+        let mut parts = Vec::new();
         for (slot, indices) in slot_runs(first..first + (bytes.len() / BLOCK_SIZE) as u64) {
             for index in indices.clone().step_by(STAGED_BYTES_MAX / BLOCK_SIZE) {
-                let part =
-                    bytes.split_to((usize::from(indices.end - index) * BLOCK_SIZE).min(STAGED_BYTES_MAX));
-                let next = block + (part.len() / BLOCK_SIZE) as u64;
-                parts.push((std::mem::replace(&mut block, next), slot, index, part));
+                let length = (usize::from(indices.end - index) * BLOCK_SIZE).min(STAGED_BYTES_MAX);
+                parts.push(self.stage_piece(gateway, disk, slot, index, bytes.split_to(length)));
             }
         }
-        let pieces = parts.into_iter().map(async |(block, slot, index, bytes)| {
-            let birth = (bytes.len() as u64 >= self.stager.policy.bytes_min / 4)
-                .then(|| self.stager.begin(self.writer.committed()))
-                .flatten();
-            let Some(birth) = birth else { return Piece { block, bytes, staged: None } };
-            let object = ObjectId { disk, slot, birth };
-            let mut staged = Staged { stager: &self.stager, object, staging: None };
-            let blocks = bytes.chunks(BLOCK_SIZE).zip(index..).map(|(chunk, index)| Block {
-                index,
-                position: birth,
-                floor: Position::ZERO,
-                content: Content::Data(BlockData::new(object, index, bytes.slice_ref(chunk))),
-            });
-            let change = Change { object, coverage: Coverage::up_to(birth), blocks: blocks.collect() };
-            staged.staging = gateway.objects.stage(change).await;
-            gateway
-                .staged_bytes
-                .update(|total| total + staged.staging.as_ref().map_or(0, |_| bytes.len() as u64));
-            Piece { block, bytes, staged: Some(staged) }
-        });
-        futures::future::join_all(pieces).await
+        futures::future::join_all(parts).await
+    }
+
+    async fn stage_piece(
+        &self,
+        gateway: &Gateway,
+        disk: DiskId,
+        slot: Slot,
+        first: u16,
+        bytes: Bytes,
+    ) -> Piece<'_> {
+        let (block, length) = (slot.block(first), bytes.len() as u64);
+        // The scrap that a slot's end cuts off a write is better logged.
+        let is_worthwhile = length >= self.stager.policy.bytes_min / 4;
+        let Some(birth) = is_worthwhile.then(|| self.stager.begin(self.writer.committed())).flatten() else {
+            return Piece { block, bytes, staged: None };
+        };
+        let object = ObjectId { disk, slot, birth };
+        let mut staged = Staged { stager: &self.stager, object, staging: None };
+        staged.staging = gateway.objects.stage(born_with(object, first, &bytes)).await;
+        if staged.staging.is_some() {
+            gateway.staged_bytes.update(|total| total + length);
+        }
+        Piece { block, bytes, staged: Some(staged) }
     }
 
     /// Appends a pointer for each piece that is staged, and the bytes of the others.
     pub(super) fn append_pieces(&self, pieces: Vec<Piece<'_>>, serial: impl Fn() -> u64) -> Position {
         let append = |Piece { block, bytes, mut staged }: Piece<'_>| {
             let Some(staging) = staged.as_mut().and_then(|staged| staged.staging.take()) else {
-                return self.append_blocks(block, bytes, &serial, false);
+                return self.append_blocks(block, bytes, &serial, Answer::OnCommit);
             };
             let count = (bytes.len() / BLOCK_SIZE) as u16;
             self.stager.bulk_writes.update(|writes| writes + u32::from(bytes.len() == STAGED_BYTES_MAX));
-            let position = self.append(
-                Op::Staged { serial: serial(), block, count, birth: staging.birth },
-                bytes,
-                false,
-            );
+            let pointer = Op::Staged { serial: serial(), block, count, birth: staging.birth };
+            let position = self.append(pointer, bytes, Answer::OnCommit);
             self.stager.stagings.borrow_mut().insert(position, staging);
             if self.stager.bulk_writes.get() == BULK_WRITES_PER_CHECKPOINT {
                 self.stager.bulk_writes.set(0);
@@ -220,14 +217,10 @@ impl Session {
         }
         let loads = stream::iter(&mut folded.data).map(async |change| {
             let is_loaded = gateway.objects.load_staged(Rc::make_mut(change)).await;
-            let first = u64::from(change.object.slot.0) * BLOCKS_PER_OBJECT as u64;
             for block in &change.blocks {
                 if let Content::Data(data) = &block.content {
-                    self.dirty.borrow_mut().supply(
-                        first + u64::from(block.index),
-                        block.position,
-                        &data.bytes,
-                    );
+                    let number = change.object.slot.block(block.index);
+                    self.dirty.borrow_mut().supply(number, block.position, &data.bytes);
                 }
             }
             self.checkpointed.notify();

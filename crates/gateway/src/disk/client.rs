@@ -1,0 +1,146 @@
+//! One connection to a disk: how it gets on, and off. Its requests are in `read.rs` and `write.rs`.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kelpie_front::{CacheMode, Error, IoError, Refusal};
+use kelpie_inode::{Meta, Op};
+
+use super::attachment::Attachment;
+use super::session::Session;
+use super::takeover::Setback;
+use super::{Disk, RETRY, RETRY_MAX};
+use crate::fairness::Admission;
+
+/// One connection's share in an attachment.
+pub(crate) struct Client {
+    pub(super) disk: Rc<Disk>,
+    pub(super) attachment: Rc<Attachment>,
+    pub cache: CacheMode,
+    size: Cell<u64>,
+}
+
+/// Counts a client as arriving, however that ends.
+struct Arrival<'a>(&'a Disk);
+
+impl<'a> Arrival<'a> {
+    fn begin(disk: &'a Disk) -> Self {
+        disk.arriving.update(|count| count + 1);
+        Self(disk)
+    }
+}
+
+impl Drop for Arrival<'_> {
+    fn drop(&mut self) {
+        self.0.arriving.update(|count| count - 1);
+        self.0.changed.notify();
+    }
+}
+
+impl Disk {
+    /// Gets a client onto the disk, trying for as long as the caller waits.
+    pub async fn attach(self: Rc<Self>, name: &str) -> Result<Client, Error> {
+        let (rt, mut pause) = (self.gateway.rt(), RETRY / 4);
+        while !self.gateway.stopping.get() {
+            let failure = match self.contend(None).await {
+                Ok(session) => match self.join(&session, name).await {
+                    Ok(client) => return Ok(client),
+                    Err(failure) => failure,
+                },
+                Err(failure) => failure,
+            };
+            match failure {
+                Setback::InUse(node) => {
+                    return Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) }.into());
+                }
+                Setback::Deleted => return Err(Refusal::NoSuchDisk.into()),
+                Setback::Delay | Setback::Superseded => rt.sleep(rt.jitter(pause)).await,
+            }
+            pause = (pause * 2).min(RETRY_MAX / 2);
+        }
+        Err(Error::Unavailable)
+    }
+
+    /// Adds a client to this node's attachment, making one if there is none.
+    async fn join(self: &Rc<Self>, session: &Session, name: &str) -> Result<Client, Setback> {
+        let _arrival = Arrival::begin(self);
+        if self.defer_to_gateway(session).await.is_err() || session.writer.is_deposed() {
+            return Err(Setback::Delay);
+        }
+        if session.head.borrow().deleted {
+            session.commit_commands().await.map_err(|_| Setback::Delay)?;
+            return Err(Setback::Deleted);
+        }
+        // A rollback ends an attachment that had no client left.
+        let attached = session.head.borrow().attached.map(|attached| attached.id);
+        if self.attachment().is_some_and(|attachment| Some(attachment.id) != attached) {
+            self.fence();
+        }
+        let attachment = self.attachment().unwrap_or_else(|| {
+            let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
+            session.append_command(Op::Attach { id: attachment.id, gateway: self.gateway.peers.me() });
+            self.attachment.replace(Some(attachment.clone()));
+            attachment
+        });
+        let client = Client::new(self.clone(), attachment, &session.head.borrow());
+        // The lease shows that no other gateway has the disk by now, which a mere commit wouldn't.
+        let confirmed = session.commit_commands().await.and(session.writer.lease().await);
+        confirmed.map(|()| client).map_err(|_| Setback::Delay)
+    }
+}
+
+impl Client {
+    fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, meta: &Meta) -> Self {
+        attachment.clients.update(|clients| clients + 1);
+        Self { disk, attachment, cache: meta.cache, size: Cell::new(meta.size) }
+    }
+
+    /// The running session, once there is one.
+    pub(super) async fn session(&self) -> Result<Rc<Session>, IoError> {
+        let ended = if self.disk.gateway.stopping.get() { IoError::ShuttingDown } else { IoError::Fenced };
+        let check =
+            || if self.attachment.fenced.get() { Some(Err(ended)) } else { self.disk.live_session().map(Ok) };
+        self.disk.changed.until(check).await
+    }
+
+    pub fn size(&self) -> u64 {
+        // Growth shows only once it is committed, or a write could land beyond the real end.
+        if let Some(session) = self.disk.session.borrow().as_ref()
+            && !self.attachment.fenced.get()
+            && session.last_command.get() <= session.writer.committed()
+        {
+            self.size.set(session.head.borrow().size);
+        }
+        self.size.get()
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.disk.live_session().is_some_and(|session| session.writer.is_resting())
+    }
+
+    pub fn lacks_space(&self) -> bool {
+        self.disk.lacks_space()
+    }
+
+    /// Counts a request, and holds it back as far as the disk's limits and its neighbours demand.
+    pub async fn throttle(&self, bytes: u64) -> Admission<'_> {
+        let (attachment, rt) = (&self.attachment, self.disk.gateway.rt());
+        attachment.meter.count(rt.now(), bytes);
+        let limits = self.disk.session.borrow().as_ref().map(|session| session.head.borrow().limits);
+        let due = limits.and_then(|limits| attachment.meter.charge(limits, bytes));
+        if let Some(due) = due.filter(|&due| due > rt.now()) {
+            rt.sleep_until(due).await;
+        }
+        self.disk.gateway.fairness.admit(&attachment.queue, rt.now()).await
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.attachment.clients.update(|clients| clients - 1);
+        if let Some(session) = self.disk.session.borrow().as_ref() {
+            session.last_use.set(session.rt.now());
+        }
+        self.disk.changed.notify();
+    }
+}

@@ -1,0 +1,71 @@
+//! Flattening a clone: rewriting inherited blocks as its own, through the log like any other write.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_inode::{Action, Layer, Meta, Pages};
+use kelpie_log::Deposed;
+
+use super::Disk;
+use super::session::{Answer, Session};
+use crate::image::BLOCK;
+
+/// How long one command copies for. The caller repeats it until nothing is left.
+const STEP_TIME: Duration = Duration::from_secs(1);
+const PIECE_BLOCKS: u64 = 256;
+
+impl Disk {
+    /// Copies in some of what the disk inherits, or records that nothing is left.
+    pub(super) async fn flatten(&self, session: &Session) -> Result<(), Deposed> {
+        session.settle_all().await?;
+        session.writer.lease().await?;
+        let (base, head) = (session.base.borrow().clone(), session.head.borrow().clone());
+        if !head.inherits {
+            return session.catalog_informed(head.unlisted).await;
+        }
+        let root = match base.meta.root {
+            Some(root) => self.gateway.root(root).await,
+            None => Ok(Rc::default()),
+        };
+        let Ok(root) = root else { return Ok(()) };
+        let mut inherited = root.pages().iter().filter(|page| page.inherited(self.id) > 0).peekable();
+        if inherited.peek().is_none() && session.descends_from(&base.meta) {
+            session.append_action(Action::Flattened);
+            let unlisted = session.head.borrow().unlisted;
+            return session.catalog_informed(unlisted).await;
+        }
+        let stop = session.rt.now() + STEP_TIME;
+        for page in inherited {
+            let Ok(page) = self.gateway.page(page).await else { break };
+            for blocks in page.layers().iter().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
+                session.admit(&self.gateway, PIECE_BLOCKS * BLOCK).await?;
+                // In the guest's order, so that a newer write is read and not overwritten.
+                let _turn = self.order.turn(blocks.clone()).await;
+                let (parts, _) = session.read(&self.gateway, blocks.clone()).await?;
+                if !session.descends_from(&base.meta) {
+                    return Ok(());
+                }
+                session.append_blocks(blocks.start, parts.concat().into(), || 0, Answer::OnCommit);
+                if session.rt.now() > stop {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Session {
+    /// Whether the disk has been neither rolled back nor deleted since that checkpoint.
+    fn descends_from(&self, checkpoint: &Meta) -> bool {
+        let head = self.head.borrow();
+        head.rolled_back == checkpoint.rolled_back && !head.deleted
+    }
+}
+
+fn pieces(layer: &Layer) -> impl Iterator<Item = Range<u64>> {
+    layer.runs().flat_map(|Range { start, end }| {
+        (start..end).step_by(PIECE_BLOCKS as usize).map(move |block| block..end.min(block + PIECE_BLOCKS))
+    })
+}

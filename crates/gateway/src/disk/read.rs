@@ -1,0 +1,148 @@
+//! Reads of a live disk: the dirty map laid over the last checkpoint.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_front::IoError;
+use kelpie_holder::ReadError;
+use kelpie_inode::Layer;
+use kelpie_log::Deposed;
+use kelpie_types::{ObjectId, Position};
+
+use super::session::{Base, Session};
+use super::{Client, RETRY_MAX};
+use crate::Gateway;
+use crate::cache::Vintage;
+use crate::dirty::{Run, overlay};
+use crate::image::{Gathered, Image, Mapped};
+
+const RETRY_MIN: Duration = Duration::from_millis(5);
+
+impl Client {
+    pub async fn read(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
+        loop {
+            let session = self.session().await?;
+            // A write that is under way is waited for. Showing it early could show what is then lost,
+            // and showing the older block could let a write whose client has gone land afterwards.
+            if let Ok((parts, unsaved)) = session.read(&self.disk.gateway, blocks.clone()).await
+                && session.writer.commit(unsaved).await.is_ok()
+            {
+                return Ok(parts);
+            }
+        }
+    }
+
+    /// A block as the newest write has left it, even if that may not be shown yet.
+    pub(super) async fn peek(&self, block: u64) -> Result<Vec<Bytes>, IoError> {
+        loop {
+            if let Ok((parts, _)) = self.session().await?.read(&self.disk.gateway, block..block + 1).await {
+                return Ok(parts);
+            }
+        }
+    }
+
+    /// The stretches of `blocks` that may hold data.
+    pub async fn mapped(&self, blocks: Range<u64>) -> Result<Mapped, IoError> {
+        let mut pause = Duration::ZERO;
+        loop {
+            let session = self.session().await?;
+            if session.ready().await.is_err() {
+                continue;
+            }
+            let image = session.image();
+            let dirty: Vec<_> = session.dirty.borrow().within(blocks.clone()).collect();
+            let Ok(stored) = self.disk.gateway.mapped(image.root(), blocks.clone()).await else {
+                session.back_off(&mut pause).await;
+                continue;
+            };
+            let unsaved = dirty.iter().map(Run::shown_after).max().unwrap_or_default();
+            if session.writer.commit(unsaved).await.is_ok() {
+                return Ok(Mapped { stretches: overlay(&dirty, stored.stretches), end: stored.end });
+            }
+        }
+    }
+}
+
+impl Session {
+    /// The newest contents of `blocks`, and the position that must commit before they may be shown.
+    pub(super) async fn read(
+        &self,
+        gateway: &Gateway,
+        blocks: Range<u64>,
+    ) -> Result<(Vec<Bytes>, Position), Deposed> {
+        let mut pause = Duration::ZERO;
+        loop {
+            self.ready().await?;
+            // The lease, the dirty map and the checkpoint are looked at in one instant. That is when
+            // the read takes effect: holders then serve exactly that version, or nothing.
+            let (image, mut gathered, mut unsaved) =
+                (self.image(), Gathered::new(blocks.clone()), Position::ZERO);
+            let mut absent = false;
+            for run in self.dirty.borrow().within(blocks.clone()) {
+                absent |= run.absent;
+                unsaved = unsaved.max(run.shown_after());
+                gathered.fill(run.blocks, &run.bytes);
+            }
+            if absent {
+                Box::pin(self.until_present(blocks.clone())).await?;
+                continue;
+            }
+            match gateway.gather(&image, &mut gathered).await {
+                Ok(()) => return Ok((gathered.finish(), unsaved)),
+                Err(ReadError::Gone | ReadError::Unavailable) => self.back_off(&mut pause).await,
+            }
+        }
+    }
+
+    /// Waits until the dirty map and the checkpoint together are the disk, and the lease holds.
+    async fn ready(&self) -> Result<(), Deposed> {
+        loop {
+            self.writer.lease().await?;
+            // The dirty map can't undo writes, so after a rollback only a checkpoint shows the truth.
+            let rolled_back = self.head.borrow().rolled_back;
+            if self.base.borrow().through >= rolled_back {
+                return Ok(());
+            }
+            Box::pin(self.settle(rolled_back)).await?;
+        }
+    }
+
+    /// The first retry is at once, since a checkpoint that overtook the read is the usual reason.
+    async fn back_off(&self, pause: &mut Duration) {
+        if !pause.is_zero() {
+            self.rt.sleep(*pause).await;
+        }
+        *pause = (*pause * 2).clamp(RETRY_MIN, RETRY_MAX);
+    }
+
+    /// The last checkpoint as it is now, to read from.
+    fn image(&self) -> LiveImage<'_> {
+        LiveImage { session: self, base: self.base.borrow().clone(), cache_round: self.cache_round.get() }
+    }
+}
+
+struct LiveImage<'a> {
+    session: &'a Session,
+    base: Rc<Base>,
+    cache_round: u64,
+}
+
+impl Image for LiveImage<'_> {
+    fn root(&self) -> Option<ObjectId> {
+        self.base.meta.root
+    }
+
+    fn vintage(&self, layer: &Layer) -> Vintage {
+        if self.base.meta.is_writable(layer.object) {
+            Vintage::Live(self.session.number)
+        } else {
+            Vintage::Version(layer.version)
+        }
+    }
+
+    fn is_current(&self) -> bool {
+        self.session.cache_round.get() == self.cache_round
+    }
+}

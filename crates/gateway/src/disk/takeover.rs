@@ -1,0 +1,164 @@
+//! Becoming a disk's writer, and becoming it again for as long as a guest needs that.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_catalog::Fate;
+use kelpie_env::race;
+use kelpie_log::TakeoverError;
+use kelpie_types::{DiskId, NodeId};
+
+use super::session::Session;
+use super::{DEPARTURE_WAIT, Disk, RETRY, RETRY_MAX};
+use crate::Gateway;
+use crate::messages::{Yield, Yielded};
+
+const ADOPTION_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Takeover {
+    Ordinary,
+    /// From whichever keepers are left, at the price of records that only the others had.
+    Salvage,
+}
+
+/// Why a try for a disk came to nothing.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Setback {
+    /// That node has a client on it.
+    InUse(NodeId),
+    /// The attachment that was to be resumed has ended.
+    Superseded,
+    Deleted,
+    /// Another try may work.
+    Delay,
+}
+
+impl Disk {
+    /// Makes one attempt to be the writer, unless this node is already.
+    pub(super) fn acquire(self: &Rc<Self>) -> impl Future<Output = Result<Rc<Session>, TakeoverError>> {
+        self.acquire_by(Takeover::Ordinary)
+    }
+
+    async fn acquire_by(self: &Rc<Self>, takeover: Takeover) -> Result<Rc<Session>, TakeoverError> {
+        if let Some(session) = self.live_session() {
+            return Ok(session);
+        }
+        // Those who arrive during a takeover share its outcome instead of queueing up for their own.
+        let Ok(_turn) = self.takeover.try_lock() else {
+            drop(self.takeover.lock().await);
+            return self.live_session().ok_or(self.last_failure.get());
+        };
+        if self.gateway.stopping.get() && self.attachment().is_none() {
+            return Err(TakeoverError::Unavailable);
+        }
+        let session = Box::pin(self.begin_session(takeover)).await?;
+        let previous = self.session.replace(Some(session.clone()));
+        if let Some(attachment) = self.attachment()
+            && !previous.is_some_and(|previous| attachment.resume(&previous, &session))
+        {
+            self.fence();
+        }
+        self.changed.notify();
+        self.gateway.rt().spawn(self.clone().run(session.clone()));
+        Ok(session)
+    }
+
+    async fn begin_session(&self, takeover: Takeover) -> Result<Rc<Session>, TakeoverError> {
+        let (logs, log) = (&self.gateway.logs, self.id.into());
+        let taken = match takeover {
+            Takeover::Ordinary => logs.take_over(log).await,
+            Takeover::Salvage => logs.salvage(log).await,
+        };
+        let (writer, replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
+        writer.allow_rest();
+        let session = Session::new(&self.gateway, writer, replay);
+        if takeover == Takeover::Salvage {
+            session.note_salvage();
+        }
+        if session.must_leap() {
+            session.try_to_leap(&self.gateway).await.map_err(|_| TakeoverError::Unavailable)?;
+        }
+        Ok(session)
+    }
+
+    /// A session's background work, and what follows its end.
+    async fn run(self: Rc<Self>, session: Rc<Session>) {
+        let work = race(session.write_back(&self.gateway), session.sweep(&self.gateway));
+        let ending = race(self.do_chores(&session), self.until_idle(&session));
+        race(session.writer.deposed(), race(ending, work)).await;
+        session.writer.close().await;
+        if session.told.buried.get() {
+            self.clear_away(&session).await;
+        }
+        if session.abandoned.get() {
+            // At once, since only this node's takeover knows what can be left out.
+            let _ = self.acquire().await;
+        }
+        self.replace_or_forget(&session).await;
+    }
+
+    /// Fights to get the log back while a guest needs it. Returns once `ended` is no longer the latest session.
+    async fn replace_or_forget(self: &Rc<Self>, ended: &Rc<Session>) {
+        let is_latest = || self.session.borrow().as_ref().is_some_and(|latest| Rc::ptr_eq(latest, ended));
+        let mut pause = RETRY;
+        while is_latest() {
+            let wanted = self.attachment().filter(|attachment| attachment.has_client() || ended.owes_guest());
+            let Some(attachment) = wanted else {
+                // Under the lock, or a takeover in progress would find nothing to resume from.
+                let _turn = self.takeover.lock().await;
+                if is_latest() && !self.has_client() {
+                    self.fence();
+                    self.session.take();
+                }
+                continue;
+            };
+            match self.contend(Some(attachment.id)).await {
+                Ok(_) => {}
+                Err(Setback::Superseded | Setback::Deleted) if is_latest() => self.fence(),
+                Err(_) => self.gateway.rt().sleep(self.gateway.rt().jitter(pause)).await,
+            }
+            pause = (pause * 2).min(RETRY_MAX);
+        }
+    }
+
+    /// Tries for the log, asking its present writer to give way if there is one.
+    pub(super) async fn contend(self: &Rc<Self>, resuming: Option<u64>) -> Result<Rc<Session>, Setback> {
+        let (gateway, peers) = (&self.gateway, &self.gateway.peers);
+        let writer = match self.acquire().await {
+            Ok(session) => return Ok(session),
+            Err(TakeoverError::Leased(writer)) => writer,
+            Err(TakeoverError::Unavailable) => {
+                let fate = gateway.catalog.fate(self.id, gateway.rt().now() + RETRY_MAX).await;
+                return Err(if fate == Ok(Fate::Dead) { Setback::Deleted } else { Setback::Delay });
+            }
+        };
+        let (request, patience) = (Yield { disk: self.id, resuming }, 2 * DEPARTURE_WAIT);
+        // A writer that is dead must not use up the time in which its lease runs out.
+        let mut reply = peers.call_while_alive(writer, request.clone(), patience, RETRY_MAX).await;
+        if reply.is_err() && peers.view().is_up(writer) && resuming.is_some() {
+            // The writer may be about to give this node's disk away, so this can't wait for a detour.
+            reply = peers.call_around_while_alive(writer, request, patience, RETRY_MAX).await;
+        }
+        match reply {
+            Ok(Yielded::Gone) => self.acquire().await.map_err(|_| Setback::Delay),
+            Ok(Yielded::InUse) => Err(Setback::InUse(writer)),
+            Ok(Yielded::Superseded) => Err(Setback::Superseded),
+            Err(_) => Err(Setback::Delay),
+        }
+    }
+}
+
+impl Gateway {
+    /// Takes up a disk that has no writer, and returns when its log is in order or can't be had.
+    pub async fn adopt(self: &Rc<Self>, disk: DiskId) {
+        if let Ok(session) = self.disk(disk).acquire().await {
+            let _ = self.rt().timeout(ADOPTION_PATIENCE, session.tidy()).await;
+        }
+    }
+
+    /// Takes up a disk whose log has lost most of its keepers for good.
+    pub async fn salvage(self: &Rc<Self>, disk: DiskId) -> bool {
+        self.disk(disk).acquire_by(Takeover::Salvage).await.is_ok()
+    }
+}

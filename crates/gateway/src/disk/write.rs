@@ -1,0 +1,229 @@
+//! Writes, trims and flushes of a live disk.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::Instant;
+use kelpie_front::{CacheMode, IoError};
+use kelpie_inode::Op;
+use kelpie_types::{BLOCK_SIZE, Position};
+
+use super::session::{Answer, Session};
+use super::{Client, Disk};
+use crate::image::{BLOCK, blocks_of};
+
+/// Longer writes are split, so that no record holds up a connection for long.
+const RECORD_BYTES: usize = 256 << 10;
+/// For this long after writes were given up, the disk still counts as short of space.
+const FULL_MEMORY: Duration = Duration::from_secs(10);
+
+pub(crate) enum Data {
+    Bytes(Bytes),
+    Zeros,
+}
+
+impl Data {
+    /// How many bytes it brings.
+    pub fn size(&self) -> u64 {
+        if let Self::Bytes(bytes) = self { bytes.len() as u64 } else { 0 }
+    }
+}
+
+/// Guests' writes to one disk.
+#[derive(Default)]
+pub(super) struct Writes {
+    /// Those that have begun and not ended.
+    pub under_way: Cell<usize>,
+    /// When there last were none.
+    pub since: Cell<Instant>,
+    /// When some were last given up for lack of room.
+    gave_up_at: Cell<Option<Instant>>,
+}
+
+/// Counts a write for as long as it lasts, however it ends.
+struct Writing<'a>(&'a Disk);
+
+impl<'a> Writing<'a> {
+    fn begin(disk: &'a Disk) -> Self {
+        let writes = &disk.writes;
+        if writes.under_way.replace(writes.under_way.get() + 1) == 0 {
+            writes.since.set(disk.gateway.rt().now());
+        }
+        Self(disk)
+    }
+}
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        self.0.writes.under_way.update(|count| count - 1);
+        self.0.give_up_refused_writes();
+    }
+}
+
+impl Client {
+    pub async fn write(&self, bytes: Range<u64>, data: Data, fua: bool) -> Result<(), IoError> {
+        if bytes.is_empty() {
+            return self.flush().await;
+        }
+        let _writing = Writing::begin(&self.disk);
+        let answer =
+            if self.cache == CacheMode::Writeback && !fua { Answer::AtOnce } else { Answer::OnCommit };
+        let turn = self.disk.order.turn(blocks_of(&bytes)).await;
+        let whole = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
+        let mut edges = Vec::new();
+        if !bytes.start.is_multiple_of(BLOCK) || !bytes.end.is_multiple_of(BLOCK) {
+            edges = Box::pin(self.complete_edges(&bytes, &data, answer)).await?;
+        }
+        let size = data.size();
+        let mut session = self.session_with_room(size, answer).await?;
+        let middle = match data {
+            Data::Bytes(data) if !whole.is_empty() => {
+                let offset = |block: u64| (block * BLOCK - bytes.start) as usize;
+                data.slice(offset(whole.start)..offset(whole.end))
+            }
+            _ => Bytes::new(),
+        };
+        let is_staged = answer == Answer::OnCommit && session.should_stage(middle.len(), &self.disk.writes);
+        // The pieces borrow the session that staged them, which may have to be replaced.
+        let stager = is_staged.then(|| session.clone());
+        let mut pieces = None;
+        if let Some(stager) = &stager {
+            pieces = Some(
+                Box::pin(stager.stage(&self.disk.gateway, self.disk.id, whole.start, middle.clone())).await,
+            );
+            if stager.writer.is_deposed() || self.attachment.fenced.get() {
+                (pieces, session) = (None, self.session_with_room(size, answer).await?);
+            }
+        }
+
+        // Nothing waits from here to the last append, so no snapshot can fall within one write.
+        let serial = || self.attachment.next_serial();
+        let mut last = Position::ZERO;
+        for (block, completed) in edges {
+            last = session.append_blocks(block, completed, serial, answer);
+        }
+        if let Some(pieces) = pieces {
+            last = session.append_pieces(pieces, serial);
+        } else if !middle.is_empty() {
+            last = session.append_blocks(whole.start, middle, serial, answer);
+        } else if !whole.is_empty() {
+            let op = Op::Zero { serial: serial(), block: whole.start, count: whole.end - whole.start };
+            last = session.append(op, Bytes::new(), answer);
+        }
+        drop(turn);
+        match answer {
+            Answer::AtOnce => Ok(()),
+            Answer::OnCommit => self.save(session, last).await,
+        }
+    }
+
+    /// A session that may take `bytes` more. If no commit is to show that it is still the writer, its lease does.
+    async fn session_with_room(&self, bytes: u64, answer: Answer) -> Result<Rc<Session>, IoError> {
+        loop {
+            let session = self.session().await?;
+            if session.admit(&self.disk.gateway, bytes).await.is_ok()
+                && (answer == Answer::OnCommit || session.writer.lease().await.is_ok())
+                && !session.writer.is_deposed()
+                && !self.attachment.fenced.get()
+            {
+                return Ok(session);
+            }
+        }
+    }
+
+    /// The first and last block of a write, where it covers them only in part, filled out from the disk.
+    async fn complete_edges(
+        &self,
+        bytes: &Range<u64>,
+        data: &Data,
+        answer: Answer,
+    ) -> Result<Vec<(u64, Bytes)>, IoError> {
+        let blocks = blocks_of(bytes);
+        let mut edges = vec![blocks.start, blocks.end - 1];
+        edges.dedup();
+        edges.retain(|block| block * BLOCK < bytes.start || (block + 1) * BLOCK > bytes.end);
+        let completed = edges.into_iter().map(async |block| {
+            // If this write is itself hidden until it commits, it can build on one that is too.
+            let old = match answer {
+                Answer::AtOnce => self.read(block..block + 1).await?,
+                Answer::OnCommit => self.peek(block).await?,
+            };
+            let (mut new, start) = (old.concat(), block * BLOCK);
+            let covered = bytes.start.max(start)..bytes.end.min(start + BLOCK);
+            let target = &mut new[(covered.start - start) as usize..(covered.end - start) as usize];
+            match data {
+                Data::Bytes(data) => {
+                    target.copy_from_slice(&data[(covered.start - bytes.start) as usize..][..target.len()])
+                }
+                Data::Zeros => target.fill(0),
+            }
+            Ok((block, new.into()))
+        });
+        futures::future::try_join_all(completed).await
+    }
+
+    /// Waits until what was appended at `position` is committed, in that session or a later one.
+    async fn save(&self, mut session: Rc<Session>, mut position: Position) -> Result<(), IoError> {
+        while session.writer.commit(position).await.is_err() {
+            drop(session);
+            session = self.session().await?;
+            position = session.writer.last();
+        }
+        Ok(())
+    }
+
+    pub async fn flush(&self) -> Result<(), IoError> {
+        loop {
+            let session = self.session().await?;
+            // Even with nothing to save, a gateway that has been replaced must not say that all is well.
+            if session.writer.lease().await.is_ok() {
+                let position = session.last_acknowledged.get();
+                return self.save(session, position).await;
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Appends whole blocks from `block` on, and returns the last position.
+    pub(super) fn append_blocks(
+        &self,
+        mut block: u64,
+        mut bytes: Bytes,
+        serial: impl Fn() -> u64,
+        answer: Answer,
+    ) -> Position {
+        loop {
+            let part = bytes.split_to(bytes.len().min(RECORD_BYTES));
+            let op = Op::Write { serial: serial(), block };
+            block += (part.len() / BLOCK_SIZE) as u64;
+            let position = self.append(op, part, answer);
+            if bytes.is_empty() {
+                return position;
+            }
+        }
+    }
+}
+
+impl Disk {
+    pub fn lacks_space(&self) -> bool {
+        let session = self.session.borrow();
+        session.as_ref().is_some_and(|session| session.out_of_space.get() || session.writer.lacks_room())
+            || self.writes.gave_up_at.get().is_some_and(|at| self.gateway.rt().now() - at < FULL_MEMORY)
+    }
+
+    /// Records that full keepers refuse hold up all that follows them, even a trim or a delete that
+    /// would make room. Once no write is waiting for them, they are given up: they were never answered.
+    pub(super) fn give_up_refused_writes(&self) {
+        let is_stuck = |session: &Rc<Session>| session.writer.lacks_room() && !session.owes_guest();
+        if let Some(session) =
+            self.live_session().filter(|session| self.writes.under_way.get() == 0 && is_stuck(session))
+        {
+            self.writes.gave_up_at.set(Some(self.gateway.rt().now()));
+            session.abandon();
+        }
+    }
+}

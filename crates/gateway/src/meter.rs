@@ -1,0 +1,71 @@
+//! Measuring one disk's traffic, for reports and against the operator's limits.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use kelpie_env::{Instant, Pacer, Rt};
+use kelpie_front::Limits;
+
+const WINDOW: Duration = Duration::from_secs(2);
+/// A little slack makes up for timers that fire late.
+const BURST_MIN: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    pub requests: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Windows {
+    /// When the present one began.
+    began: Instant,
+    present: Tally,
+    previous: Tally,
+}
+
+impl Windows {
+    fn as_of(self, now: Instant) -> Self {
+        if now - self.began >= 2 * WINDOW {
+            Self { began: now, ..Self::default() }
+        } else if now - self.began >= WINDOW {
+            Self { began: self.began + WINDOW, present: Tally::default(), previous: self.present }
+        } else {
+            self
+        }
+    }
+}
+
+pub(crate) struct Meter {
+    windows: Cell<Windows>,
+    requests: Pacer,
+    bytes: Pacer,
+}
+
+impl Meter {
+    pub fn new(rt: &Rt) -> Self {
+        let pacer = || Pacer::new(rt.clone(), Duration::ZERO);
+        Self { windows: Cell::default(), requests: pacer(), bytes: pacer() }
+    }
+
+    pub fn count(&self, now: Instant, bytes: u64) {
+        let mut windows = self.windows.get().as_of(now);
+        windows.present.requests += 1;
+        windows.present.bytes += bytes;
+        self.windows.set(windows);
+    }
+
+    /// The rate during the last whole window, unless that was idle.
+    pub fn per_second(&self, now: Instant) -> Option<Tally> {
+        let (Tally { requests, bytes }, seconds) = (self.windows.get().as_of(now).previous, WINDOW.as_secs());
+        (requests > 0).then_some(Tally { requests: requests / seconds, bytes: bytes / seconds })
+    }
+
+    /// Charges a request to the limits, if there are any, and says when it may go ahead.
+    pub fn charge(&self, limits: Limits, bytes: u64) -> Option<Instant> {
+        let burst = || Duration::from_secs(limits.burst_seconds.into()).max(BURST_MIN);
+        let by_count = limits.iops.map(|rate| self.requests.charge_with_burst(1, rate, burst()));
+        let by_size = limits.bytes_per_second.map(|rate| self.bytes.charge_with_burst(bytes, rate, burst()));
+        by_count.max(by_size)
+    }
+}

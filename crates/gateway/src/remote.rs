@@ -1,0 +1,96 @@
+//! Getting a command to a disk's writer from any node. `disk/commands.rs` is the other end.
+
+use std::time::Duration;
+
+use kelpie_catalog::Fate;
+use kelpie_env::Instant;
+use kelpie_front::{Error, Refusal};
+use kelpie_inode::{Action, Meta, Snapshot};
+use kelpie_types::DiskId;
+
+use crate::Gateway;
+use crate::messages::{Command, Description, Reply, Request};
+
+/// How long a disk's writer is sought before the catalog is asked whether there still is such a disk.
+const SEARCH: Duration = Duration::from_secs(6);
+const RETRY: Duration = Duration::from_millis(100);
+
+impl Gateway {
+    async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
+        let changes = !matches!(command, Command::Describe { .. });
+        let deletes = matches!(command, Command::Act { action: Action::Delete { .. }, .. });
+        let (request, rt) = (Request { disk, command }, self.rt());
+        let mut maybe_done = false;
+        while rt.now() < deadline {
+            match self.logs.call_owner(disk.into(), &request, deadline.min(rt.now() + SEARCH)).await {
+                Ok(Reply::Refused(refusal)) => return Err(refusal.into()),
+                Ok(Reply::Forgotten) => return Err(Error::Unknown),
+                Ok(reply) => return Ok(reply),
+                Err(unanswered) => maybe_done |= unanswered.maybe_done && changes,
+            }
+            match self.catalog.fate(disk, deadline).await {
+                // Its log, and with it the record of who deleted it, is gone.
+                Ok(Fate::Dead) if deletes && maybe_done => return Err(Error::Unknown),
+                Ok(Fate::Dead) => return Err(Refusal::NoSuchDisk.into()),
+                _ => rt.sleep(RETRY).await,
+            }
+        }
+        Err(if maybe_done { Error::Unknown } else { Error::Unavailable })
+    }
+
+    pub async fn describe(
+        &self,
+        disk: DiskId,
+        settle: bool,
+        deadline: Instant,
+    ) -> Result<Description, Error> {
+        match self.command(disk, Command::Describe { settle }, deadline).await? {
+            Reply::Described(description) if description.meta.deleted => Err(Refusal::NoSuchDisk.into()),
+            Reply::Described(description) => Ok(*description),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Finds a snapshot, and waits until it can be read from objects.
+    pub async fn stored_snapshot(
+        &self,
+        disk: DiskId,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<(Meta, Snapshot), Error> {
+        let mut settle = false;
+        loop {
+            let Description { meta, settled, .. } = self.describe(disk, settle, deadline).await?;
+            let snapshot = meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?.clone();
+            if snapshot.position <= settled {
+                return Ok((meta, snapshot));
+            }
+            settle = true;
+        }
+    }
+
+    /// `ticket` and `seen` are as for [`kelpie_types::Recent`].
+    pub async fn act(
+        &self,
+        disk: DiskId,
+        ticket: u64,
+        seen: u64,
+        action: Action,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        self.command(disk, Command::Act { ticket, seen, action }, deadline).await.map(drop)
+    }
+
+    /// One step of copying in what a clone inherits.
+    pub async fn flatten(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
+        self.command(disk, Command::Flatten, deadline).await.map(drop)
+    }
+
+    /// Lifts a clone's hold on its parent.
+    pub async fn release(&self, parent: DiskId, clone: DiskId, deadline: Instant) -> Result<(), Error> {
+        match self.act(parent, 0, 0, Action::Release { clone }, deadline).await {
+            Err(Error::Refused(Refusal::NoSuchDisk)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
