@@ -4,6 +4,7 @@
 //! client that gateways read and write back through. Neither knows what an inode is.
 
 mod client;
+mod collect;
 mod messages;
 mod recovery;
 mod scrub;
@@ -12,7 +13,7 @@ mod serve;
 use std::cell::Cell;
 use std::rc::Rc;
 
-pub use client::{Inspection, Objects, ReadError, Staging, Stagings, StoreError, Terms};
+pub use client::{Fault, Inspection, Objects, ReadError, Staging, Stagings, StoreError, Terms};
 use kelpie_env::{Instant, Pacer, Signal};
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
@@ -20,6 +21,9 @@ use kelpie_store::Store;
 use kelpie_types::{ObjectId, Partition};
 pub use messages::Garbage;
 use serde::{Deserialize, Serialize};
+
+/// How far down the placement order a copy is looked for, short of asking everybody.
+const NEAR_NODES: usize = 8;
 
 /// Tells which of this node's copies are garbage. Inodes live a layer up, so it is handed in.
 pub trait Auditor {
@@ -103,7 +107,7 @@ impl Holder {
     }
 
     /// Has this node make sure that the partition's homes have all that it has.
-    pub fn doubt(&self, partition: Partition) {
+    fn doubt(&self, partition: Partition) {
         if self.store.count(partition) > 0 {
             self.doubts.raise(partition);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_env::Lane;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_peers::{Call, Kind};
-use kelpie_store::{CopyInfo, ReadError};
+use kelpie_store::{CopyInfo, ReadError, Space};
 use kelpie_types::{
     Block, BlockData, BlockMask, Change, Coverage, DiskId, NodeId, ObjectId, Partition, Pin, Position,
 };
@@ -43,7 +43,7 @@ pub(crate) struct Merge {
     /// The epoch by which the sender chose this node.
     pub epoch: u64,
     pub changes: Vec<Rc<Change>>,
-    pub use_reserve: bool,
+    pub space: Space,
 }
 call!(Merge -> Result<(), NotStored>, Lane::Bulk);
 
@@ -86,7 +86,31 @@ pub(crate) struct Inspect {
     pub objects: Vec<ObjectId>,
     pub verify: bool,
 }
-call!(Inspect -> (Vec<Option<CopyInfo>>, u64), Lane::Repair);
+call!(Inspect -> Inspected, Lane::Repair);
+
+impl Inspect {
+    pub fn look_up(object: ObjectId) -> Self {
+        Self { objects: vec![object], verify: false }
+    }
+
+    pub fn verify(object: ObjectId) -> Self {
+        Self { objects: vec![object], verify: true }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Inspected {
+    /// One for each object, in order.
+    pub copies: Vec<Option<CopyInfo>>,
+    pub bytes_read: u64,
+}
+
+impl Inspected {
+    /// The answer to a question about one object.
+    pub fn into_copy(mut self) -> Option<CopyInfo> {
+        self.copies.pop().flatten()
+    }
+}
 
 /// Asks whether later changes have replaced any of these blocks.
 #[derive(Serialize, Deserialize)]
@@ -145,6 +169,9 @@ pub(crate) struct Export {
     pub speed: Option<u64>,
 }
 call!(Export -> Result<(kelpie_store::Export, Duration), ReadError>, repair_lane());
+
+/// The most blocks that one [`Resend`] is answered for.
+pub(crate) const RESEND_BLOCKS: usize = 256;
 
 /// Asks for good copies of particular blocks.
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The slow rounds that find what no event announced: rotten blocks, missing copies and garbage.
+//! The slow round that finds what no event announced: rotten blocks, and homes without their copy.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -7,8 +7,8 @@ use kelpie_env::Pacer;
 use kelpie_store::CopyInfo;
 use kelpie_types::{BLOCK_SIZE, NodeId, ObjectId};
 
+use crate::Holder;
 use crate::messages::{Match, Offer};
-use crate::{Auditor, Holder};
 
 const SCRUB_RATE_IDLE: u64 = 16 << 20;
 const SCRUB_RATE_BUSY: u64 = 4 << 20;
@@ -20,12 +20,8 @@ const SPOT_CHECK_EVERY: u64 = 16;
 const LOOKS_MAX: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
-
-const AUDIT_RATE: u64 = 100;
-const AUDIT_RATE_AFTER_ABSENCE: u64 = 2000;
-/// Fetching a disk's checkpoint costs about as much as auditing this many objects.
-const DISK_COST: u64 = 20;
-const AUDIT_BATCH: usize = 128;
+const WHILE_PAUSED: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(5);
 
 impl Holder {
     /// The next copies after `previous` in id order, which keeps each disk's together.
@@ -42,7 +38,7 @@ impl Holder {
             let rate = self.peers.view().settings.scrub_rate;
             let rate = rate.unwrap_or(if self.has_guests() { SCRUB_RATE_BUSY } else { SCRUB_RATE_IDLE });
             if rate == 0 {
-                rt.sleep(Duration::from_secs(1)).await;
+                rt.sleep(WHILE_PAUSED).await;
                 continue;
             }
             if previous.is_none() {
@@ -79,33 +75,7 @@ impl Holder {
 
     async fn lacks(&self, home: NodeId, copy: &CopyInfo) -> bool {
         let offer = Offer(vec![(copy.object, copy.coverage.clone())]);
-        let reply = self.peers.call(home, offer, Duration::from_secs(5)).await;
+        let reply = self.peers.call(home, offer, PATIENCE).await;
         reply.is_ok_and(|reply| matches!(reply.matches[..], [Match::Behind | Match::Absent]))
-    }
-
-    /// Writers free what dies, but only as far as they live to and can reach. This finds the rest.
-    pub(crate) async fn collect_garbage(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
-        let rt = self.peers.rt();
-        let pacer = Pacer::new(rt.clone(), Duration::ZERO);
-        loop {
-            let returned = self.returned.notified();
-            let after_absence = self.may_hold_garbage.get();
-            let round = async {
-                let mut previous = None;
-                loop {
-                    let objects = self.copies_after(previous, AUDIT_BATCH);
-                    let Some(&last) = objects.last() else { break };
-                    previous = Some(last);
-                    for of_one_disk in objects.chunk_by(|a, b| a.disk == b.disk) {
-                        auditor.audit(of_one_disk.to_vec()).await;
-                        let rate = if after_absence { AUDIT_RATE_AFTER_ABSENCE } else { AUDIT_RATE };
-                        pacer.pay(of_one_disk.len() as u64 + DISK_COST, rate).await;
-                    }
-                }
-                self.may_hold_garbage.set(false);
-                rt.sleep(rt.jitter(BETWEEN_ROUNDS)).await;
-            };
-            kelpie_env::race(returned, round).await;
-        }
     }
 }

@@ -4,14 +4,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::yield_now;
-use kelpie_store::{CopyInfo, ReadError, Space, WriteError};
-use kelpie_types::{BlockData, NodeId, ObjectId, Position, Slot};
+use kelpie_store::{ReadError, Space, WriteError};
+use kelpie_types::{BlockData, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::Holder;
-use crate::messages::{Doubt, Free, Garbage, Inspect, Merge, NotStored, Outrun, Read, Stage};
+use crate::messages::{Doubt, Free, Garbage, Inspect, Inspected, Merge, NotStored, Outrun, Read, Stage};
 
 /// For this long after a guest's request, background work holds back.
 const GUEST_MEMORY: Duration = Duration::from_secs(20);
+const REMOVALS_PER_TURN: usize = 256;
 
 impl Holder {
     /// Whether guests have lately needed this node, as a holder, a gateway or a keeper.
@@ -31,8 +32,7 @@ impl Holder {
         self.last_guest.set(self.peers.rt().now());
         let partitions: Vec<_> = merge.changes.iter().map(|change| change.object.partition()).collect();
         let changes = merge.changes.into_iter().map(Rc::unwrap_or_clone).collect();
-        let stored =
-            self.store.merge(changes, if merge.use_reserve { Space::Reserve } else { Space::Normal }).await;
+        let stored = self.store.merge(changes, merge.space).await;
         // If the sender went by another epoch, some holder may have been left out, or this node be none.
         let view = self.peers.view();
         for partition in partitions {
@@ -48,7 +48,8 @@ impl Holder {
     }
 
     pub(crate) async fn stage(self: Rc<Self>, from: NodeId, stage: Stage) -> Result<(), NotStored> {
-        self.merge(from, Merge { epoch: stage.epoch, changes: vec![stage.change], use_reserve: false }).await
+        self.merge(from, Merge { epoch: stage.epoch, changes: vec![stage.change], space: Space::Normal })
+            .await
     }
 
     pub(crate) async fn free(self: Rc<Self>, _: NodeId, Free(garbage): Free) {
@@ -63,16 +64,20 @@ impl Holder {
                 // The only failure is that there is no copy.
                 let _ = self.store.retain(object, as_of, &pins).await;
             }
-            Garbage::Disk(disk) => loop {
-                let mut copies =
-                    self.store.scan(ObjectId { disk, slot: Slot(0), birth: Position::ZERO }, 256);
-                copies.retain(|copy| copy.object.disk == disk);
-                if copies.is_empty() {
-                    break;
-                }
-                copies.into_iter().for_each(|copy| self.store.remove(copy.object));
-                yield_now().await;
-            },
+            Garbage::Disk(disk) => self.remove_disk(disk).await,
+        }
+    }
+
+    async fn remove_disk(&self, disk: DiskId) {
+        let first = ObjectId { disk, slot: Slot(0), birth: Position::ZERO };
+        loop {
+            let mut copies = self.store.scan(first, REMOVALS_PER_TURN);
+            copies.retain(|copy| copy.object.disk == disk);
+            if copies.is_empty() {
+                return;
+            }
+            copies.into_iter().for_each(|copy| self.store.remove(copy.object));
+            yield_now().await;
         }
     }
 
@@ -84,12 +89,13 @@ impl Holder {
         self.store.has_outrun(outrun.object, &outrun.pins).await
     }
 
-    pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> (Vec<Option<CopyInfo>>, u64) {
+    pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> Inspected {
         let mut bytes = 0;
         for &object in inspect.objects.iter().filter(|_| inspect.verify) {
             // What it finds shows in the copy's description.
             bytes += self.store.verify(object).await.unwrap_or(0);
         }
-        (inspect.objects.into_iter().map(|object| self.store.info(object)).collect(), bytes)
+        let copies = inspect.objects.into_iter().map(|object| self.store.info(object)).collect();
+        Inspected { copies, bytes_read: bytes }
     }
 }

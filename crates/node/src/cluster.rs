@@ -15,6 +15,7 @@ use crate::Node;
 
 const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
 const SALVAGE_ROUNDS: usize = 4;
+const LOGS_AT_ONCE: usize = 16;
 
 /// Has a node take over the stranded logs that it keeps. The reply is how many it couldn't.
 #[derive(Serialize, Deserialize)]
@@ -59,11 +60,8 @@ impl Node {
 
     async fn removable(&self, view: &View, name: &str) -> Result<NodeId, Refusal> {
         let node = id_of(view, name)?;
-        match self
-            .ask_for_report(node, Vec::new())
-            .await
-            .map(|report| (report.holder.objects, report.keeper.logs))
-        {
+        let report = self.ask_for_report(node, Vec::new()).await;
+        match report.map(|report| (report.holder.objects, report.keeper.logs)) {
             None | Some((0, 0)) => Ok(node),
             Some((objects, logs)) => Err(Refusal::Unsafe {
                 why: format!("{name} still has {objects} objects and {logs} logs; drain it first"),
@@ -90,11 +88,8 @@ impl Node {
         for _ in 0..SALVAGE_ROUNDS {
             let (view, mut left) = (self.peers.view(), 0);
             for member in view.members.iter().filter(|member| member.state == State::Up) {
-                left += self
-                    .peers
-                    .call(member.id, Salvage { epoch: view.number }, SALVAGE_PATIENCE)
-                    .await
-                    .unwrap_or(1);
+                let salvage = Salvage { epoch: view.number };
+                left += self.peers.call(member.id, salvage, SALVAGE_PATIENCE).await.unwrap_or(1);
             }
             if left == 0 {
                 return Ok(());
@@ -111,12 +106,13 @@ impl Node {
         // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
         let looks = stream::iter(self.keeper.stranded_since(0, &[]))
             .map(|log| self.keeper.retire_if_left_out(&self.logs, log));
-        looks.buffer_unordered(16).count().await;
+        looks.buffer_unordered(LOGS_AT_ONCE).count().await;
         let salvage_one = async |log: LogId| match log.disk() {
             Some(disk) => self.gateway.salvage(disk).await,
             None => self.catalog.salvage(log).await,
         };
-        let outcomes = stream::iter(self.keeper.stranded(&[])).map(salvage_one).buffer_unordered(16);
+        let outcomes =
+            stream::iter(self.keeper.stranded(&[])).map(salvage_one).buffer_unordered(LOGS_AT_ONCE);
         outcomes.fold(0, async |left, salvaged| left + u64::from(!salvaged)).await
     }
 }

@@ -1,12 +1,16 @@
 //! The two front-end traits: from names to ids, and on to whoever does the work.
 
 use kelpie_env::Instant;
-use kelpie_front::*;
+use kelpie_front::{
+    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Exports, Limits,
+    Location, NodeMetrics, Refusal, SnapshotInfo, Status, Ticket, VolumeInfo, check_name, check_size,
+};
 use kelpie_gateway::Handle;
 use kelpie_inode::{Action, Pages};
-use kelpie_types::{BLOCK_SIZE, DiskId, OBJECT_SIZE, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
 use crate::Node;
+use crate::status::Scope;
 
 /// Splits `NAME` or `NAME@SNAP`.
 fn parse_export(export: &str) -> (&str, Option<&str>) {
@@ -18,6 +22,14 @@ impl Node {
         check_name(name)?;
         let (found, _) = self.catalog.look_up(name, deadline).await.map_err(|_| Error::Unavailable)?;
         Ok(found.ok_or(Refusal::NoSuchDisk)?)
+    }
+
+    /// The object that an inode has a block in, unless that is a hole or a page can't be read.
+    async fn object_with(&self, root: Option<ObjectId>, block: u64) -> Option<ObjectId> {
+        let (slot, index) = (Slot::of_block(block), (block % BLOCKS_PER_OBJECT as u64) as u16);
+        let root = self.gateway.root(root?).await.ok()?;
+        let page = self.gateway.page(root.page_for(slot)?).await.ok()?;
+        page.layers_of(slot).iter().find(|layer| layer.blocks.contains(index)).map(|layer| layer.object)
     }
 
     /// How many bytes an inode maps, and how many of those it inherits.
@@ -40,7 +52,12 @@ impl Control for Node {
         loop {
             let (found, catalog_seen) =
                 self.catalog.look_up(disk, deadline).await.map_err(|_| Error::Unavailable)?;
-            let mut ticket = Ticket { id: self.rt().random() >> 11, disk: None, catalog_seen, disk_seen: 0 };
+            let mut ticket = Ticket {
+                id: self.rt().random() >> (u64::BITS - f64::MANTISSA_DIGITS),
+                disk: None,
+                catalog_seen,
+                disk_seen: 0,
+            };
             let Some(found) = found else { return Ok(ticket) };
             match self.gateway.describe(DiskId(found.id), false, deadline).await {
                 Ok(description) => {
@@ -131,21 +148,12 @@ impl Control for Node {
             return Err(Refusal::PastTheEnd { size: summary.size }.into());
         }
         let disk = DiskId(summary.id);
-        let mut object =
-            ObjectId { disk, slot: Slot((offset / OBJECT_SIZE as u64) as u32), birth: Position::ZERO };
+        let block = offset / BLOCK_SIZE as u64;
+        let mut object = ObjectId { disk, slot: Slot::of_block(block), birth: Position::ZERO };
         // A block that a clone hasn't written is with its ancestor's holders.
         if summary.parent.is_some() {
-            let index = (offset % OBJECT_SIZE as u64 / BLOCK_SIZE as u64) as u16;
             let root = self.gateway.describe(disk, true, deadline).await?.meta.root;
-            let inherited = async {
-                let root = self.gateway.root(root?).await.ok()?;
-                let page = self.gateway.page(root.page_for(object.slot)?).await.ok()?;
-                page.layers_of(object.slot)
-                    .iter()
-                    .find(|layer| layer.blocks.contains(index))
-                    .map(|layer| layer.object)
-            };
-            object = inherited.await.unwrap_or(object);
+            object = self.object_with(root, block).await.unwrap_or(object);
         }
         let keepers = self.logs.keepers(disk.into()).await.map_err(|_| Error::Unavailable)?;
         let view = self.peers.view();
@@ -154,7 +162,7 @@ impl Control for Node {
     }
 
     async fn status(&self) -> Status {
-        self.gather_status().await
+        self.assess(&self.peers.view(), Scope::Everything).await
     }
 
     async fn check_disk(&self, name: &str, repair: bool) -> Result<CheckReport, Error> {

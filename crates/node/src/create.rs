@@ -30,10 +30,8 @@ impl Node {
             created: self.rt().unix_time(),
         };
         let deadline = self.deadline();
-        while !self
-            .try_to_make(&draft, ticket, deadline, async |disk| Ok(Meta::new(disk, size, cache)))
-            .await?
-        {}
+        let blank = async |disk| Ok(Meta::new(disk, size, cache));
+        while !self.try_to_make(&draft, ticket, deadline, &blank).await? {}
         Ok(())
     }
 
@@ -91,11 +89,8 @@ impl Node {
             self.logs.create(disk.into(), state).await.map_err(|_| Error::Unavailable)
         };
         let Err(error) = created.await else {
-            return self
-                .catalog
-                .publish(disk, &draft.name, ticket, deadline)
-                .await
-                .unwrap_or(Err(Error::Unknown));
+            let published = self.catalog.publish(disk, &draft.name, ticket, deadline).await;
+            return published.unwrap_or(Err(Error::Unknown));
         };
         let _ = self.catalog.abandon(disk, deadline).await;
         match error {

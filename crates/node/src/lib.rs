@@ -3,10 +3,14 @@
 //!
 //! The binary and the simulator both start exactly this, each with its own [`Env`].
 
+mod adoption;
 mod check;
 mod cluster;
 mod control;
 mod create;
+mod inventory;
+mod leaks;
+mod report;
 mod speed;
 mod status;
 mod survey;

@@ -18,7 +18,8 @@ use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::check::Inventory;
+use crate::inventory::Inventory;
+use crate::status::Scope;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Disks that were found harmed are looked at again this often, for the operator may have seen to them.
@@ -78,7 +79,7 @@ impl Node {
     }
 
     async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
-        let status = self.assess(view, false).await;
+        let status = self.assess(view, Scope::WithoutLosses).await;
         if view.losses.is_grave() && !findings.all_sound {
             // Lost data can itself keep health from being ok, so this waits only for the copying.
             if status.health == Health::Unavailable || status.recovery.objects_left > 0 {

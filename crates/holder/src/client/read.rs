@@ -9,10 +9,9 @@ use kelpie_peers::Kind;
 use kelpie_types::{BlockData, BlockMask, Coverage, NodeId, ObjectId, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
+use crate::NEAR_NODES;
 use crate::messages::{Fetch, Inspect, Read};
 
-/// How far down the placement order a copy is looked for before everybody is asked.
-pub(super) const NEAR_NODES: usize = 8;
 const HEDGE_MIN: Duration = Duration::from_millis(2);
 const HEDGE_MAX: Duration = Duration::from_millis(250);
 /// How long the last holder to be asked is waited for before looking elsewhere.
@@ -66,11 +65,11 @@ impl Objects {
         holders
     }
 
+    /// Asks the nodes in turn: the next when one fails or is late, without giving up on those asked before.
     async fn read_hedged(&self, wanted: Wanted<'_>, nodes: Nodes) -> Result<Vec<BlockData>, ReadError> {
         let rt = self.peers.rt();
         let mut calls = FuturesUnordered::new();
         let mut untried = nodes.into_iter();
-        let mut failure = ReadError::Unavailable;
         loop {
             let next = untried.next();
             let mut delay = READ_PATIENCE;
@@ -81,13 +80,10 @@ impl Objects {
             }
             match rt.timeout(delay, calls.next()).await {
                 Ok(Some(Ok(blocks))) => return Ok(blocks),
-                Ok(Some(Err(ReadError::Gone))) => failure = ReadError::Gone,
-                Ok(None) => return Err(failure),
-                Err(_) if next.is_none() => return Err(failure),
+                Ok(Some(Err(ReadError::Gone))) => return Err(ReadError::Gone),
+                Ok(None) => return Err(ReadError::Unavailable),
+                Err(_) if next.is_none() => return Err(ReadError::Unavailable),
                 Ok(Some(Err(ReadError::Unavailable))) | Err(_) => {}
-            }
-            if failure == ReadError::Gone {
-                return Err(failure);
             }
         }
     }
@@ -134,10 +130,8 @@ impl Objects {
         }
         let best = copies[0].0;
         for (source, coverage) in copies.drain(1..) {
-            let _ = self
-                .peers
-                .call_while_alive(best, Fetch { object, coverage, source, urgent: true }, PATIENCE, SILENCE)
-                .await;
+            let fetch = Fetch { object, coverage, source, urgent: true };
+            let _ = self.peers.call_while_alive(best, fetch, PATIENCE, SILENCE).await;
         }
         self.read_from(best, wanted).await
     }
@@ -145,11 +139,8 @@ impl Objects {
     /// The coverage of each of these nodes that has a copy, and how many answered.
     async fn copies(&self, object: ObjectId, nodes: &[NodeId]) -> (Vec<(NodeId, Coverage)>, usize) {
         let calls = nodes.iter().map(async |&node| {
-            let reply = self
-                .peers
-                .call(node, Inspect { objects: vec![object], verify: false }, SEARCH_PATIENCE)
-                .await;
-            Some(reply.ok()?.0.pop().flatten().map(|copy| (node, copy.coverage)))
+            let reply = self.peers.call(node, Inspect::look_up(object), SEARCH_PATIENCE).await;
+            Some(reply.ok()?.into_copy().map(|copy| (node, copy.coverage)))
         });
         let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();
         let answered = answers.len();

@@ -12,10 +12,9 @@ use kelpie_epoch::{Nodes, State};
 use kelpie_peers::Kind;
 use kelpie_types::{BlockData, BlockMask, COPIES, Change, Content, Map, NodeId, ObjectId, Position};
 
-use super::read::NEAR_NODES;
 use super::{Objects, PATIENCE, SILENCE};
-use crate::messages::{Inspect, Resend, Stage};
-use crate::recovery::RESEND_BLOCKS;
+use crate::NEAR_NODES;
+use crate::messages::{Inspect, RESEND_BLOCKS, Resend, Stage};
 
 /// A holder that answers nothing for this long is given up on, and the log is used instead.
 const STAGE_SILENCE: Duration = Duration::from_millis(60);
@@ -108,9 +107,8 @@ impl Objects {
             return false;
         }
         let lacks = async |node| {
-            let reply =
-                self.peers.call(node, Inspect { objects: vec![object], verify: false }, SILENCE).await;
-            reply.is_ok_and(|(copies, _)| copies.iter().all(Option::is_none))
+            let reply = self.peers.call(node, Inspect::look_up(object), SILENCE).await;
+            reply.is_ok_and(|reply| reply.copies.iter().all(Option::is_none))
         };
         // Twice, since recovery may hand a copy from a node that is asked late to one that was asked early.
         for _ in 0..2 {

@@ -26,7 +26,7 @@ const MESSAGES_PER_NODE: usize = 8;
 const SILENCE: Duration = Duration::from_millis(250);
 /// Otherwise it gets this long. It may only be busy, and a stand-in's patch makes work for recovery.
 const SILENCE_AT_LEISURE: Duration = Duration::from_secs(3);
-/// So is one whose drive takes this long, at first. Each round that falls short doubles it.
+/// A holder whose drive takes this long is passed over too. Each round that falls short doubles it.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
 const PACE_MIN: u64 = 32 << 20;
@@ -60,12 +60,28 @@ struct Progress {
     stored: RefCell<Nodes>,
 }
 
+/// Spreads one checkpoint's messages over its leisure.
+struct Pace {
+    pacer: Mutex<Pacer>,
+    rate: u64,
+}
+
+/// One try at sending what is still missing.
+struct Round<'a> {
+    objects: &'a Objects,
+    terms: &'a Terms<'a>,
+    pace: &'a Pace,
+    /// The epoch by which its targets were chosen.
+    epoch: u64,
+    patience: Duration,
+}
+
 impl Objects {
     /// Returns when every change is durable on three hosts, however long that takes.
     pub async fn store(&self, changes: &[Rc<Change>], terms: &Terms<'_>) -> Result<(), StoreError> {
         let weight = changes.iter().map(|change| change.weight() as u64).sum::<u64>() * COPIES as u64;
         let rate = ((weight as f64 / terms.leisure.as_secs_f64()) as u64).max(PACE_MIN);
-        let pace = Mutex::new((Pacer::new(self.peers.rt().clone(), PACE_STEP), rate));
+        let pace = Pace { pacer: Mutex::new(Pacer::new(self.peers.rt().clone(), PACE_STEP)), rate };
         let all: Vec<_> = changes
             .iter()
             .map(|change| Progress { change: change.clone(), stored: RefCell::default() })
@@ -78,21 +94,11 @@ impl Objects {
         loop {
             let view = self.peers.view();
             irregular |= avoided.iter().any(|&node| view.is_up(node));
-            let mut by_node: BTreeMap<NodeId, Vec<&Progress>> = BTreeMap::new();
-            let mut short = false;
-            for progress in &all {
-                let stored = progress.stored.borrow();
-                let missing = needed.saturating_sub(stored.len());
-                if missing > 0 {
-                    let targets =
-                        targets(&view, progress.change.object.partition(), &stored, &avoided, missing);
-                    short |= targets.len() < missing;
-                    targets.into_iter().for_each(|node| by_node.entry(node).or_default().push(progress));
-                }
-            }
-            if by_node.is_empty() && !short {
+            if all.iter().all(|progress| progress.stored.borrow().len() >= needed) {
                 break;
             }
+            let by_node = assign(&view, &all, needed, &avoided);
+            // Every node that could help has been tried.
             if by_node.is_empty() {
                 if full {
                     return Err(StoreError::Full);
@@ -102,9 +108,8 @@ impl Objects {
                 patience = (patience * 2).min(PATIENCE_MAX);
                 continue;
             }
-            let sends = by_node
-                .iter()
-                .map(|(&node, batch)| self.send(node, batch, terms, &pace, view.number, patience));
+            let round = Round { objects: self, terms, pace: &pace, epoch: view.number, patience };
+            let sends = by_node.iter().map(|(&node, batch)| round.send(node, batch));
             for (&node, outcome) in by_node.keys().zip(join_all(sends).await) {
                 full |= outcome == Err(NotStored::Full);
                 avoided.extend(outcome.is_err().then_some(node));
@@ -114,69 +119,6 @@ impl Objects {
             self.warn_of_gaps(&all);
         }
         Ok(())
-    }
-
-    async fn send(
-        &self,
-        node: NodeId,
-        batch: &[&Progress],
-        terms: &Terms<'_>,
-        pace: &Mutex<(Pacer, u64)>,
-        epoch: u64,
-        patience: Duration,
-    ) -> Result<(), NotStored> {
-        let batch: Vec<_> = batch
-            .iter()
-            .map(|&progress| (progress, by_reference(&progress.change, terms.stagings, node)))
-            .collect();
-        let mut weight = 0;
-        let messages = batch.chunk_by(|(_, previous), _| {
-            weight += previous.weight();
-            weight < MESSAGE_BYTES || std::mem::take(&mut weight) == 0
-        });
-        let use_reserve = matches!(terms.space, Space::Reserve);
-        let merge = async |changes: Vec<Rc<Change>>| {
-            let weight: usize = changes.iter().map(|change| change.weight()).sum();
-            self.keep_pace(pace, weight as u64, terms).await;
-            let room = self.outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
-            let (rt, began) = (self.peers.rt(), self.peers.rt().now());
-            let give_up = async {
-                let mut room = Some(room);
-                let is_slow = || rt.now() - began >= patience * if (terms.is_urgent)() { 1 } else { 3 };
-                while !is_slow() && self.peers.silence(node) < terms.silence_max() {
-                    if rt.timeout(2 * SILENCE, self.peers.until_silent(node, SILENCE)).await.is_ok() {
-                        // Other disks' write-back, to other nodes, mustn't wait for this one.
-                        drop(room.take());
-                    }
-                }
-                Err(CallError::TimedOut)
-            };
-            let call = self.peers.call_untimed(node, Merge { epoch, changes, use_reserve }, 3 * patience);
-            race(call, give_up).await.unwrap_or(Err(NotStored::TryAgain))
-        };
-        let sends = stream::iter(messages.collect::<Vec<_>>()).map(async |message| {
-            match merge(message.iter().map(|(_, change)| change.clone()).collect()).await {
-                Err(NotStored::Unstaged) => {
-                    for (progress, _) in message {
-                        merge(vec![progress.change.clone()]).await?;
-                    }
-                }
-                outcome => outcome?,
-            }
-            message.iter().for_each(|(progress, _)| progress.stored.borrow_mut().push(node));
-            Ok(())
-        });
-        sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await
-    }
-
-    /// Sent in one burst, write-back would keep guests' appends waiting in the same drives and threads.
-    async fn keep_pace(&self, pace: &Mutex<(Pacer, u64)>, bytes: u64, terms: &Terms<'_>) {
-        let (rt, (pacer, rate)) = (self.peers.rt(), &*pace.lock().await);
-        let due = pacer.charge(0, *rate);
-        pacer.charge(bytes, *rate);
-        while due > rt.now() && !(terms.is_urgent)() {
-            rt.sleep_until(due.min(rt.now() + 4 * PACE_STEP)).await;
-        }
     }
 
     /// A node that stood in for a holder will pass its patch on. In case it dies first, the others
@@ -195,6 +137,88 @@ impl Objects {
             self.peers.rt().spawn(call.map(drop));
         }
     }
+}
+
+impl Round<'_> {
+    /// Sends a node its changes, and notes each that it stores. Stops at the first failure.
+    async fn send(&self, node: NodeId, batch: &[&Progress]) -> Result<(), NotStored> {
+        let as_needed = |progress: &Progress| by_reference(&progress.change, self.terms.stagings, node);
+        let batch: Vec<_> = batch.iter().map(|&progress| (progress, as_needed(progress))).collect();
+        let mut weight = 0;
+        let messages = batch.chunk_by(|(_, previous), _| {
+            weight += previous.weight();
+            let has_room = weight < MESSAGE_BYTES;
+            if !has_room {
+                weight = 0;
+            }
+            has_room
+        });
+        let sends = stream::iter(messages.collect::<Vec<_>>()).map(async |message| {
+            match self.merge(node, message.iter().map(|(_, change)| change.clone()).collect()).await {
+                Err(NotStored::Unstaged) => {
+                    for (progress, _) in message {
+                        self.merge(node, vec![progress.change.clone()]).await?;
+                    }
+                }
+                outcome => outcome?,
+            }
+            message.iter().for_each(|(progress, _)| progress.stored.borrow_mut().push(node));
+            Ok(())
+        });
+        sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await
+    }
+
+    /// Sends one message, and waits for as long as the node is neither slow nor silent.
+    async fn merge(&self, node: NodeId, changes: Vec<Rc<Change>>) -> Result<(), NotStored> {
+        let (Objects { peers, outflow }, terms) = (self.objects, self.terms);
+        let weight: usize = changes.iter().map(|change| change.weight()).sum();
+        self.keep_pace(weight as u64).await;
+        let room = outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
+        let (rt, began, leisurely) = (peers.rt(), peers.rt().now(), 3 * self.patience);
+        let give_up = async {
+            let mut room = Some(room);
+            let is_slow = || rt.now() - began >= if (terms.is_urgent)() { self.patience } else { leisurely };
+            while !is_slow() && peers.silence(node) < terms.silence_max() {
+                if rt.timeout(2 * SILENCE, peers.until_silent(node, SILENCE)).await.is_ok() {
+                    // Other disks' write-back, to other nodes, mustn't wait for this one.
+                    drop(room.take());
+                }
+            }
+            Err(CallError::TimedOut)
+        };
+        let call =
+            peers.call_untimed(node, Merge { epoch: self.epoch, changes, space: terms.space }, leisurely);
+        race(call, give_up).await.unwrap_or(Err(NotStored::TryAgain))
+    }
+
+    /// Sent in one burst, write-back would keep guests' appends waiting in the same drives and threads.
+    async fn keep_pace(&self, bytes: u64) {
+        let (rt, pacer) = (self.objects.peers.rt(), self.pace.pacer.lock().await);
+        let due = pacer.charge(0, self.pace.rate);
+        pacer.charge(bytes, self.pace.rate);
+        while due > rt.now() && !(self.terms.is_urgent)() {
+            rt.sleep_until(due.min(rt.now() + 4 * PACE_STEP)).await;
+        }
+    }
+}
+
+/// What to send to whom, so that each change would be on `needed` hosts as far as there are any left to try.
+fn assign<'a>(
+    view: &View,
+    all: &'a [Progress],
+    needed: usize,
+    avoided: &[NodeId],
+) -> BTreeMap<NodeId, Vec<&'a Progress>> {
+    let mut by_node: BTreeMap<NodeId, Vec<&Progress>> = BTreeMap::new();
+    for progress in all {
+        let stored = progress.stored.borrow();
+        if let missing @ 1.. = needed.saturating_sub(stored.len()) {
+            for node in targets(view, progress.change.object.partition(), &stored, avoided, missing) {
+                by_node.entry(node).or_default().push(progress);
+            }
+        }
+    }
+    by_node
 }
 
 /// The next `missing` nodes in placement order that are worth trying, on hosts that lack the change.

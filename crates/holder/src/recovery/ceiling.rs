@@ -12,7 +12,7 @@ const WINDOW: Duration = Duration::from_millis(500);
 /// Most chunks in a window must take this much longer than the quickest ever did.
 const QUEUE: Duration = Duration::from_millis(5);
 /// With fewer of its own bytes under way on average, the queue is somebody else's.
-const UNDER_WAY_MIN: f64 = (super::CHUNK_BYTES_MAX / 2) as f64;
+const UNDER_WAY_MIN: f64 = (super::pace::CHUNK_BYTES_MAX / 2) as f64;
 /// A finding may be due to a passing crowd, so at first it is soon tested again. Each test hurts guests.
 const HOLD_MIN: Duration = Duration::from_secs(15);
 const HOLD_MAX: Duration = Duration::from_secs(240);

@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Pacer, Rt, Signal};
-use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, NodeId, ObjectId, Position, Set};
+use kelpie_types::{Coverage, NodeId, ObjectId, Position, Set};
 use tokio::sync::Semaphore;
 
-use super::Pace;
 use super::ceiling::Ceiling;
 use super::gauge::Gauge;
+use super::pace::{BURST, Pace, SHARE, data_bytes};
 use crate::Holder;
 use crate::messages::{Compare, Comparison, Export, Fetch, Match, Offer};
 
@@ -20,6 +20,8 @@ const FETCHES_AT_ONCE: u64 = 8;
 const CHUNKS_PER_STEP: u64 = 6;
 /// How many chunks are gathered before they are stored.
 const STORE_CHUNKS: u64 = 8;
+/// Or this many blocks, since those without data weigh nothing.
+const STORE_BLOCKS: usize = 8192;
 const PATIENCE: Duration = Duration::from_secs(30);
 const SILENCE: Duration = Duration::from_secs(2);
 
@@ -52,7 +54,7 @@ impl Intake {
             busy: RefCell::default(),
             freed: Signal::default(),
             turns: Semaphore::new(1),
-            inflow: Pacer::new(rt.clone(), super::BURST),
+            inflow: Pacer::new(rt.clone(), BURST),
             gauge: RefCell::default(),
             ceiling: RefCell::default(),
             chunks: Cell::new(0),
@@ -71,7 +73,7 @@ impl Intake {
     /// A ceiling may be far too low for a while, so it slows only the fetches of the node that found it.
     fn speed(&self) -> Option<u64> {
         // It is only what guests and other nodes' fetches left over, so recovery may have half, not a third.
-        let ceiling = self.ceiling.borrow().speed(self.rt.now()).map(|speed| speed * super::SHARE / 2);
+        let ceiling = self.ceiling.borrow().speed(self.rt.now()).map(|speed| speed * SHARE / 2);
         self.gauged_speed().into_iter().chain(ceiling).min()
     }
 
@@ -93,10 +95,6 @@ impl Intake {
     async fn claim(&self, object: ObjectId) -> Claim<'_> {
         self.freed.until(|| self.busy.borrow_mut().insert(object).then(|| Claim(self, object))).await
     }
-}
-
-pub(super) fn data_bytes(blocks: &[Block]) -> u64 {
-    (blocks.iter().filter(|block| matches!(block.content, Content::Data(_))).count() * BLOCK_SIZE) as u64
 }
 
 impl Holder {
@@ -135,6 +133,7 @@ impl Holder {
         (self.matches(fetch.object, &fetch.coverage) == Match::Covered).then(|| self.peers.view().number)
     }
 
+    /// Copies chunk by chunk. `None` if it was cut short, in which case the copy has gained no coverage.
     async fn pull(&self, fetch: &Fetch) -> Option<()> {
         let Fetch { object, source, urgent, .. } = *fetch;
         let transfer = self.store.transfer(object);
@@ -143,7 +142,9 @@ impl Holder {
         loop {
             let speed = self.intake.speed();
             let pace = if urgent { Pace::FLAT_OUT } else { self.pace(speed) };
-            (pace.rate > 0).then_some(())?;
+            if pace.rate == 0 {
+                return None;
+            }
             let bytes_max = match urgent {
                 true => pace.chunk_bytes,
                 false => self.intake.gauge.borrow_mut().next_chunk(pace.chunk_bytes),
@@ -156,7 +157,9 @@ impl Holder {
             let round_trip = (self.peers.rt().now() - asked).saturating_sub(held);
             // The copy gains what the source had when reading began, if the source hasn't lost it since.
             let promised = promised.get_or_insert_with(|| chunk.coverage.clone());
-            chunk.coverage.includes(promised).then_some(())?;
+            if !chunk.coverage.includes(promised) {
+                return None;
+            }
             let bytes = data_bytes(&chunk.blocks);
             self.intake.record_chunk(bytes, round_trip, pace.rate);
             blocks.extend(chunk.blocks);
@@ -164,7 +167,7 @@ impl Holder {
                 Some(next) => from = next,
                 None => transfer.merge(promised.clone(), std::mem::take(&mut blocks)).await.ok()?,
             }
-            if data_bytes(&blocks) >= STORE_CHUNKS * pace.chunk_bytes || blocks.len() > 8192 {
+            if data_bytes(&blocks) >= STORE_CHUNKS * pace.chunk_bytes || blocks.len() > STORE_BLOCKS {
                 transfer.merge(Coverage::default(), std::mem::take(&mut blocks)).await.ok()?;
             }
             if !urgent {

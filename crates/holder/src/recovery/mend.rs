@@ -5,13 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_types::{Coverage, KEEPERS, NodeId, ObjectId, Partition};
+use kelpie_types::{Coverage, NodeId, ObjectId, Partition};
 
-use super::intake::data_bytes;
-use crate::messages::{Doubt, Inspect, Resend};
-use crate::{Auditor, Holder};
+use super::pace::data_bytes;
+use crate::messages::{Doubt, Inspect, RESEND_BLOCKS, Resend};
+use crate::{Auditor, Holder, NEAR_NODES};
 
-pub(crate) const RESEND_BLOCKS: usize = 256;
 const INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Patches are normal while recovery is at work, so they are looked into only this many intervals apart.
@@ -39,16 +38,7 @@ impl Holder {
                 }
             }
             if round % PATCH_INTERVALS == 0 {
-                let view = self.peers.view();
-                let mut patches = self.store.incomplete();
-                let start = rt.random() as usize % patches.len().max(1);
-                patches.rotate_left(start);
-                let lasting =
-                    patches.iter().filter(|&object| old_patches.contains(object)).take(PATCHES_AT_ONCE);
-                let at_home =
-                    lasting.filter(|object| view.homes(object.partition()).contains(&self.peers.me()));
-                stubborn.extend(at_home);
-                old_patches = patches.into_iter().collect();
+                stubborn.extend(self.lasting_patches(&mut old_patches));
                 // Nobody can complete a copy of something that has been freed.
                 stubborn.sort();
                 auditor.audit(stubborn.clone()).await;
@@ -62,9 +52,20 @@ impl Holder {
         }
     }
 
+    /// Some of the patches that this node is a home of, and that were already among the `old` ones. Those
+    /// are then replaced by the present ones.
+    fn lasting_patches(&self, old: &mut BTreeSet<ObjectId>) -> Vec<ObjectId> {
+        let (view, mut patches) = (self.peers.view(), self.store.incomplete());
+        let start = self.peers.rt().random() as usize % patches.len().max(1);
+        patches.rotate_left(start);
+        let old = std::mem::replace(old, patches.iter().copied().collect());
+        let lasting = patches.into_iter().filter(|object| old.contains(object)).take(PATCHES_AT_ONCE);
+        lasting.filter(|object| view.homes(object.partition()).contains(&self.peers.me())).collect()
+    }
+
     /// Replaces the copy's damaged blocks from other nodes, and says whether none is left.
     async fn mend_blocks(&self, object: ObjectId) -> bool {
-        let sources = self.peers.view().first_up(object.partition(), KEEPERS + 3);
+        let sources = self.peers.view().first_up(object.partition(), NEAR_NODES);
         for source in sources.into_iter().filter(|&node| node != self.peers.me()) {
             self.mend_from(source, object).await;
         }
@@ -95,9 +96,10 @@ impl Holder {
             if !self.store.is_map_on_bad_sectors(object) {
                 break;
             }
-            let inspect = Inspect { objects: vec![object], verify: true };
-            let Ok((mut copies, _)) = self.peers.call(holder, inspect, PATIENCE).await else { continue };
-            if let Some((theirs, mine)) = copies.pop().flatten().zip(self.store.info(object))
+            let Ok(reply) = self.peers.call(holder, Inspect::verify(object), PATIENCE).await else {
+                continue;
+            };
+            if let Some((theirs, mine)) = reply.into_copy().zip(self.store.info(object))
                 && !theirs.damaged
                 && theirs.coverage.includes(&mine.coverage)
                 && self.store.is_map_on_bad_sectors(object)

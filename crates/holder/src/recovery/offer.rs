@@ -11,18 +11,19 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{race, yield_now};
 use kelpie_epoch::View;
 use kelpie_peers::Call;
-use kelpie_store::{CopyInfo, ReadError};
-use kelpie_types::{BLOCK_SIZE, Block, Content, NodeId, Partition, Set};
+use kelpie_store::CopyInfo;
+use kelpie_types::{NodeId, Partition, Set};
 use tokio::sync::Semaphore;
 
+use super::Duty;
 use super::doubts::Claim;
-use super::{Duty, Pace};
-use crate::messages::{Compare, Export, Fetch, Match, Offer, Resend};
+use crate::messages::{Compare, Fetch, Match, Offer};
 use crate::{Auditor, Holder};
 
 /// How many copies are listed in memory at a time, unless one partition has more.
 const BATCH_COPIES: usize = 4096;
 const OFFER_COPIES: usize = 1024;
+const DOUBTS_PER_TURN: usize = 512;
 /// Fetches that this node has asked for and that haven't ended, in all and of any one node.
 const FETCHES_AT_ONCE: usize = 24;
 const FETCHES_PER_NODE: usize = 8;
@@ -45,7 +46,14 @@ struct Batch<'a> {
     view: &'a View,
     auditor: &'a dyn Auditor,
     fetches: Semaphore,
+    /// The partitions in which some target isn't known to have all that this node has.
     unconfirmed: RefCell<Set<Partition>>,
+}
+
+impl Batch<'_> {
+    fn fail(&self, job: &Job) {
+        self.unconfirmed.borrow_mut().insert(job.claim.partition);
+    }
 }
 
 impl Holder {
@@ -62,20 +70,18 @@ impl Holder {
 
     async fn settle_all_due(&self, view: &View, auditor: &dyn Auditor) {
         let mut due = Vec::new();
-        for claims in self.doubts.due(self.peers.rt().now()).chunks(512) {
+        for claims in self.doubts.due(self.peers.rt().now()).chunks(DOUBTS_PER_TURN) {
             due.extend(claims.iter().map(|&claim| (Duty::of(view, self.peers.me(), claim.partition), claim)));
             yield_now().await;
         }
         // Last copies first. Otherwise in an order of this node's own, so that sources share the work.
         let salt = self.peers.me().0 | 1;
-        due.sort_by_key(|(duty, claim)| {
-            (duty.homes_up.min(2), u64::from(claim.partition.0).wrapping_mul(salt))
-        });
+        due.sort_by_key(|(duty, claim)| (duty.rank(), u64::from(claim.partition.0).wrapping_mul(salt)));
         let mut due = due.into_iter().peekable();
-        while let Some(urgency) = due.peek().map(|(duty, _)| duty.homes_up.min(2)) {
+        while let Some(rank) = due.peek().map(|(duty, _)| duty.rank()) {
             let (mut jobs, mut copies) = (Vec::new(), 0);
             while let Some((duty, claim)) =
-                due.next_if(|(d, _)| copies < BATCH_COPIES && d.homes_up.min(2) == urgency)
+                due.next_if(|(duty, _)| copies < BATCH_COPIES && duty.rank() == rank)
             {
                 let (digest, list) = (self.store.digest(claim.partition), self.store.list(claim.partition));
                 copies += list.len() + 1;
@@ -123,98 +129,68 @@ impl Holder {
 
     /// Brings one node up to this one in all the jobs' partitions, and notes those where that failed.
     async fn supply(&self, batch: &Batch<'_>, target: NodeId, jobs: &[&Job]) {
-        let fail = |partition| batch.unconfirmed.borrow_mut().extend([partition]);
         let digests = jobs.iter().map(|job| (job.claim.partition, job.digest)).collect();
         let Some(same) = self.ask(target, Compare(digests)).await.filter(|same| same.len() == jobs.len())
         else {
-            return jobs.iter().for_each(|job| fail(job.claim.partition));
+            return jobs.iter().for_each(|job| batch.fail(job));
         };
         // A digest says nothing of damage or of the epoch, so it is not enough to drop a copy on.
         let differing = jobs.iter().zip(same).filter(|(job, same)| !same || job.duty.surplus);
         let copies: Vec<_> =
             differing.flat_map(|(&job, _)| job.copies.iter().map(move |copy| (job, copy))).collect();
-
         for copies in copies.chunks(OFFER_COPIES) {
-            let offer = Offer(copies.iter().map(|(_, copy)| (copy.object, copy.coverage.clone())).collect());
-            let Some(reply) =
-                self.ask(target, offer).await.filter(|reply| reply.matches.len() == copies.len())
-            else {
-                copies.iter().for_each(|(job, _)| fail(job.claim.partition));
-                continue;
-            };
-            let (mut lacking, mut absent) = (Vec::new(), Vec::new());
-            for (&(job, copy), found) in copies.iter().zip(reply.matches) {
-                match found {
-                    Match::Behind | Match::Absent => {
-                        self.doubts.set_lacking(job.claim.partition, |count| count + 1);
-                        lacking.push((job, copy));
-                        absent.extend((found == Match::Absent).then_some(copy.object));
-                    }
-                    // This may be the last good copy, on a node that the home wouldn't think of asking.
-                    Match::Damaged if job.duty.surplus => {
-                        self.doubts.set_lacking(job.claim.partition, |count| count + 1);
-                        lacking.push((job, copy));
-                    }
-                    Match::Covered if job.duty.surplus && reply.epoch != batch.view.number => {
-                        fail(job.claim.partition)
-                    }
-                    Match::Covered | Match::Damaged => {}
-                }
-            }
-            if self.may_hold_garbage.get() {
-                absent.sort();
-                batch.auditor.audit(absent).await;
-            }
-            let fetches = stream::iter(lacking).map(async |(job, copy)| {
-                let _turn = batch.fetches.acquire().await;
-                let gone = self.store.info(copy.object).is_none();
-                let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());
-                let fetch = Fetch { object, coverage, source, urgent: false };
-                let given_up = self.peers.silence(target) > SILENCE || self.pace(None).rate == 0;
-                match if gone || given_up { None } else { self.ask(target, fetch).await.flatten() } {
-                    Some(epoch) if !job.duty.surplus || epoch == batch.view.number => {}
-                    None if gone => {}
-                    _ => return fail(job.claim.partition),
-                }
-                self.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
-            });
-            fetches.buffer_unordered(FETCHES_PER_NODE).count().await;
+            self.offer(batch, target, copies).await;
         }
+    }
+
+    /// Lists some copies to the target, and has it fetch those that it lacks.
+    async fn offer(&self, batch: &Batch<'_>, target: NodeId, copies: &[(&Job, &CopyInfo)]) {
+        let offer = Offer(copies.iter().map(|(_, copy)| (copy.object, copy.coverage.clone())).collect());
+        let Some(reply) = self.ask(target, offer).await.filter(|reply| reply.matches.len() == copies.len())
+        else {
+            return copies.iter().for_each(|(job, _)| batch.fail(job));
+        };
+        let (mut lacking, mut absent) = (Vec::new(), Vec::new());
+        for (&(job, copy), found) in copies.iter().zip(reply.matches) {
+            match found {
+                Match::Behind => lacking.push((job, copy)),
+                Match::Absent => {
+                    lacking.push((job, copy));
+                    absent.push(copy.object);
+                }
+                // This may be the last good copy, on a node that the home wouldn't think of asking.
+                Match::Damaged if job.duty.surplus => lacking.push((job, copy)),
+                Match::Covered if job.duty.surplus && reply.epoch != batch.view.number => batch.fail(job),
+                Match::Covered | Match::Damaged => {}
+            }
+        }
+        lacking.iter().for_each(|(job, _)| self.doubts.set_lacking(job.claim.partition, |count| count + 1));
+        // The target may lack them because they were freed while this node was away.
+        if self.may_hold_garbage.get() {
+            absent.sort();
+            batch.auditor.audit(absent).await;
+        }
+        let fetches = stream::iter(lacking).map(|(job, copy)| self.have_fetched(batch, target, job, copy));
+        fetches.buffer_unordered(FETCHES_PER_NODE).count().await;
+    }
+
+    async fn have_fetched(&self, batch: &Batch<'_>, target: NodeId, job: &Job, copy: &CopyInfo) {
+        let _turn = batch.fetches.acquire().await;
+        // A copy that has been freed meanwhile needs no home.
+        if self.store.info(copy.object).is_some() {
+            if self.peers.silence(target) > SILENCE || self.pace(None).rate == 0 {
+                return batch.fail(job);
+            }
+            let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());
+            let epoch = self.ask(target, Fetch { object, coverage, source, urgent: false }).await.flatten();
+            if !epoch.is_some_and(|epoch| !job.duty.surplus || epoch == batch.view.number) {
+                return batch.fail(job);
+            }
+        }
+        self.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
     }
 
     async fn ask<C: Call>(&self, node: NodeId, request: C) -> Option<C::Reply> {
         self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await.ok()
-    }
-
-    pub(crate) async fn export(
-        self: Rc<Self>,
-        _: NodeId,
-        export: Export,
-    ) -> Result<(kelpie_store::Export, Duration), ReadError> {
-        // This node's own link or drive may be slower than those of the target's other sources.
-        let speed = export.speed.into_iter().chain(self.intake.gauged_speed()).min();
-        let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace(speed) };
-        // With room for the blocks' headers, or a chunk of two would be a chunk of one.
-        let bytes_max = pace.chunk_bytes.min(export.bytes_max.into()) as usize + BLOCK_SIZE / 2;
-        let reply = self.store.export(export.object, &export.except, export.from, bytes_max).await?;
-        let rt = self.peers.rt();
-        let ready = rt.now();
-        if !export.urgent {
-            // A chunk waits for those before it. The target makes it wait for itself.
-            let rate = pace.rate.max(super::RATE_MIN);
-            let turn = self.outflow.charge(0, rate);
-            self.outflow.charge(super::intake::data_bytes(&reply.blocks), rate);
-            if turn > ready {
-                rt.sleep_until(turn).await;
-            }
-        }
-        Ok((reply, rt.now() - ready))
-    }
-
-    pub(crate) async fn resend(self: Rc<Self>, _: NodeId, resend: Resend) -> Vec<Block> {
-        let wanted = &resend.blocks[..resend.blocks.len().min(super::mend::RESEND_BLOCKS)];
-        let mut blocks = self.store.export_blocks(resend.object, wanted).await.unwrap_or_default();
-        blocks.retain(|block| block.content != Content::Damaged);
-        blocks
     }
 }

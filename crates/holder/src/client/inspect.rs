@@ -1,0 +1,132 @@
+//! Asking what an object's homes have, for checks and surveys.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use kelpie_types::{COPIES, NodeId, ObjectId, Pin, Position};
+
+use super::{Objects, PATIENCE, SILENCE};
+use crate::NEAR_NODES;
+use crate::messages::{Doubt, Inspect, Outrun};
+
+const INSPECTIONS_PER_MESSAGE: usize = 1024;
+const CALLS_AT_ONCE: usize = 16;
+const VERIFY_PATIENCE: Duration = Duration::from_secs(60);
+const VERIFY_SILENCE: Duration = Duration::from_secs(2);
+
+/// What the homes of one object have.
+#[derive(Clone, Debug, Default)]
+pub struct Inspection {
+    /// Homes with an undamaged copy of the version asked for.
+    pub good: usize,
+    /// The others, and what is wrong with each.
+    pub faults: Vec<(NodeId, Fault)>,
+    pub bytes_read: u64,
+}
+
+/// Why a home doesn't count as having a good copy. It displays as the end of a sentence about the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Silent,
+    Absent,
+    Behind,
+    Damaged,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Silent => "doesn't answer",
+            Self::Absent => "has no copy",
+            Self::Behind => "is behind",
+            Self::Damaged => "has damaged blocks",
+        })
+    }
+}
+
+impl Inspection {
+    /// How many homes didn't answer.
+    pub fn silent(&self) -> usize {
+        self.faults.iter().filter(|(_, fault)| *fault == Fault::Silent).count()
+    }
+}
+
+impl Objects {
+    /// Has each home read its copy from its drive.
+    pub async fn inspect(&self, object: ObjectId, version: Position) -> Inspection {
+        let homes = self.peers.view().homes(object.partition());
+        let verify = |&home| {
+            self.peers.call_by_any_way(home, Inspect::verify(object), VERIFY_PATIENCE, VERIFY_SILENCE)
+        };
+        let mut inspection = Inspection::default();
+        for (&home, reply) in homes.iter().zip(join_all(homes.iter().map(verify)).await) {
+            inspection.bytes_read += reply.as_ref().map_or(0, |reply| reply.bytes_read);
+            let fault = match reply.map(|reply| reply.into_copy()) {
+                Err(_) => Fault::Silent,
+                Ok(None) => Fault::Absent,
+                Ok(Some(copy)) if copy.coverage.version() < version => Fault::Behind,
+                Ok(Some(copy)) if copy.damaged => Fault::Damaged,
+                Ok(Some(_)) => {
+                    inspection.good += 1;
+                    continue;
+                }
+            };
+            inspection.faults.push((home, fault));
+        }
+        inspection
+    }
+
+    /// Those of the objects that no home is seen to have an undamaged copy of, at the version given.
+    /// No drive is read.
+    pub async fn missing(&self, mut objects: BTreeMap<ObjectId, Position>) -> BTreeMap<ObjectId, Position> {
+        let view = self.peers.view();
+        for rank in 0..COPIES {
+            let mut by_home: BTreeMap<NodeId, Vec<ObjectId>> = BTreeMap::new();
+            for (count, &object) in objects.keys().enumerate() {
+                if let Some(&home) = view.homes(object.partition()).get(rank) {
+                    by_home.entry(home).or_default().push(object);
+                }
+                if count % INSPECTIONS_PER_MESSAGE == 0 {
+                    kelpie_env::yield_now().await;
+                }
+            }
+            let messages = by_home.iter().flat_map(|(&home, objects)| {
+                objects.chunks(INSPECTIONS_PER_MESSAGE).map(move |objects| (home, objects.to_vec()))
+            });
+            let calls = stream::iter(messages).map(|(home, objects)| {
+                self.peers.call_while_alive(home, Inspect { objects, verify: false }, PATIENCE, SILENCE)
+            });
+            let mut replies = calls.buffer_unordered(CALLS_AT_ONCE);
+            while let Some(reply) = replies.next().await {
+                for copy in
+                    reply.unwrap_or_default().copies.into_iter().flatten().filter(|copy| !copy.damaged)
+                {
+                    if objects.get(&copy.object).is_some_and(|&version| copy.coverage.version() >= version) {
+                        objects.remove(&copy.object);
+                    }
+                }
+            }
+        }
+        objects
+    }
+
+    /// Whether some home has replaced a pinned block by a later one. `None` if none answers.
+    pub async fn is_outrun(&self, object: ObjectId, pins: &[Pin]) -> Option<bool> {
+        let calls = self.peers.view().homes(object.partition()).into_iter().map(|home| {
+            self.peers.call_while_alive(home, Outrun { object, pins: pins.to_vec() }, PATIENCE, SILENCE)
+        });
+        join_all(calls).await.into_iter().flatten().max()
+    }
+
+    /// Has the object's holders, and the nodes next in line, make sure that its homes have all they have.
+    pub async fn prompt_recovery(&self, object: ObjectId) {
+        let nodes = self.peers.view().first_up(object.partition(), NEAR_NODES);
+        join_all(
+            nodes.into_iter().map(|node| self.peers.call(node, Doubt(vec![object.partition()]), SILENCE)),
+        )
+        .await;
+    }
+}

@@ -1,0 +1,62 @@
+//! How fast recovery may go, and in how large chunks.
+
+use std::time::Duration;
+
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_types::{BLOCK_SIZE, Block, Content};
+
+use crate::Holder;
+
+/// Bytes a second into, and out of, each node. 20 TB spread over 600 hosts takes 9 minutes at the lower.
+const RATE_WITH_GUESTS: u64 = 60 << 20;
+const RATE_IDLE: u64 = 400 << 20;
+/// Where links or drives are too slow for that, guests leave recovery one part in this many.
+pub(super) const SHARE: u64 = 3;
+pub(super) const RATE_MIN: u64 = 64 << 10;
+/// A guest's message may have to wait behind a chunk, so a chunk is what gets through in this long.
+const CHUNK_TIME: Duration = Duration::from_millis(1);
+const CHUNK_BYTES_MIN: u64 = 2 * BLOCK_SIZE as u64;
+pub(super) const CHUNK_BYTES_MAX: u64 = 128 << 10;
+pub(crate) const BURST: Duration = Duration::from_millis(10);
+
+/// How hard one end of a fetch lets it go.
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    /// Bytes a second; zero while the operator has paused recovery.
+    pub rate: u64,
+    pub chunk_bytes: u64,
+}
+
+impl Pace {
+    pub const FLAT_OUT: Self = Self::fixed(u64::MAX);
+
+    const fn fixed(rate: u64) -> Self {
+        Self { rate, chunk_bytes: CHUNK_BYTES_MAX }
+    }
+
+    fn beside_guests(speed: u64) -> Self {
+        let chunk_bytes = (speed as f64 * CHUNK_TIME.as_secs_f64()) as u64;
+        Self {
+            rate: (speed / SHARE).clamp(RATE_MIN, RATE_WITH_GUESTS),
+            chunk_bytes: chunk_bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX),
+        }
+    }
+}
+
+/// What the blocks cost, as pacing counts it.
+pub(super) fn data_bytes(blocks: &[Block]) -> u64 {
+    (blocks.iter().filter(|block| matches!(block.content, Content::Data(_))).count() * BLOCK_SIZE) as u64
+}
+
+impl Holder {
+    /// `speed` is that of the way between the two ends, if it has been measured.
+    pub(super) fn pace(&self, speed: Option<u64>) -> Pace {
+        let chosen = self.peers.view().settings.recovery_rate;
+        match chosen {
+            _ if broken(Rule::UnpacedRecovery) => Pace::FLAT_OUT,
+            Some(rate) => Pace::fixed(rate),
+            None if self.has_guests() => speed.map_or(Pace::fixed(RATE_WITH_GUESTS), Pace::beside_guests),
+            None => Pace::fixed(RATE_IDLE),
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Reading copies out for other nodes: the far end of a fetch, and of a mending.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_store::ReadError;
+use kelpie_types::{BLOCK_SIZE, Block, Content, NodeId};
+
+use super::pace::{Pace, RATE_MIN, data_bytes};
+use crate::Holder;
+use crate::messages::{Export, RESEND_BLOCKS, Resend};
+
+impl Holder {
+    pub(crate) async fn export(
+        self: Rc<Self>,
+        _: NodeId,
+        export: Export,
+    ) -> Result<(kelpie_store::Export, Duration), ReadError> {
+        // This node's own link or drive may be slower than those of the target's other sources.
+        let speed = export.speed.into_iter().chain(self.intake.gauged_speed()).min();
+        let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace(speed) };
+        // With room for the blocks' headers, or a chunk of two would be a chunk of one.
+        let bytes_max = pace.chunk_bytes.min(export.bytes_max.into()) as usize + BLOCK_SIZE / 2;
+        let reply = self.store.export(export.object, &export.except, export.from, bytes_max).await?;
+        let rt = self.peers.rt();
+        let ready = rt.now();
+        if !export.urgent {
+            // A chunk waits for those before it. The target makes it wait for itself.
+            let rate = pace.rate.max(RATE_MIN);
+            let turn = self.outflow.charge(0, rate);
+            self.outflow.charge(data_bytes(&reply.blocks), rate);
+            if turn > ready {
+                rt.sleep_until(turn).await;
+            }
+        }
+        Ok((reply, rt.now() - ready))
+    }
+
+    pub(crate) async fn resend(self: Rc<Self>, _: NodeId, resend: Resend) -> Vec<Block> {
+        let wanted = &resend.blocks[..resend.blocks.len().min(RESEND_BLOCKS)];
+        let mut blocks = self.store.export_blocks(resend.object, wanted).await.unwrap_or_default();
+        blocks.retain(|block| block.content != Content::Damaged);
+        blocks
+    }
+}

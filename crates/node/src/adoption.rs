@@ -1,0 +1,99 @@
+//! Finding a writer for each log that this node keeps and that needs one, or an end for one that is dead.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_catalog::Fate;
+use kelpie_env::Instant;
+use kelpie_types::LogId;
+
+use crate::Node;
+
+const TICK: Duration = Duration::from_millis(250);
+/// After this many ticks without an orphan, they come further apart.
+const IDLE_TICKS: u32 = 8;
+const IDLE_TICK: Duration = Duration::from_secs(1);
+const ADOPTIONS_AT_ONCE: usize = 32;
+const ADOPTION_PAUSE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(3);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Why an orphan is left alone for now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    UnderWay,
+    PausedUntil(Instant),
+}
+
+type Attempts = RefCell<BTreeMap<LogId, Attempt>>;
+
+impl Node {
+    pub(crate) async fn adopt_orphans(self: Rc<Self>) {
+        let attempts: Rc<Attempts> = Rc::default();
+        let mut idle = 0;
+        while !self.stopping.get() {
+            self.rt().sleep(if idle < IDLE_TICKS { TICK } else { IDLE_TICK }).await;
+            let mut orphans = self.keeper.orphans();
+            idle = if orphans.is_empty() { (idle + 1).min(IDLE_TICKS) } else { 0 };
+            let now = self.rt().now();
+            attempts
+                .borrow_mut()
+                .retain(|_, attempt| !matches!(*attempt, Attempt::PausedUntil(end) if end <= now));
+            orphans.retain(|log| !attempts.borrow().contains_key(log));
+            let under_way =
+                attempts.borrow().values().filter(|&&attempt| attempt == Attempt::UnderWay).count();
+            let workers = ADOPTIONS_AT_ONCE.saturating_sub(under_way).min(orphans.len());
+            let queue = Rc::new(RefCell::new(orphans));
+            for _ in 0..workers {
+                self.rt().spawn(self.clone().adopt_from(queue.clone(), attempts.clone()));
+            }
+        }
+    }
+
+    /// Goes on to further logs after its first, so that a tick doesn't limit how fast they go.
+    async fn adopt_from(self: Rc<Self>, queue: Rc<RefCell<Vec<LogId>>>, attempts: Rc<Attempts>) {
+        let next = || queue.borrow_mut().pop().filter(|_| !self.stopping.get());
+        while let Some(log) = next() {
+            if !attempts.borrow().contains_key(&log) && self.keeper.is_orphan(log) {
+                attempts.borrow_mut().insert(log, Attempt::UnderWay);
+                self.adopt(log).await;
+                let again = self.rt().now() + self.rt().jitter(ADOPTION_PAUSE);
+                attempts.borrow_mut().insert(log, Attempt::PausedUntil(again));
+            }
+        }
+    }
+
+    async fn adopt(&self, log: LogId) {
+        if self.keeper.retire_if_left_out(&self.logs, log).await {
+            return;
+        }
+        let Some(disk) = log.disk() else { return self.catalog.adopt(log).await };
+        match self.catalog.fate(disk, self.rt().now() + PATIENCE).await {
+            Ok(Fate::Dead) => self.keeper.destroy(log),
+            // Its maker is still seating it, or its reservation will be buried.
+            Ok(Fate::Creating) => {}
+            // A disk's log doesn't depend on the catalog's being well.
+            Ok(Fate::Alive) | Err(_) => self.gateway.adopt(disk).await,
+        }
+    }
+
+    /// A log that looks well from here may have been deleted or moved while this node wasn't listening.
+    pub(crate) async fn review_logs(self: Rc<Self>) {
+        let mut previous = LogId(0);
+        loop {
+            self.rt().sleep(REVIEW_INTERVAL).await;
+            // Only the living cost a wait, or dead logs could come faster than they go.
+            while let Some(log) = self.keeper.disk_log_below(previous)
+                && let Some(disk) = log.disk()
+            {
+                previous = log;
+                if self.catalog.fate(disk, self.rt().now() + PATIENCE).await != Ok(Fate::Dead) {
+                    break;
+                }
+                self.keeper.destroy(log);
+            }
+        }
+    }
+}

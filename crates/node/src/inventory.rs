@@ -1,0 +1,94 @@
+//! What a disk's inodes name, for `kelpie check` and the survey. The disk may be in use meanwhile.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kelpie_front::Error;
+use kelpie_inode::{Census, Meta, Suspect};
+use kelpie_types::{DiskId, ObjectId, Position};
+
+use crate::Node;
+
+pub(crate) const OBJECTS_AT_ONCE: usize = 16;
+const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Objects, and the highest version that is needed of each.
+pub(crate) type Named = BTreeMap<ObjectId, Position>;
+
+pub(crate) struct Inventory {
+    pub meta: Meta,
+    as_of: Position,
+    pub named: Named,
+    /// If not, an inode page can't be read, and `named` is just that page.
+    pub is_whole: bool,
+    /// Some changes are only in the log, or in staged objects, and write-back isn't getting them out.
+    pub is_behind: bool,
+}
+
+impl Node {
+    /// What the disk's inodes name, once write-back has caught up with this moment, or has had its time.
+    pub(crate) async fn inventory(&self, disk: DiskId) -> Result<Inventory, Error> {
+        let (mut unreadable, mut due) = (None, None);
+        let give_up = self.rt().now() + WRITE_BACK_PATIENCE;
+        loop {
+            let description = self.gateway.describe(disk, true, self.deadline()).await?;
+            let (as_of, due) = (description.settled, *due.get_or_insert(description.pending));
+            // The root is the checkpoint's, and the one that was rolled back to may be named nowhere.
+            let is_behind = as_of < due.max(description.meta.rolled_back);
+            if is_behind && self.rt().now() < give_up {
+                continue;
+            }
+            let meta = description.stored();
+            let (named, is_whole) = match (Census { meta: &meta, as_of, pages: &*self.gateway }).named().await
+            {
+                Ok(named) => (named, true),
+                // A newer checkpoint may have freed it, but then it isn't named a second time.
+                Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
+                Err(page) => (Named::from([(page.0, page.0.birth)]), false),
+            };
+            return Ok(Inventory { meta, as_of, named, is_whole, is_behind });
+        }
+    }
+
+    /// The objects of a salvaged disk in which records that were lost have replaced blocks that it names.
+    pub(crate) async fn outrun(&self, disk: DiskId) -> Result<Vec<ObjectId>, Error> {
+        let mut found = None;
+        // The disk is live, so they count only if its inodes still name the same blocks afterwards.
+        loop {
+            let Inventory { meta, as_of, named, is_whole, .. } = self.inventory(disk).await?;
+            let Some(salvaged) = meta.salvaged.filter(|_| is_whole) else { return Ok(Vec::new()) };
+            let is_suspect = |object: &ObjectId| {
+                object.birth <= salvaged
+                    && !object.slot.is_inode()
+                    && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(object))
+            };
+            let suspects: Vec<_> = named.into_keys().filter(is_suspect).map(Suspect::whole).collect();
+            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let Ok(pins) = census.pins(&suspects).await else { continue };
+            if found.as_ref() == Some(&pins) {
+                return Ok(pins.into_keys().collect());
+            }
+            let looks = stream::iter(pins).map(async |(object, pins)| {
+                let is_outrun = self.gateway.objects().is_outrun(object, &pins).await;
+                Ok::<_, Error>(is_outrun.ok_or(Error::Unavailable)?.then_some((object, pins)))
+            });
+            let outrun: Vec<_> = looks.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
+            found = Some(outrun.into_iter().flatten().collect());
+        }
+    }
+
+    /// The disk is live, so something that is missing may have been rightly freed since.
+    pub(crate) async fn drop_unnamed<T>(
+        &self,
+        disk: DiskId,
+        faulty: &mut BTreeMap<ObjectId, T>,
+    ) -> Result<(), Error> {
+        if !faulty.is_empty()
+            && let Inventory { named, is_whole: true, is_behind: false, .. } = self.inventory(disk).await?
+        {
+            faulty.retain(|object, _| named.contains_key(object));
+        }
+        Ok(())
+    }
+}

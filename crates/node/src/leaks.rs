@@ -1,0 +1,119 @@
+//! Copies against inodes: finding, and freeing, what no inode names.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_env::Local;
+use kelpie_epoch::State;
+use kelpie_front::CheckReport;
+use kelpie_holder::{Auditor, Garbage};
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{NodeId, ObjectId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::check::note;
+
+const COPIES_PER_CALL: usize = 512;
+const NODES_AT_ONCE: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(300);
+const SILENCE: Duration = Duration::from_secs(2);
+
+/// Has a node go through some more of its copies.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindLeaks {
+    after: Option<ObjectId>,
+    repair: bool,
+}
+
+impl Call for FindLeaks {
+    const KIND: Kind = Kind::FindLeaks;
+    type Reply = Leaks;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Leaks {
+    found: Vec<ObjectId>,
+    /// Where to go on from, unless the node has been through all its copies.
+    next: Option<ObjectId>,
+}
+
+impl Auditor for Node {
+    fn audit(&self, objects: Vec<ObjectId>) -> Local<'_, ()> {
+        Box::pin(async move { drop(self.leaks_among(&objects, true).await) })
+    }
+}
+
+impl Node {
+    pub(crate) async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
+        let view = self.peers.view();
+        let up = view.members.iter().filter(|member| member.state == State::Up);
+        let searches = stream::iter(up).map(async |member| (member, self.search(member.id, repair).await));
+        let mut searches = searches.buffer_unordered(NODES_AT_ONCE);
+        let mut report = CheckReport::default();
+        while let Some((member, (leaks, is_complete))) = searches.next().await {
+            if repair {
+                report.repaired += leaks.len() as u64;
+            } else {
+                report.leaked += leaks.len() as u64;
+                for object in leaks {
+                    note(&mut report, || {
+                        format!("{} holds blocks of {object} that nothing names", member.name)
+                    });
+                }
+            }
+            if !is_complete {
+                note(&mut report, || format!("{} could not be searched for leaks", member.name));
+            }
+        }
+        report
+    }
+
+    /// One node's leaks, and whether it answered to the end.
+    async fn search(&self, node: NodeId, repair: bool) -> (Vec<ObjectId>, bool) {
+        let (mut leaks, mut after) = (Vec::new(), None);
+        loop {
+            let call = self.peers.call_by_any_way(node, FindLeaks { after, repair }, PATIENCE, SILENCE);
+            let Ok(Leaks { found, next }) = call.await else { return (leaks, false) };
+            leaks.extend(found);
+            if next.is_none() {
+                return (leaks, true);
+            }
+            after = next;
+        }
+    }
+
+    pub(crate) async fn find_leaks(self: Rc<Self>, _: NodeId, request: FindLeaks) -> Leaks {
+        let objects = self.holder.copies_after(request.after, COPIES_PER_CALL);
+        Leaks { found: self.leaks_among(&objects, request.repair).await, next: objects.last().copied() }
+    }
+
+    /// Which of this node's copies, given in id order, hold something that no inode names. With
+    /// `repair`, that is freed.
+    async fn leaks_among(&self, objects: &[ObjectId], repair: bool) -> Vec<ObjectId> {
+        let (store, mut leaks) = (self.holder.store(), Vec::new());
+        for objects in objects.chunk_by(|a, b| a.disk == b.disk) {
+            for garbage in self.gateway.judge(objects[0].disk, objects).await.unwrap_or_default() {
+                match &garbage {
+                    Garbage::Disk(_) => {
+                        leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some()))
+                    }
+                    Garbage::Blocks { object, pins, .. } if pins.is_empty() => {
+                        leaks.extend(store.info(*object).map(|_| object))
+                    }
+                    Garbage::Blocks { object, as_of, pins } => {
+                        match store.unpinned(*object, *as_of, pins).await {
+                            Ok(1..) => leaks.push(*object),
+                            _ => continue,
+                        }
+                    }
+                }
+                if repair {
+                    self.holder.discard(garbage).await;
+                }
+            }
+        }
+        leaks
+    }
+}

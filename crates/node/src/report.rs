@@ -1,0 +1,123 @@
+//! What one node says of itself, to the others and in its metrics, and asking for that.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_epoch::{Member, State, View};
+use kelpie_front::{DiskLoad, NodeMetrics, Traffic};
+use kelpie_holder::HolderReport;
+use kelpie_log::KeeperReport;
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{LogId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// What is left of a status's two seconds for asking again which logs the silent nodes have stranded.
+const SECOND_PATIENCE: Duration = Duration::from_millis(400);
+/// How many of the busiest disks are named.
+pub(crate) const BUSIEST: usize = 10;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Nodes to count as down, whatever the epoch says: it may be unable to change.
+    absent: Vec<NodeId>,
+}
+
+impl Call for Report {
+    const KIND: Kind = Kind::Report;
+    type Reply = NodeReport;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The epoch whose consequences the rest takes into account.
+    pub epoch: u64,
+    pub holder: HolderReport,
+    pub keeper: KeeperReport,
+    pub shards: Vec<LogId>,
+    pub problems: Vec<String>,
+    pub harmed_disks: Vec<String>,
+    /// The nodes that it reaches only by way of a third.
+    pub relayed: Vec<NodeId>,
+    pub writes_lack_space: bool,
+    pub recovery_speed: Option<u64>,
+    pub attached_disks: u64,
+    pub traffic: Traffic,
+    pub busiest: Vec<DiskLoad>,
+}
+
+impl Node {
+    pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
+        let mut metrics = NodeMetrics::default();
+        self.gateway.measure(&mut metrics);
+        let (view, relayed, mut problems) =
+            (self.peers.view(), self.peers.relayed(), self.membership.problems());
+        // A neighbour that answers by a relay is alive. Any other may be about to be marked down.
+        for suspect in self.membership.suspects().into_iter().filter(|node| !relayed.contains(node)) {
+            self.peers.miss(suspect);
+            let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
+            problems.push(format!("{me} gets no answer from {suspect}"));
+        }
+        NodeReport {
+            epoch: self.holder.epoch(),
+            holder: self.holder.report(),
+            keeper: self.keeper.report(&request.absent),
+            shards: self.catalog.served(),
+            problems,
+            relayed,
+            harmed_disks: self.harmed_disks.borrow().clone(),
+            writes_lack_space: self.gateway.lacks_space(),
+            recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
+            attached_disks: metrics.attached_disks,
+            traffic: metrics.traffic,
+            busiest: self.gateway.busiest(BUSIEST),
+        }
+    }
+
+    pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
+        let is_expected = absent.is_empty() && self.peers.view().is_up(node);
+        let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
+        self.peers.call(node, Report { absent }, patience).await.ok()
+    }
+
+    /// One entry for each member, in order.
+    pub(crate) async fn reports(
+        &self,
+        view: &View,
+        ask: impl Fn(&Member) -> bool,
+        absent: &[NodeId],
+    ) -> Vec<Option<NodeReport>> {
+        let report = async |member: &Member| {
+            if ask(member) { self.ask_for_report(member.id, absent.to_vec()).await } else { None }
+        };
+        join_all(view.members.iter().map(report)).await
+    }
+
+    pub(crate) fn own_metrics(&self) -> NodeMetrics {
+        let (view, holder, keeper) = (self.peers.view(), self.holder.report(), self.keeper.report(&[]));
+        let count = |state| view.members.iter().filter(|member| member.state == state).count() as u64;
+        let mut metrics = NodeMetrics {
+            epoch: view.number,
+            nodes_up: count(State::Up),
+            nodes_down: count(State::Down),
+            logs: keeper.logs,
+            logs_unsettled: keeper.unsettled,
+            log_bytes: keeper.bytes,
+            objects: holder.objects,
+            used_bytes: holder.used_bytes,
+            free_bytes: holder.free_bytes,
+            damaged_objects: holder.damaged,
+            recovery_objects_left: holder.objects_left,
+            recovery_bytes_copied: holder.bytes_copied,
+            scrubbed_bytes: holder.scrubbed_bytes,
+            peer_bytes_sent: self.peers.bytes_sent(),
+            peer_calls: self.peers.calls_sent(),
+            ..NodeMetrics::default()
+        };
+        self.gateway.measure(&mut metrics);
+        metrics
+    }
+}

@@ -1,0 +1,116 @@
+//! The cluster's status, put together from what every node says of itself. A missing report is never ok.
+
+mod figures;
+mod problems;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_epoch::{Member, State, View};
+use kelpie_front::{Health, Status};
+use kelpie_types::{LogId, NodeId};
+
+use crate::Node;
+use crate::report::NodeReport;
+
+/// A status is promised within two seconds.
+const PATIENCE: Duration = Duration::from_millis(1950);
+
+/// What counts against health.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Everything,
+    /// Only what is wrong with the copies that exist, and not that some may be lost.
+    WithoutLosses,
+}
+
+/// The members of one epoch, and what each has answered.
+struct RollCall<'a> {
+    view: &'a View,
+    /// One for each member, in order.
+    reports: Vec<Option<NodeReport>>,
+}
+
+impl RollCall<'_> {
+    fn all(&self) -> impl Iterator<Item = (&Member, Option<&NodeReport>)> {
+        self.view.members.iter().zip(self.reports.iter().map(Option::as_ref))
+    }
+
+    fn answered(&self) -> impl Iterator<Item = (&Member, &NodeReport)> {
+        self.all().filter_map(|(member, report)| Some((member, report?)))
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &NodeReport> {
+        self.reports.iter().flatten()
+    }
+
+    /// Those that didn't answer although the epoch has them up.
+    fn silent(&self) -> impl Iterator<Item = &Member> {
+        let silent = self.all().filter(|(member, report)| member.state == State::Up && report.is_none());
+        silent.map(|(member, _)| member)
+    }
+
+    fn sum(&self, figure: impl Fn(&NodeReport) -> u64) -> u64 {
+        self.answers().map(figure).sum()
+    }
+}
+
+impl Node {
+    pub(crate) async fn assess(&self, view: &View, scope: Scope) -> Status {
+        let deadline = self.rt().now() + PATIENCE;
+        // While agreement is halted, a node that is down may well be back. The operator must see that.
+        let reports = self.reports(view, |member| member.state != State::Out, &[]).await;
+        let roll = RollCall { view, reports };
+        let stranded = self.stranded_logs(&roll).await;
+
+        let mut problems = roll.outages(stranded.len());
+        let is_unavailable = !problems.is_empty();
+        if scope == Scope::Everything && view.losses.is_grave() {
+            problems.push(roll.loss());
+        }
+        problems.extend(roll.absences());
+        problems.extend(roll.shortcomings());
+        Status {
+            health: match (is_unavailable, problems.is_empty()) {
+                (true, _) => Health::Unavailable,
+                (false, false) => Health::Degraded,
+                (false, true) => Health::Ok,
+            },
+            epoch: view.number,
+            voters: view.voters.iter().map(|&voter| view.name_of(voter)).collect(),
+            nodes: roll.nodes(),
+            recovery: roll.recovery(),
+            problems,
+            warnings: roll.broken_links(),
+            stranded: self.name_logs(stranded, deadline).await,
+            traffic: roll.traffic(),
+            busiest_disks: roll.busiest_disks(),
+        }
+    }
+
+    /// The logs that lack a majority of their keepers, if the silent nodes count as down too.
+    async fn stranded_logs(&self, roll: &RollCall<'_>) -> BTreeSet<LogId> {
+        let mut stranded: BTreeSet<_> =
+            roll.answers().flat_map(|report| report.keeper.stranded.clone()).collect();
+        let silent: Vec<NodeId> = roll.silent().map(|member| member.id).collect();
+        // One missing node is never a majority.
+        if !silent.is_empty() && roll.reports.len() - roll.answers().count() >= 2 {
+            let is_heard = |member: &Member| member.state == State::Up && !silent.contains(&member.id);
+            let again = self.reports(roll.view, is_heard, &silent).await;
+            stranded.extend(again.into_iter().flatten().flat_map(|report| report.keeper.stranded));
+        }
+        stranded
+    }
+
+    async fn name_logs(&self, logs: BTreeSet<LogId>, deadline: Instant) -> Vec<String> {
+        let disks: Vec<_> = logs.iter().filter_map(|log| log.disk()).collect();
+        let names = self.catalog.recall_names(&disks, deadline).await;
+        let name = |log: LogId| match log.disk().map(|disk| names.get(&disk)) {
+            Some(Some(name)) => format!("disk {name}"),
+            Some(None) => format!("the disk with id {}", log.0),
+            None => format!("catalog shard {}", log.0),
+        };
+        logs.into_iter().map(name).collect()
+    }
+}

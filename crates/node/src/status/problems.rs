@@ -1,0 +1,141 @@
+//! What a status says is wrong, in plain sentences.
+
+use std::collections::BTreeSet;
+
+use kelpie_catalog::SHARDS;
+use kelpie_epoch::{Member, State};
+use kelpie_types::COPIES;
+
+use super::RollCall;
+use crate::report::NodeReport;
+
+/// A drive with less than this free is as good as full.
+const NEARLY_FULL: u64 = 1 << 20;
+/// The most sentences of a kind that every node may have one of.
+const SENTENCES_MAX: usize = 10;
+
+impl RollCall<'_> {
+    /// The problems that stop some disk or command from working at all.
+    pub fn outages(&self, stranded_logs: usize) -> Vec<String> {
+        let serving = self.answered().filter(|(member, _)| member.state == State::Up && !member.draining);
+        let hosts = serving.map(|(member, _)| &member.host).collect::<BTreeSet<_>>().len();
+        let kept: BTreeSet<_> = self.answers().flat_map(|report| &report.keeper.shards).collect();
+        let unkept = SHARDS.saturating_sub(kept.len() as u64);
+        let mut problems = Vec::new();
+        if hosts < COPIES {
+            problems
+                .push(format!("only {hosts} of the {COPIES} hosts that a write needs are up and answering"));
+        }
+        if stranded_logs > 0 {
+            problems.push(format!(
+                "{stranded_logs} logs lack a majority of their keepers, so their disks are stopped; bring \
+                 nodes back, or see `kelpie cluster accept-loss`"
+            ));
+        }
+        if unkept > 0 {
+            problems.push(format!(
+                "no node that answers has the log of {unkept} of the catalog's {SHARDS} shards, so their \
+                 disks can't be found"
+            ));
+        }
+        problems
+    }
+
+    pub fn loss(&self) -> String {
+        match list_some(self.answers().flat_map(|report| &report.harmed_disks)) {
+            Some(names) => format!(
+                "data is lost or out of reach in: {names}; `kelpie check` shows where. Overwrite or delete it, \
+                 or see `kelpie cluster dismiss-loss`"
+            ),
+            None => {
+                "some data may have no copy left; every disk is looked over once recovery has ended".into()
+            }
+        }
+    }
+
+    pub fn absences(&self) -> Vec<String> {
+        let view = self.view;
+        let down = || view.members.iter().filter(|member| member.state == State::Down);
+        let risk = match down().map(|member| &member.host).collect::<BTreeSet<_>>().len() {
+            1 => "some older data has two copies",
+            2 => "some older data may have one copy, and is being re-copied first",
+            _ => "some older data may have no copy in reach",
+        };
+        let problems = [
+            name_some(down())
+                .map(|names| format!("down: {names}; new writes still get three copies, but {risk}")),
+            name_some(self.silent()).map(|names| format!("not answering: {names}")),
+            view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
+        ];
+        problems.into_iter().flatten().collect()
+    }
+
+    /// Work that is outstanding, or held up, on the nodes that answered.
+    pub fn shortcomings(&self) -> Vec<String> {
+        let view = self.view;
+        let those = |test: &dyn Fn(&NodeReport) -> bool| {
+            name_some(self.answered().filter(|(_, report)| test(report)).map(|(member, _)| member))
+        };
+        let total = |figure: fn(&NodeReport) -> u64| Some(self.sum(figure)).filter(|&sum| sum > 0);
+        let paused = if view.settings.recovery_rate == Some(0) { " (recovery is paused)" } else { "" };
+        let objects_left = self.sum(|r| r.holder.objects_left);
+        // Keepers speak for the logs that they have. This notices a shard that none of them has.
+        let served: BTreeSet<_> = self.answers().flat_map(|report| &report.shards).collect();
+        let unserved = SHARDS.saturating_sub(served.len() as u64);
+        let problems = [
+        (unserved > 0).then(|| {
+            format!(
+                "{unserved} of the catalog's {SHARDS} shards have no owner, so some disks can't be looked up"
+            )
+        }),
+        those(&|r| r.epoch != view.number).map(|names| format!("not yet on epoch {}: {names}", view.number)),
+        total(|r| r.holder.doubted_partitions).map(|count| {
+            format!(
+                "recovery has {count} partitions to compare, and up to {objects_left} objects to copy{paused}"
+            )
+        }),
+        total(|r| r.holder.patches)
+            .map(|count| format!("{count} copies hold only recent writes, and wait to be completed")),
+        total(|r| r.holder.damaged)
+            .map(|count| format!("{count} copies have damaged blocks, which are being replaced")),
+        total(|r| r.keeper.unsettled).map(|count| {
+            format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted")
+        }),
+        those(&|r| r.holder.free_bytes < NEARLY_FULL)
+            .map(|names| format!("out of space: {names}; delete data or add nodes")),
+        those(&|r| r.writes_lack_space).map(|names| {
+            format!(
+                "writes through {names} are held up by drives that are out of space; delete data or add nodes"
+            )
+        }),
+    ];
+        let own: BTreeSet<_> = self.answers().flat_map(|report| &report.problems).collect();
+        problems.into_iter().flatten().chain(own.into_iter().take(SENTENCES_MAX).cloned()).collect()
+    }
+
+    pub fn broken_links(&self) -> Vec<String> {
+        let mut cut_off: Vec<_> = self.answered().filter(|(_, report)| !report.relayed.is_empty()).collect();
+        // A node that has lost many links is the likeliest culprit.
+        cut_off.sort_by_key(|(member, report)| (std::cmp::Reverse(report.relayed.len()), &member.name));
+        let describe = |(member, report): (&Member, &NodeReport)| {
+            let names = name_some(report.relayed.iter().filter_map(|&node| self.view.member(node)))?;
+            Some(format!("{} reaches {names} only by way of other nodes; check the network", member.name))
+        };
+        cut_off.into_iter().filter_map(describe).take(SENTENCES_MAX).collect()
+    }
+}
+
+/// A few names, and how many more there are.
+fn name_some<'a>(members: impl Iterator<Item = &'a Member>) -> Option<String> {
+    list_some(members.map(|member| &member.name))
+}
+
+fn list_some<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
+    let mut names: Vec<_> = names.map(String::as_str).collect();
+    names.sort_unstable();
+    match names.len() {
+        0 => None,
+        1..=6 => Some(names.join(", ")),
+        count => Some(format!("{} and {} more", names[..5].join(", "), count - 5)),
+    }
+}
