@@ -8,6 +8,9 @@ use kelpie_types::{BlockMask, ObjectId, Pin, Position, Slot};
 use crate::page::page_of;
 use crate::{Meta, Pages, Root, Unreadable};
 
+/// The blocks of one object that are needed, at each version.
+type Versions = BTreeMap<Position, BlockMask>;
+
 /// An object that may have something to free.
 #[derive(Clone, Debug)]
 pub struct Suspect {
@@ -19,6 +22,16 @@ pub struct Suspect {
 impl Suspect {
     pub fn whole(object: ObjectId) -> Self {
         Self { object, released: None }
+    }
+
+    fn is_still_needed(&self, versions: &Versions) -> bool {
+        self.released.as_ref().is_some_and(|pin| {
+            let mut rest = pin.blocks.clone();
+            if let Some(blocks) = versions.get(&pin.version) {
+                rest.subtract(blocks);
+            }
+            rest.is_empty()
+        })
     }
 }
 
@@ -75,26 +88,10 @@ impl<P: Pages> Census<'_, P> {
         };
         let roots = self.roots_since(oldest).await?;
         for (number, suspects) in by_page {
-            let mut needs: BTreeMap<ObjectId, BTreeMap<Position, BlockMask>> =
-                suspects.iter().map(|suspect| (suspect.object, BTreeMap::new())).collect();
-            let mut visited = BTreeSet::new();
-            for page in roots.iter().filter_map(|root| root.page_for(number)) {
-                if page.id.disk == self.meta.disk && visited.insert(page.id) {
-                    for layer in self.pages.page(page).await?.layers() {
-                        if let Some(versions) = needs.get_mut(&layer.object) {
-                            versions.entry(layer.version).or_default().add(&layer.blocks);
-                        }
-                    }
-                }
-            }
+            let needs = self.needs(&roots, number, &suspects).await?;
             for suspect in suspects {
                 let versions = &needs[&suspect.object];
-                let still_needed = suspect.released.as_ref().is_some_and(|pin| {
-                    let mut rest = pin.blocks.clone();
-                    versions.get(&pin.version).inspect(|blocks| rest.subtract(blocks));
-                    rest.is_empty()
-                });
-                if !still_needed {
+                if !suspect.is_still_needed(versions) {
                     let pins =
                         versions.iter().map(|(&version, blocks)| Pin { version, blocks: blocks.clone() });
                     found.insert(suspect.object, pins.collect());
@@ -103,6 +100,28 @@ impl<P: Pages> Census<'_, P> {
             kelpie_env::yield_now().await;
         }
         Ok(found)
+    }
+
+    /// What the `roots` need of the suspects, all of which the page with this `number` maps.
+    async fn needs(
+        &self,
+        roots: &[Rc<Root>],
+        number: Slot,
+        suspects: &[&Suspect],
+    ) -> Result<BTreeMap<ObjectId, Versions>, Unreadable> {
+        let mut needs: BTreeMap<_, _> =
+            suspects.iter().map(|suspect| (suspect.object, Versions::new())).collect();
+        let mut visited = BTreeSet::new();
+        for page in roots.iter().filter_map(|root| root.page_for(number)) {
+            if page.id.disk == self.meta.disk && visited.insert(page.id) {
+                for layer in self.pages.page(page).await?.layers() {
+                    if let Some(versions) = needs.get_mut(&layer.object) {
+                        versions.entry(layer.version).or_default().add(&layer.blocks);
+                    }
+                }
+            }
+        }
+        Ok(needs)
     }
 
     /// Every object that the inodes name, this disk's or not, with the highest version needed of each.

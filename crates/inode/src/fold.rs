@@ -41,8 +41,28 @@ pub struct Folded {
 struct Pending {
     from: Position,
     to: Position,
-    /// Each index's position, floor and contents.
-    blocks: BTreeMap<u16, (Position, Position, Source)>,
+    blocks: BTreeMap<u16, Written>,
+}
+
+/// The newest write to one index.
+struct Written {
+    position: Position,
+    floor: Position,
+    source: Source,
+}
+
+impl Pending {
+    fn into_change(self, object: ObjectId) -> Change {
+        let blocks = self.blocks.into_iter().map(|(index, Written { position, floor, source })| {
+            let content = match source {
+                Source::Bytes(bytes) => Content::Data(BlockData::new(object, index, bytes)),
+                Source::Staged(birth) => Content::Staged { birth, checksum: 0 },
+                Source::Zeros => Content::Discarded,
+            };
+            Block { index, position, floor, content }
+        });
+        Change { object, coverage: Coverage::span(self.from, self.to), blocks: blocks.collect() }
+    }
 }
 
 /// What some blocks are to hold.
@@ -54,18 +74,37 @@ enum Source {
     Zeros,
 }
 
+impl Source {
+    /// What the `nth` of the blocks is to hold.
+    fn block(&self, nth: u16) -> Self {
+        let start = usize::from(nth) * BLOCK_SIZE;
+        match self {
+            Self::Bytes(bytes) => Self::Bytes(bytes.slice(start..start + BLOCK_SIZE)),
+            other => other.clone(),
+        }
+    }
+}
+
+/// A page that is being edited.
+struct Draft {
+    page: Page,
+    /// The position that last changed it, or zero. It will be stored with that as its birth.
+    changed: Position,
+}
+
 struct Folder<'a, P> {
-    source: &'a P,
+    pages: &'a P,
     out: Folded,
-    /// The root that `refs` came from, if they have been loaded.
-    loaded: Option<Option<ObjectId>>,
+    /// Whether the live inode has been opened for editing since it was last sealed.
+    is_open: bool,
+    /// If so, the root that it had then, and the pages of that.
+    old_root: Option<ObjectId>,
     refs: BTreeMap<Slot, PageRef>,
-    /// Pages being edited, and the position that last changed each.
-    drafts: BTreeMap<Slot, (Page, Position)>,
+    drafts: BTreeMap<Slot, Draft>,
     pending: BTreeMap<ObjectId, Pending>,
 }
 
-pub async fn fold(base: &Meta, steps: &[Step], source: &impl Pages) -> Result<Folded, Unreadable> {
+pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Folded, Unreadable> {
     let out = Folded {
         meta: base.clone(),
         data: Vec::new(),
@@ -76,9 +115,10 @@ pub async fn fold(base: &Meta, steps: &[Step], source: &impl Pages) -> Result<Fo
         retired: Vec::new(),
     };
     let mut folder = Folder {
-        source,
+        pages,
         out,
-        loaded: None,
+        is_open: false,
+        old_root: None,
         refs: BTreeMap::new(),
         drafts: BTreeMap::new(),
         pending: BTreeMap::new(),
@@ -87,7 +127,11 @@ pub async fn fold(base: &Meta, steps: &[Step], source: &impl Pages) -> Result<Fo
     for step in steps {
         if let Some(blocks) = step.blocks() {
             work += (step.body.len() / BLOCK_SIZE) as u64 + 1;
-            folder.change(step, blocks).await?;
+            folder.open().await?;
+            match step.op {
+                Op::Zero { .. } => folder.trim(step.position, blocks).await?,
+                _ => folder.write(step, blocks).await?,
+            }
             folder.out.meta.apply(step.position, &step.op);
         } else {
             folder.act(step).await;
@@ -105,12 +149,9 @@ impl<P: Pages> Folder<'_, P> {
     async fn act(&mut self, step: &Step) {
         let action = step.op.action();
         let ends_live_inode = matches!(action, Some(Action::Rollback { .. } | Action::Delete { .. }));
-        if ends_live_inode
-            || matches!(
-                action,
-                Some(Action::Snapshot { .. } | Action::Flattened | Action::Freeze | Action::Salvaged)
-            )
-        {
+        let names_live_root = matches!(action, Some(Action::Snapshot { .. } | Action::Flattened));
+        let freezes = matches!(action, Some(Action::Freeze | Action::Salvaged));
+        if ends_live_inode || names_live_root || freezes {
             self.seal().await;
         }
         let meta = &mut self.out.meta;
@@ -120,28 +161,27 @@ impl<P: Pages> Folder<'_, P> {
         meta.apply(step.position, &step.op);
         let is_gone =
             |position| meta.snapshots.binary_search_by_key(&position, |snapshot| snapshot.position).is_err();
-        self.out
-            .retired
-            .extend(before.into_iter().filter_map(|(position, root)| root.filter(|_| is_gone(position))));
+        let gone = before.into_iter().filter(|&(position, _)| is_gone(position));
+        self.out.retired.extend(gone.filter_map(|(_, root)| root));
     }
 
-    async fn change(&mut self, step: &Step, blocks: Range<u64>) -> Result<(), Unreadable> {
-        self.load_root().await?;
-        if !matches!(step.op, Op::Zero { .. }) {
-            let mut body = step.body.clone();
-            for (slot, indices) in slot_runs(blocks) {
-                self.load_page(page_of(slot)).await?;
-                let source = match step.op {
-                    Op::Staged { birth, .. } if body.is_empty() => Source::Staged(birth),
-                    _ => Source::Bytes(body.split_to(indices.len() * BLOCK_SIZE)),
-                };
-                self.edit(step.position, slot, indices, source);
-            }
-            return Ok(());
+    async fn write(&mut self, step: &Step, blocks: Range<u64>) -> Result<(), Unreadable> {
+        let mut body = step.body.clone();
+        for (slot, indices) in slot_runs(blocks) {
+            self.load_page(page_of(slot)).await?;
+            let source = match step.op {
+                Op::Staged { birth, .. } if body.is_empty() => Source::Staged(birth),
+                _ => Source::Bytes(body.split_to(indices.len() * BLOCK_SIZE)),
+            };
+            self.edit(step.position, slot, indices, source);
         }
-        // A trim can span terabytes, so it visits only the pages and slots that have something.
-        let slot_of = |block: u64| Slot((block / BLOCKS_PER_OBJECT as u64) as u32);
-        let span = page_of(slot_of(blocks.start))..=page_of(slot_of(blocks.end.max(blocks.start + 1) - 1));
+        Ok(())
+    }
+
+    /// A trim can span terabytes, so it visits only the pages and slots that have something.
+    async fn trim(&mut self, position: Position, blocks: Range<u64>) -> Result<(), Unreadable> {
+        let last = blocks.end.max(blocks.start + 1) - 1;
+        let span = page_of(Slot::of_block(blocks.start))..=page_of(Slot::of_block(last));
         let stored = self.refs.range(span.clone()).map(|(&number, _)| number);
         let mut numbers: Vec<_> = stored.chain(self.drafts.range(span).map(|(&number, _)| number)).collect();
         numbers.sort();
@@ -149,13 +189,13 @@ impl<P: Pages> Folder<'_, P> {
         for number in numbers {
             self.load_page(number).await?;
             let mut slots: Vec<_> =
-                self.drafts[&number].0.layers().iter().map(|layer| layer.object.slot).collect();
+                self.drafts[&number].page.layers().iter().map(|layer| layer.object.slot).collect();
             slots.dedup();
             for slot in slots {
-                let start = u64::from(slot.0) * BLOCKS_PER_OBJECT as u64;
+                let start = slot.block(0);
                 let within = blocks.start.max(start)..blocks.end.min(start + BLOCKS_PER_OBJECT as u64);
                 slot_runs(within)
-                    .for_each(|(slot, indices)| self.edit(step.position, slot, indices, Source::Zeros));
+                    .for_each(|(slot, indices)| self.edit(position, slot, indices, Source::Zeros));
             }
         }
         Ok(())
@@ -165,7 +205,7 @@ impl<P: Pages> Folder<'_, P> {
     fn edit(&mut self, position: Position, slot: Slot, indices: Range<u16>, source: Source) {
         let writes = !matches!(source, Source::Zeros);
         let (meta, touched) = (&self.out.meta, BlockMask::of_range(indices.clone()));
-        let (page, changed) = self.drafts.get_mut(&page_of(slot)).expect("the page was loaded");
+        let Draft { page, changed } = self.drafts.get_mut(&page_of(slot)).expect("the page was loaded");
         let mut span = page.span_of(slot);
         if writes && !page.0[span.clone()].iter().any(|layer| meta.is_writable(layer.object)) {
             let object = ObjectId { disk: meta.disk, slot, birth: position };
@@ -174,9 +214,9 @@ impl<P: Pages> Folder<'_, P> {
         }
         for at in span.rev() {
             let layer = &mut page.0[at];
-            let is_own = meta.is_writable(layer.object);
+            let is_writable = meta.is_writable(layer.object);
             let mut affected = touched.clone();
-            if is_own && writes {
+            if is_writable && writes {
                 layer.blocks.add(&touched);
             } else {
                 affected.intersect(&layer.blocks);
@@ -186,15 +226,13 @@ impl<P: Pages> Folder<'_, P> {
                 continue;
             }
             *changed = position;
-            if !is_own || layer.blocks.is_empty() {
-                self.out
-                    .suspects
-                    .extend((layer.object.disk == meta.disk).then(|| Suspect::whole(layer.object)));
+            if layer.object.disk == meta.disk && (!is_writable || layer.blocks.is_empty()) {
+                self.out.suspects.push(Suspect::whole(layer.object));
             }
             if layer.blocks.is_empty() {
                 self.pending.remove(&layer.object);
                 page.0.remove(at);
-            } else if is_own {
+            } else if is_writable {
                 let from = std::mem::replace(&mut layer.version, position);
                 let pending = self.pending.entry(layer.object).or_insert(Pending {
                     from,
@@ -203,27 +241,23 @@ impl<P: Pages> Folder<'_, P> {
                 });
                 pending.to = position;
                 for index in affected.iter() {
-                    let start = usize::from(index - indices.start) * BLOCK_SIZE;
-                    let block = match &source {
-                        Source::Bytes(bytes) => Source::Bytes(bytes.slice(start..start + BLOCK_SIZE)),
-                        other => other.clone(),
-                    };
-                    pending.blocks.insert(index, (position, meta.floor(), block));
+                    let source = source.block(index - indices.start);
+                    pending.blocks.insert(index, Written { position, floor: meta.floor(), source });
                 }
             }
         }
     }
 
-    async fn load_root(&mut self) -> Result<(), Unreadable> {
-        if self.loaded.is_none() {
+    async fn open(&mut self) -> Result<(), Unreadable> {
+        if !self.is_open {
             let id = self.out.meta.root;
             let root = match id.map(|id| (id, self.out.roots.get(&id))) {
                 Some((_, Some(sealed))) => sealed.clone(),
-                Some((id, None)) => self.source.root(id).await?,
+                Some((id, None)) => self.pages.root(id).await?,
                 None => Rc::default(),
             };
             self.refs = root.pages().iter().map(|page| (page.id.slot, *page)).collect();
-            self.loaded = Some(id);
+            (self.is_open, self.old_root) = (true, id);
         }
         Ok(())
     }
@@ -232,33 +266,22 @@ impl<P: Pages> Folder<'_, P> {
         if let Entry::Vacant(vacant) = self.drafts.entry(number) {
             let page = match self.refs.get(&number).map(|page| (page, self.out.pages.get(&page.id))) {
                 Some((_, Some(sealed))) => sealed.clone(),
-                Some((page, None)) => self.source.page(page).await?,
+                Some((page, None)) => self.pages.page(page).await?,
                 None => Rc::default(),
             };
-            vacant.insert((Rc::unwrap_or_clone(page), Position::ZERO));
+            vacant.insert(Draft { page: Rc::unwrap_or_clone(page), changed: Position::ZERO });
         }
         Ok(())
     }
 
     /// Turns the edits so far into objects, so that the live root can be named from outside.
     async fn seal(&mut self) {
-        let (Some(old_root), Some(new_root)) = (self.loaded.take(), self.out.meta.root) else { return };
+        let was_open = std::mem::take(&mut self.is_open);
+        let Some(new_root) = self.out.meta.root.filter(|_| was_open) else { return };
         let mut work = 0;
-        for (object, Pending { from, to, blocks }) in std::mem::take(&mut self.pending) {
-            work += blocks.len() as u64;
-            let blocks = blocks.into_iter().map(|(index, (position, floor, source))| {
-                let content = match source {
-                    Source::Bytes(bytes) => Content::Data(BlockData::new(object, index, bytes)),
-                    Source::Staged(birth) => Content::Staged { birth, checksum: 0 },
-                    Source::Zeros => Content::Discarded,
-                };
-                Block { index, position, floor, content }
-            });
-            self.out.data.push(Rc::new(Change {
-                object,
-                coverage: Coverage::span(from, to),
-                blocks: blocks.collect(),
-            }));
+        for (object, pending) in std::mem::take(&mut self.pending) {
+            work += pending.blocks.len() as u64;
+            self.out.data.push(Rc::new(pending.into_change(object)));
             if work >= BLOCKS_PER_TURN {
                 work = 0;
                 kelpie_env::yield_now().await;
@@ -266,39 +289,33 @@ impl<P: Pages> Folder<'_, P> {
         }
 
         let disk = self.out.meta.disk;
-        let mut replaced: Vec<_> = old_root.into_iter().collect();
-        for (number, (mut page, birth)) in std::mem::take(&mut self.drafts) {
-            if birth == Position::ZERO {
+        let mut replaced: Vec<_> = self.old_root.into_iter().collect();
+        for (number, Draft { mut page, changed }) in std::mem::take(&mut self.drafts) {
+            if changed == Position::ZERO {
                 continue;
             }
             if broken(Rule::StaleInodeRange) {
-                write_stale_range(&mut page, birth);
+                write_stale_range(&mut page, changed);
             }
             replaced.extend(self.refs.remove(&number).map(|old| old.id));
             if !page.0.is_empty() {
-                let id = ObjectId { disk, slot: number, birth };
-                let change = stored::change(id, &page);
-                let count = |own_only: bool| {
-                    let layers = page.0.iter().filter(|layer| !own_only || layer.object.disk == disk);
-                    layers.map(|layer| layer.blocks.len() as u32).sum()
-                };
-                self.refs.insert(
-                    number,
-                    PageRef {
-                        id,
-                        length: change.blocks.len() as u16,
-                        mapped: count(false),
-                        own: count(true),
-                    },
-                );
-                self.out.inode.push(Rc::new(change));
-                self.out.pages.insert(id, Rc::new(page));
+                self.store_page(ObjectId { disk, slot: number, birth: changed }, page);
             }
         }
         let root = Root(std::mem::take(&mut self.refs).into_values().collect());
         self.out.inode.push(Rc::new(stored::change(new_root, &root)));
         self.out.roots.insert(new_root, Rc::new(root));
         self.out.suspects.extend(replaced.into_iter().filter(|id| id.disk == disk).map(Suspect::whole));
+    }
+
+    fn store_page(&mut self, id: ObjectId, page: Page) {
+        let change = stored::change(id, &page);
+        let count = |layer: &Layer| layer.blocks.len() as u32;
+        let mapped = page.0.iter().map(count).sum();
+        let own = page.0.iter().filter(|layer| layer.object.disk == id.disk).map(count).sum();
+        self.refs.insert(id.slot, PageRef { id, length: change.blocks.len() as u16, mapped, own });
+        self.out.inode.push(Rc::new(change));
+        self.out.pages.insert(id, Rc::new(page));
     }
 }
 

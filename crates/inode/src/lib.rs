@@ -11,15 +11,16 @@ mod fold;
 mod meta;
 mod op;
 mod page;
+pub mod stored;
 
 use std::rc::Rc;
 
 pub use census::{Census, Suspect};
 pub use fold::{Folded, fold};
 use kelpie_types::ObjectId;
-pub use meta::{Attached, Meta, Snapshot};
+pub use meta::{Attached, Meta, Snapshot, Verdict};
 pub use op::{Action, Op, Step};
-pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, born_with, slot_runs, stored};
+pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, slot_runs};
 
 /// An inode page could not be read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -64,6 +64,13 @@ pub struct Attached {
     pub position: Position,
 }
 
+/// What is to be done about a command that isn't refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Append,
+    AlreadyDone,
+}
+
 impl Meta {
     pub fn new(disk: DiskId, size: u64, cache: CacheMode) -> Self {
         Self {
@@ -134,18 +141,18 @@ impl Meta {
         self.unlisted.is_some() || self.is_dead()
     }
 
-    /// Whether a command should be appended (`true`), or needs nothing more done (`false`).
-    pub fn vet(&self, ticket: u64, seen: u64, action: &Action) -> Result<bool, Refusal> {
+    /// Judges a command against this state. `ticket` and `seen` are as for [`Recent`].
+    pub fn vet(&self, ticket: u64, seen: u64, action: &Action) -> Result<Verdict, Refusal> {
         let novelty =
             action.subject().map_or(Novelty::Fresh, |subject| self.recent.judge(ticket, seen, &subject));
         let exists = |name: &str| self.snapshot(name).map(drop).ok_or(Refusal::NoSuchSnapshot);
         match action {
-            Action::Release { .. } if self.is_dead() => return Ok(false),
+            Action::Release { .. } if self.is_dead() => return Ok(Verdict::AlreadyDone),
             // Even with no hold to lift, it must go on record to stop one that is still on its way.
-            Action::Release { .. } | Action::Listed(_) => return Ok(true),
-            _ if novelty == Novelty::Repeat => return Ok(false),
+            Action::Release { .. } | Action::Listed(_) => return Ok(Verdict::Append),
+            _ if novelty == Novelty::Repeat => return Ok(Verdict::AlreadyDone),
             Action::Hold { clone, .. } if self.snapshots.iter().any(|s| s.holds.contains(clone)) => {
-                return Ok(false);
+                return Ok(Verdict::AlreadyDone);
             }
             _ if self.deleted => return Err(Refusal::NoSuchDisk),
             Action::Resize { size } if *size < self.size => {
@@ -161,7 +168,7 @@ impl Meta {
             }
             _ => {}
         }
-        if novelty == Novelty::Fresh { Ok(true) } else { Err(Refusal::Superseded) }
+        if novelty == Novelty::Fresh { Ok(Verdict::Append) } else { Err(Refusal::Superseded) }
     }
 
     /// Whether it is too late to tell if an earlier copy of the command was carried out. Then no

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_front::Limits;
-use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, DiskId, NodeId, ObjectId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl Step {
     /// The staged object that has its bytes, if they are only there.
     pub fn inherited_staging(&self, disk: DiskId) -> Option<ObjectId> {
         let Op::Staged { block, birth, .. } = self.op else { return None };
-        let slot = Slot((block / BLOCKS_PER_OBJECT as u64) as u32);
+        let slot = Slot::of_block(block);
         self.body.is_empty().then_some(ObjectId { disk, slot, birth })
     }
 }

@@ -2,11 +2,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use kelpie_types::{
-    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Change, Content, Coverage, DiskId, ObjectId,
-    Position, Slot,
-};
+use kelpie_types::{BLOCKS_PER_OBJECT, BlockMask, DiskId, ObjectId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 /// A page maps 512 MiB. Even with every block in a different object it fits in one object itself.
@@ -64,17 +60,6 @@ pub fn slot_runs(blocks: Range<u64>) -> impl Iterator<Item = (Slot, Range<u16>)>
     })
 }
 
-/// All of an object that is written only once, at its birth: whole blocks, from index `first` on.
-pub fn born_with(object: ObjectId, first: u16, bytes: &Bytes) -> Change {
-    let blocks = bytes.chunks(BLOCK_SIZE).zip(first..).map(|(chunk, index)| Block {
-        index,
-        position: object.birth,
-        floor: Position::ZERO,
-        content: Content::Data(BlockData::new(object, index, bytes.slice_ref(chunk))),
-    });
-    Change { object, coverage: Coverage::up_to(object.birth), blocks: blocks.collect() }
-}
-
 impl Layer {
     /// The stretches of the disk's blocks that it has, in order.
     pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
@@ -127,34 +112,6 @@ impl Root {
     /// The page that maps `slot`, or that is stored under it.
     pub fn page_for(&self, slot: Slot) -> Option<&PageRef> {
         self.0.binary_search_by_key(&page_of(slot), |page| page.id.slot).ok().map(|index| &self.0[index])
-    }
-}
-
-/// A page or a root as an object: its length, then its encoding, padded to whole blocks.
-pub mod stored {
-    use bytes::Bytes;
-    use kelpie_types::{BLOCK_SIZE, BlockData, Change, ObjectId, codec};
-    use serde::Serialize;
-    use serde::de::DeserializeOwned;
-
-    /// Two writers that make the same id make the same bytes, since both follow from the log alone.
-    pub(crate) fn change(object: ObjectId, value: &impl Serialize) -> Change {
-        let encoded = codec::encode(value);
-        let mut bytes = (encoded.len() as u32).to_le_bytes().to_vec();
-        bytes.extend_from_slice(&encoded);
-        bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
-        super::born_with(object, 0, &Bytes::from(bytes))
-    }
-
-    /// How many blocks there are, going by the first.
-    pub fn length(first: &BlockData) -> u16 {
-        let bytes = first.bytes.first_chunk().map_or(0, |&length| u32::from_le_bytes(length) as usize);
-        (bytes + 4).div_ceil(BLOCK_SIZE).min(kelpie_types::BLOCKS_PER_OBJECT) as u16
-    }
-
-    pub fn decode<T: DeserializeOwned>(blocks: &[BlockData]) -> Option<T> {
-        let bytes = blocks.iter().map(|block| &block.bytes[..]).collect::<Vec<_>>().concat();
-        codec::decode(bytes.get(4..)?).ok()
     }
 }
 

@@ -163,7 +163,7 @@ fn play(
                 live.retain(|block, _| !blocks.contains(block));
                 (Op::Zero { serial: 0, block: blocks.start, count: blocks.end - blocks.start }, Vec::new())
             }
-            Event::Act(action) if head.vet(1, head.recent.count(), &action) == Ok(true) => {
+            Event::Act(action) if head.vet(1, head.recent.count(), &action) == Ok(Verdict::Append) => {
                 match &action {
                     Action::Snapshot { .. } => drop(frozen.insert(position.next(), live.clone())),
                     Action::Rollback { name } => {
@@ -233,5 +233,5 @@ fn a_refusal_is_remembered_for_its_own_ticket_alone() {
     let snapshot = Action::Snapshot { name: "a".into(), created: 0 };
     meta.apply(Position(2), &Op::Act { ticket: 8, action: Box::new(snapshot) });
     assert!(meta.has_refused(7, 0) && !meta.has_refused(9, 0));
-    assert_eq!(meta.vet(9, 0, &rollback), Ok(true));
+    assert_eq!(meta.vet(9, 0, &rollback), Ok(Verdict::Append));
 }

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::join_all;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_types::{Block, Coverage, ObjectId, Position, Set};
+use kelpie_types::{Block, Coverage, ObjectId, Set};
 
 use crate::breath::Breath;
+use crate::cache::BlockMap;
 use crate::map::{self, Entry, Kind};
-use crate::maps::BlockMap;
 use crate::pages::{Full, Run};
 use crate::promote::Sources;
 use crate::record::{Record, State};
@@ -50,29 +50,25 @@ impl Plan {
     /// `None` if nothing would change.
     fn new(old: Option<CopyInfo>, mut info: CopyInfo, map: &[Entry], difference: Difference) -> Option<Self> {
         let is_new = old.is_none();
-        let changes = !difference.edits.is_empty() || info != old.unwrap_or_else(|| nothing_of(info.object));
+        let changes =
+            !difference.edits.is_empty() || info != old.unwrap_or_else(|| CopyInfo::empty(info.object));
         info.damaged = difference.leaves_damage(map, info.damaged);
         changes.then_some(Self { info, is_new, difference })
     }
 }
 
-fn nothing_of(object: ObjectId) -> CopyInfo {
-    CopyInfo { object, coverage: Coverage::default(), damaged: false, retained: Position::ZERO }
-}
-
 impl<'a> Batch<'a> {
     pub fn new(shared: &'a Shared, allocator: &'a mut Allocator) -> Self {
-        let (records, writes, freed) = (Vec::new(), Vec::new(), Vec::new());
         Self {
             shared,
             allocator,
-            records,
+            records: Vec::new(),
             handled: Set::default(),
             breath: Breath::default(),
             buries: false,
             emptied: Vec::new(),
-            writes,
-            freed,
+            writes: Vec::new(),
+            freed: Vec::new(),
         }
     }
 
@@ -120,14 +116,7 @@ impl<'a> Batch<'a> {
                 plans.extend(self.merge_one(*object, coverage, blocks, map, &sources, &mut arrivals));
             }
         }
-        // Blocks that die together leave a long run for a later write, and those that last are out of its way.
-        let mut order: Vec<usize> = (0..arrivals.len()).collect();
-        order.sort_by_key(|&at| arrivals[at].lifetime);
-        let mut pages = vec![0; arrivals.len()];
-        for at in order {
-            pages[at] = self.place(std::mem::take(&mut arrivals[at].bytes));
-            self.breath.spend(100).await;
-        }
+        let pages = self.place_arrivals(arrivals).await;
         if !sources.is_empty() {
             let edits = plans.iter().flat_map(|plan| &plan.difference.edits);
             self.empty_sources(
@@ -142,6 +131,19 @@ impl<'a> Batch<'a> {
             self.breath.spend(1_000 + 50 * plan.difference.edits.len()).await;
             self.record(plan);
         }
+    }
+
+    /// Gives each a page. Blocks that die together are put together, so that they leave a long run for a
+    /// later write, and those that last are out of its way.
+    async fn place_arrivals(&mut self, mut arrivals: Vec<Arrival>) -> Vec<u64> {
+        let mut order: Vec<usize> = (0..arrivals.len()).collect();
+        order.sort_by_key(|&at| arrivals[at].lifetime);
+        let mut pages = vec![0; arrivals.len()];
+        for at in order {
+            pages[at] = self.place(std::mem::take(&mut arrivals[at].bytes));
+            self.breath.spend(100).await;
+        }
+        pages
     }
 
     pub async fn load(&self, objects: impl Iterator<Item = ObjectId>) -> Vec<Option<BlockMap>> {
@@ -165,7 +167,7 @@ impl<'a> Batch<'a> {
             return None;
         }
         let old = if map.is_some() { index.info(object) } else { None };
-        let mut new = old.clone().unwrap_or_else(|| nothing_of(object));
+        let mut new = old.clone().unwrap_or_else(|| CopyInfo::empty(object));
         new.coverage.merge(coverage);
         let map = map.as_ref().map_or(&[][..], |map| map);
         blocks.sort_by_key(|block| block.index);
@@ -220,7 +222,7 @@ impl<'a> Batch<'a> {
             return;
         }
         if is_new {
-            Record::State(State { info: nothing_of(new.object), base: None, edits: Bytes::new() })
+            Record::State(State { info: CopyInfo::empty(new.object), base: None, edits: Bytes::new() })
                 .append_to(&mut self.records);
         }
         Record::Delta { info: new, edits: edits.into() }.append_to(&mut self.records);

@@ -13,11 +13,14 @@
 
 mod batch;
 mod breath;
+mod cache;
+mod gauge;
 mod head;
 mod index;
+mod jobs;
+mod load;
 mod log;
 mod map;
-mod maps;
 mod open;
 mod pages;
 mod promote;
@@ -48,6 +51,13 @@ pub struct CopyInfo {
     pub damaged: bool,
     /// The highest `as_of` of a retain that was applied, or zero. A crash may set it back.
     pub retained: Position,
+}
+
+impl CopyInfo {
+    /// A copy that has and covers nothing.
+    fn empty(object: ObjectId) -> Self {
+        Self { object, coverage: Coverage::default(), damaged: false, retained: Position::ZERO }
+    }
 }
 
 /// Which room a merge may take.

@@ -7,6 +7,9 @@ use kelpie_types::Position;
 
 use crate::pages::PAGES_MAX;
 
+/// About what an entry takes when it is encoded.
+pub const ENTRY_BYTES: usize = 12;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     // Of two blocks with the same index and position, the later kind here wins.

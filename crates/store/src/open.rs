@@ -7,12 +7,13 @@ use kelpie_env::{Folder, Rt};
 use kelpie_types::{ObjectId, codec};
 
 use crate::breath::Breath;
+use crate::gauge::Gauge;
 use crate::index::Index;
 use crate::log::{Location, Log};
 use crate::pages::{MIB, Pages};
 use crate::record::{Record, State, Totals};
 use crate::shared::Shared;
-use crate::space::{Allocator, Gauge};
+use crate::space::Allocator;
 use crate::spare::Spare;
 use crate::writer::Writer;
 use crate::{CopyInfo, OpenError, Space};

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use kelpie_types::{Change, Content, Coverage, ObjectId, Set, readdress};
+use kelpie_types::{Change, Content, ObjectId, Set, readdress};
 
 use crate::batch::Batch;
+use crate::cache::BlockMap;
 use crate::map::Kind;
-use crate::maps::BlockMap;
 use crate::rules::Difference;
 use crate::shared::Merge;
 use crate::watch::Watch;
@@ -61,7 +61,7 @@ impl Batch<'_> {
             let mut found =
                 named.iter().all(|source| !changed.contains(source) && !sources.0.contains_key(source));
             // One that was removed and made anew isn't kept apart from this batch's amendments.
-            found &= !merge.watches[merge.changes.len()..].iter().any(Watch::is_interrupted);
+            found &= !merge.source_watches().iter().any(Watch::is_interrupted);
             let mut own = Sources::default();
             for (&source, map) in named.iter().zip(self.load(named.iter().copied()).await) {
                 own.0.extend(
@@ -71,9 +71,9 @@ impl Batch<'_> {
             }
             let mut claimed = Set::default();
             for change in merge.changes.iter().filter(|_| !named.is_empty()) {
-                let staged =
+                let mut staged =
                     change.blocks.iter().filter(|block| matches!(block.content, Content::Staged { .. }));
-                found &= staged.into_iter().all(|block| {
+                found &= staged.all(|block| {
                     own.page(change.object, block.index, &block.content)
                         .is_some_and(|page| claimed.insert(page))
                 });
@@ -96,13 +96,7 @@ impl Batch<'_> {
             if pages.clone().any(|page| moved.contains(&page)) {
                 let edits = map.iter().map(|entry| entry.emptied(Kind::Dropped)).collect();
                 let freed = pages.filter(|page| !moved.contains(page)).collect();
-                let info = CopyInfo {
-                    object,
-                    coverage: Coverage::default(),
-                    damaged: false,
-                    retained: Default::default(),
-                };
-                self.record_change(info, Difference { edits, freed });
+                self.record_change(CopyInfo::empty(object), Difference { edits, freed });
                 self.emptied.push(object);
             }
         }

@@ -9,8 +9,9 @@ use kelpie_types::{
 };
 
 use crate::breath::Breath;
-use crate::map::{Entry, Kind};
-use crate::maps::BlockMap;
+use crate::cache::BlockMap;
+use crate::load::Mirrors;
+use crate::map::{ENTRY_BYTES, Entry, Kind};
 use crate::pages::MIB;
 use crate::shared::Amendment;
 use crate::{CopyInfo, Export, ReadError, Store, rules};
@@ -113,8 +114,8 @@ impl Store {
     /// Damage to blocks is no error: it shows in [`info`](Self::info) afterwards.
     pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
         self.info(object).ok_or(ReadError::Unknown)?;
-        let stored = self.shared.map_from_drive(object, true).await?.ok_or(ReadError::Unknown)?;
-        let mut bytes = 2 * (stored.len() * 12).next_multiple_of(BLOCK_SIZE).max(BLOCK_SIZE);
+        let stored = self.shared.map_from_drive(object, Mirrors::Both).await?.ok_or(ReadError::Unknown)?;
+        let mut bytes = 2 * (stored.len() * ENTRY_BYTES).next_multiple_of(BLOCK_SIZE).max(BLOCK_SIZE);
         // Every chunk's pages are safe from reuse, however long the whole takes.
         let _reading = self.shared.gauge.reading();
         let watch = self.shared.watches.watch(object);
@@ -132,7 +133,7 @@ impl Store {
     /// Reads again what has failed in a copy. Whatever reads well now is no longer damaged.
     pub async fn retry(&self, object: ObjectId) {
         if self.shared.unreadable.borrow().contains_key(&object) {
-            self.shared.map_from_drive(object, false).await.ok();
+            self.shared.map_from_drive(object, Mirrors::AsNeeded).await.ok();
         }
         let Ok((_, map)) = self.copy(object).await else { return };
         let suspects: Vec<Entry> = map.iter().filter(|entry| entry.kind == Kind::Suspect).copied().collect();

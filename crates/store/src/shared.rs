@@ -7,12 +7,12 @@ use kelpie_env::{Instant, Rt, Signal};
 use kelpie_types::{Change, ObjectId, Pin, Position};
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::cache::Maps;
+use crate::gauge::Gauge;
 use crate::index::Index;
 use crate::log::Log;
 use crate::map::Entry;
-use crate::maps::Maps;
 use crate::pages::Pages;
-use crate::space::Gauge;
 use crate::watch::{Watch, Watches};
 use crate::{ReadError, Space, WriteError};
 
@@ -58,7 +58,16 @@ pub struct Merge {
 
 impl Merge {
     pub fn is_staging(&self) -> bool {
-        self.changes.iter().all(|change| change.object.birth >= Position::FIRST_STAGED)
+        self.changes.iter().all(|change| change.object.is_staged())
+    }
+
+    pub fn source_watches(&self) -> &[Watch] {
+        &self.watches[self.changes.len()..]
+    }
+
+    /// The copies that it changes or draws on.
+    pub fn objects(&self) -> impl Iterator<Item = ObjectId> + Clone {
+        self.watches.iter().map(|watch| watch.object)
     }
 }
 

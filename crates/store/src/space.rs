@@ -7,27 +7,25 @@
 //! Writes take the longest spare runs. When those get short, fresh pages are taken from the frontier
 //! instead, up to a budget: the longer the scraps are left alone, the more of their neighbours die.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_env::{Folder, Instant};
+use kelpie_env::Instant;
 
 use crate::Space;
 use crate::breath::Breath;
-use crate::pages::{MIB, PAGE, Run};
+use crate::gauge::{KEPT_BACK, Reading};
+use crate::pages::{MIB, Run};
 use crate::record::{Record, Totals};
 use crate::shared::Shared;
 use crate::spare::Spare;
 
-/// Spare pages that only [`Space::Reserve`] may use. They are ours even if something else fills the drive.
-const KEPT_BACK: u64 = 2 * MIB;
 /// Some 12 MiB of memory.
 const REGIONS_MAX: usize = 160_000;
 /// After this long without a write, all spare pages go back.
-pub const IDLE: Duration = Duration::from_secs(4);
+const IDLE: Duration = Duration::from_secs(4);
 const DEMAND_HALF_LIFE: Duration = Duration::from_secs(60);
 /// Merges wait while holes are punched, so few are punched at a time.
 pub const PUNCHES_MAX: usize = 16;
@@ -36,60 +34,9 @@ const PUNCHED_PAGES_MAX: u64 = 8 * MIB;
 const PAUSE_PER_PUNCH: u32 = 15;
 const GUEST_MEMORY: Duration = Duration::from_secs(16);
 const RUNS_PER_RECORD: usize = 512;
-
-/// While this is held, no page that is named now will be reused or punched.
-pub type Reading = Rc<()>;
-
-/// How much room there is. Reads and reports share it with the allocator.
-pub struct Gauge {
-    folder: Rc<dyn Folder>,
-    /// The drive's last figure for its free pages, and that figure corrected for what we have done since.
-    free: Cell<(u64, u64)>,
-    pub used: Cell<u64>,
-    spare: Cell<u64>,
-    reading: RefCell<Reading>,
-}
-
-impl Gauge {
-    pub fn new(folder: Rc<dyn Folder>) -> Self {
-        Self { folder, free: Cell::default(), used: 0.into(), spare: 0.into(), reading: RefCell::default() }
-    }
-
-    pub fn reading(&self) -> Reading {
-        self.reading.borrow().clone()
-    }
-
-    /// The pages that ordinary merges can still take.
-    pub fn available(&self) -> u64 {
-        (self.room(Space::Normal) + self.spare.get()).saturating_sub(KEPT_BACK)
-    }
-
-    /// The pages that may still be taken from the drive. The rest is left for the keeper's log.
-    fn room(&self, space: Space) -> u64 {
-        let free = self.free();
-        let margin = ((free + self.used.get() + self.spare.get()) / 50).clamp(4 * MIB, 4096 * MIB);
-        free.saturating_sub(if space == Space::Reserve { margin - MIB } else { margin })
-    }
-
-    fn free(&self) -> u64 {
-        let reported = self.folder.free_space() / PAGE;
-        if reported != self.free.get().0 {
-            self.free.set((reported, reported));
-        }
-        self.free.get().1
-    }
-
-    /// The drive's figure may be a second old, and a lot can be written in a second.
-    fn correct(&self, pages: i64) {
-        let (reported, corrected) = self.free.get();
-        self.free.set((reported, corrected.saturating_add_signed(pages)));
-    }
-
-    /// Goes by the drive's figure again. An unchanged one can also mean that changes cancelled out.
-    fn trust_drive(&self) {
-        self.free.take();
-    }
-}
+const UNLOGGED_HOLES_MAX: usize = 4096;
+/// By then the drive's figure for its free space takes in all that we have done.
+const DRIVE_FIGURE_AGE_MAX: Duration = Duration::from_secs(2);
 
 pub struct Allocator {
     shared: Rc<Shared>,
@@ -105,7 +52,8 @@ pub struct Allocator {
     grown: Vec<Run>,
     punched: Vec<Run>,
     /// Pages written lately, and when that was last halved.
-    demand: (u64, Instant),
+    demand: u64,
+    last_halving: Instant,
     last_write: Instant,
     last_correction: Instant,
     next_punch: Instant,
@@ -124,7 +72,8 @@ impl Allocator {
             limbo: VecDeque::new(),
             grown: Vec::new(),
             punched: Vec::new(),
-            demand: (0, now),
+            demand: 0,
+            last_halving: now,
             last_write: now,
             last_correction: now,
             next_punch: now,
@@ -142,7 +91,7 @@ impl Allocator {
         }
         let gauge = &self.shared.gauge;
         let room = gauge.room(Space::Normal);
-        KEPT_BACK + (2 * self.demand.0).min(gauge.used.get().max(64 * MIB)).min(room / 2)
+        KEPT_BACK + (2 * self.demand).min(gauge.used.get().max(64 * MIB)).min(room / 2)
     }
 
     /// Makes sure that the batch in hand can take `pages` more, if there is room.
@@ -157,10 +106,11 @@ impl Allocator {
         if pages > 0 {
             self.last_write = self.shared.rt.now();
         }
+        // Beyond what is missing, fresh pages are taken so that the batch needn't be written into scraps.
         let scattered = wanted.saturating_sub(self.spare.long_pages() + self.current.length);
         let allowed = self.budget().saturating_sub(self.spare_pages() - self.promised);
         let allowed = if self.spare.regions() < REGIONS_MAX && allowed >= MIB { allowed } else { 0 };
-        let step = (self.demand.0 / 8).clamp(MIB, 32 * MIB);
+        let step = (self.demand / 8).clamp(MIB, 32 * MIB);
         let ample = if scattered + missing > 0 { scattered.max(step).min(allowed) } else { 0 };
         let enough = (ample > missing && self.grow(ample.min(room)).await) || self.grow(missing).await;
         if enough {
@@ -229,11 +179,11 @@ impl Allocator {
     /// To be called once the sealed commit is durable, and no map in memory names the freed pages.
     pub fn committed(&mut self, taken: &[Run], freed: Vec<Run>) {
         self.shared.gauge.used.set(self.used_after(taken, &freed));
-        self.demand.0 += count(taken);
+        self.demand += count(taken);
         self.grown.clear();
         self.punched.clear();
         if !freed.is_empty() {
-            self.limbo.push_back((self.shared.gauge.reading.take(), freed));
+            self.limbo.push_back((self.shared.gauge.take_reading(), freed));
         }
     }
 
@@ -254,11 +204,12 @@ impl Allocator {
         }
         self.shared.gauge.spare.set(self.spare_pages());
         let now = self.shared.rt.now();
-        let halvings = (now - self.demand.1).as_secs() / DEMAND_HALF_LIFE.as_secs();
+        let halvings = (now - self.last_halving).as_secs() / DEMAND_HALF_LIFE.as_secs();
         if halvings > 0 {
-            self.demand = (self.demand.0 >> halvings.min(63), now);
+            self.demand >>= halvings.min(63);
+            self.last_halving = now;
         }
-        if now - self.last_correction > Duration::from_secs(2) {
+        if now - self.last_correction > DRIVE_FIGURE_AGE_MAX {
             self.shared.gauge.trust_drive();
         }
     }
@@ -279,7 +230,7 @@ impl Allocator {
 
     /// Whether so many holes have been punched that the log should hear of it.
     pub fn has_much_news(&self) -> bool {
-        self.punched.len() >= 4096
+        self.punched.len() >= UNLOGGED_HOLES_MAX
     }
 
     /// Punches a few holes if there are too many spare pages, and says whether it did.
@@ -324,6 +275,7 @@ impl Allocator {
                 break;
             }
         }
+        // So that the correction below applies to a figure from before the punches.
         self.shared.gauge.free();
         let outcomes = join_all(runs.iter().map(|&run| self.shared.data.punch(run))).await;
         let mut returned = 0;

@@ -188,7 +188,7 @@ impl Batch<'_> {
 
     /// Stores a map afresh: as edits if it is small, else as a base if there is room.
     async fn rewrite(&mut self, map: &[Entry], inline_max: usize) -> Option<(Option<Base>, Bytes)> {
-        let mut bytes = Vec::with_capacity(12 * map.len());
+        let mut bytes = Vec::with_capacity(map::ENTRY_BYTES * map.len());
         for list in map.chunks(LIST_MAX) {
             map::encode(list, &mut bytes);
             self.breath.spend(20 * list.len()).await;

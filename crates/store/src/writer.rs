@@ -1,36 +1,26 @@
 //! The one task that changes the store: it gathers jobs into batches, and fills the gaps with chores.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, yield_now};
-use kelpie_types::{Change, Content, ObjectId, Set};
+use kelpie_types::{Content, ObjectId};
 
 use crate::batch::{Batch, WINDOW};
+use crate::jobs::{Jobs, refuse_those_behind};
 use crate::pages::Full;
-use crate::shared::{Amend, Job, Merge, Shared};
+use crate::shared::{Merge, Shared};
 use crate::space::Allocator;
 use crate::upkeep::{self, Pass};
-use crate::watch::Watch;
-use crate::{ReadError, Space, WriteError};
+use crate::{Space, WriteError};
 
-const BATCH_BYTES_MAX: usize = 32 << 20;
-/// Of those, the most that may be write-back or repair, since a guest's staged write waits for a whole batch.
-const BACKGROUND_BYTES_MAX: usize = 4 << 20;
-const BATCH_JOBS_MAX: usize = 512;
 /// How much of each chore, by [`Batch::weight`], a batch takes on.
 const CHORE_WEIGHT: usize = 64 << 10;
+const BURIALS_MAX: usize = 32 * WINDOW;
+/// With less than this in states and deltas, a whole pass fits in the log's last room.
+const SMALL_STORE_BYTES: u64 = 64 << 10;
 /// How often the writer looks round while anything is left to tidy.
 const TICK: Duration = Duration::from_millis(500);
-
-#[derive(Default)]
-struct Jobs {
-    merges: Vec<Merge>,
-    amends: Vec<Amend>,
-    /// Removed copies that a waiting merge would make anew.
-    in_the_way: Vec<ObjectId>,
-}
 
 pub struct Writer {
     shared: Rc<Shared>,
@@ -72,11 +62,8 @@ impl Writer {
             } else if !shed {
                 shared.busy_since.set(None);
                 let next_tick = shared.rt.now() + TICK;
-                shared
-                    .rt
-                    .deadline(self.allocator.next_punch().unwrap_or(next_tick).min(next_tick), woken)
-                    .await
-                    .ok();
+                let next_look = self.allocator.next_punch().map_or(next_tick, |punch| punch.min(next_tick));
+                shared.rt.deadline(next_look, woken).await.ok();
             }
         }
     }
@@ -102,48 +89,6 @@ impl Writer {
             && !self.has_chores(true)
     }
 
-    /// Takes jobs in order, but for those that must wait for a later batch.
-    fn gather(&self) -> Jobs {
-        let (mut queue, index) = (self.shared.jobs.borrow_mut(), self.shared.index.borrow());
-        let (mut jobs, mut waiting, mut bytes) = (Jobs::default(), VecDeque::new(), 0);
-        // Every job is planned against the map from before the batch, so only merges can share a copy.
-        let (mut merged, mut amended) = (Set::default(), Set::default());
-        let mut background_bytes = 0;
-        for _ in 0..BATCH_JOBS_MAX {
-            match queue.pop_front_if(|_| bytes < BATCH_BYTES_MAX) {
-                None => break,
-                Some(Job::Merge(merge))
-                    if !merge.is_staging() && background_bytes >= BACKGROUND_BYTES_MAX =>
-                {
-                    waiting.push_back(Job::Merge(merge));
-                }
-                Some(Job::Merge(merge)) => {
-                    let objects = merge.watches.iter().filter(|w| !w.is_interrupted()).map(|w| w.object);
-                    let before = jobs.in_the_way.len();
-                    jobs.in_the_way.extend(objects.clone().filter(|object| index.doomed.contains(object)));
-                    if jobs.in_the_way.len() > before || objects.clone().any(|o| amended.contains(&o)) {
-                        waiting.push_back(Job::Merge(merge));
-                    } else {
-                        merged.extend(objects);
-                        let weight = merge.changes.iter().map(Change::weight).sum::<usize>();
-                        bytes += weight;
-                        background_bytes += if merge.is_staging() { 0 } else { weight };
-                        jobs.merges.push(merge);
-                    }
-                }
-                Some(Job::Amend(amend)) => {
-                    if !merged.contains(&amend.watch.object) && amended.insert(amend.watch.object) {
-                        jobs.amends.push(amend);
-                    } else {
-                        waiting.push_back(Job::Amend(amend));
-                    }
-                }
-            }
-        }
-        waiting.into_iter().rev().for_each(|job| queue.push_front(job));
-        jobs
-    }
-
     /// Refuses the merges that there is no room for.
     async fn admit(&mut self, merges: Vec<Merge>, log_has_room: bool) -> Vec<Merge> {
         let mut admitted = Vec::new();
@@ -161,16 +106,30 @@ impl Writer {
         admitted
     }
 
-    async fn commit(&mut self) {
-        let shared = self.shared.clone();
-        let mut doomed: Vec<_> = shared.index.borrow().doomed.iter().copied().take(32 * WINDOW).collect();
-        let mut jobs = self.gather();
+    /// The removed copies that are next to be logged as such. Forgets those that the log never knew.
+    fn doomed(&self, in_the_way: &[ObjectId]) -> Vec<ObjectId> {
+        let mut index = self.shared.index.borrow_mut();
+        let doomed: Vec<_> = index.doomed.iter().copied().take(BURIALS_MAX).collect();
         // No commit is under way now, so those without a row were removed before they were ever made.
-        for &object in doomed.iter().chain(&jobs.in_the_way) {
-            if shared.location(object).is_none() {
-                shared.index.borrow_mut().doomed.remove(&object);
+        for &object in doomed.iter().chain(in_the_way) {
+            if index.table.get(object).is_none() {
+                index.doomed.remove(&object);
             }
         }
+        doomed
+    }
+
+    fn is_small(&self) -> bool {
+        let index = self.shared.index.borrow();
+        index.state_bytes + (index.delta_bytes as u64) < SMALL_STORE_BYTES
+    }
+
+    /// Makes one batch of chores and jobs, and answers the jobs.
+    async fn commit(&mut self) {
+        let shared = self.shared.clone();
+        let mut jobs = Jobs::gather(&shared);
+        let in_the_way = std::mem::take(&mut jobs.in_the_way);
+        let mut doomed = self.doomed(&in_the_way);
         let log_has_room = shared.log.top_up().await;
         jobs.merges = self.admit(jobs.merges, log_has_room).await;
         let may_do_chores = shared.rt.now() >= self.chores_resume;
@@ -178,27 +137,18 @@ impl Writer {
             doomed.clear();
         }
         // The log's last room is for removals, unless a pass would fit in it and so make more.
-        let is_small =
-            shared.index.borrow().state_bytes + (shared.index.borrow().delta_bytes as u64) < 64 << 10;
-        let may_restate = may_do_chores && (log_has_room || is_small);
+        let may_restate = may_do_chores && (log_has_room || self.is_small());
 
+        // Chores first: they restate copies as they were before this batch.
         let mut batch = Batch::new(&shared, &mut self.allocator);
-        batch.bury(&jobs.in_the_way, usize::MAX).await;
+        batch.bury(&in_the_way, usize::MAX).await;
         batch.bury(&doomed, if log_has_room { CHORE_WEIGHT } else { 0 }).await;
         let mut pass = self.pass.filter(|_| may_restate);
         if may_restate {
-            let flawed: Vec<_> = shared.flawed.borrow().iter().copied().take(WINDOW).collect();
-            batch.restate(&flawed).await;
-            shared.flawed.borrow_mut().retain(|object| !flawed.contains(object));
-            let merged = jobs.merges.iter().flat_map(|merge| &merge.watches).map(|watch| watch.object);
-            batch.relieve_hot(merged.clone()).await;
-            batch.relieve_memory(&mut self.next_relieved).await;
-            if let Some(pass) = &mut pass {
-                // It must keep ahead of what the jobs add to the log.
-                batch.advance(pass, batch.weight() + CHORE_WEIGHT + 256 * merged.count()).await;
-            }
+            restate_some(&mut batch, &jobs.merges, &mut self.next_relieved, pass.as_mut()).await;
         }
         batch.note_retained();
+
         let before_jobs = batch.records.len();
         let sources;
         (jobs.merges, sources) = batch.find_sources(jobs.merges).await;
@@ -209,51 +159,44 @@ impl Writer {
 
         let is_idle = jobs.merges.is_empty() && jobs.amends.is_empty();
         let needed = !batch.records.is_empty() || pass.is_some() || (is_idle && batch.allocator.has_news());
-        let outcome = if needed { batch.commit().await } else { Ok(()) };
+        let mut outcome = if needed { batch.commit().await } else { Ok(()) };
         self.last_commit = shared.rt.now();
-        self.answer(jobs, answers, if jobs_wrote { outcome } else { Ok(()) }, outcome.is_err());
-        emptied.into_iter().filter(|_| outcome.is_ok()).for_each(|object| shared.remove(object));
-
-        let outcome = match pass.filter(|_| outcome.is_ok()) {
-            Some(Pass { cutoff, next: None }) => {
-                self.pass = None;
-                shared.log.trim(cutoff).await
+        jobs.answer(answers, if jobs_wrote { outcome } else { Ok(()) });
+        if outcome.is_ok() {
+            emptied.into_iter().for_each(|object| shared.remove(object));
+            if let Some(pass) = pass {
+                outcome = self.record_progress(pass).await;
             }
-            Some(pass) => {
-                self.pass = Some(pass);
-                Ok(())
-            }
-            None => outcome,
-        };
+        } else if !in_the_way.is_empty() {
+            refuse_those_behind(&shared, &in_the_way);
+        }
         if may_do_chores && (outcome.is_err() || (!may_restate && doomed.is_empty())) {
             self.chores_resume = shared.rt.now() + TICK;
         }
     }
 
-    fn answer(
-        &self,
-        jobs: Jobs,
-        answers: Vec<Result<u64, ReadError>>,
-        outcome: Result<(), Full>,
-        is_stuck: bool,
-    ) {
-        for merge in jobs.merges {
-            let interrupted = merge.watches.iter().any(Watch::is_interrupted);
-            let answer = if interrupted { Err(WriteError::Interrupted) } else { Ok(()) };
-            merge.reply.send(outcome.map_err(|Full| WriteError::Full).and(answer)).ok();
-        }
-        for (amend, answer) in jobs.amends.into_iter().zip(answers) {
-            amend.reply.send(answer.map(|freed| if outcome.is_ok() { freed } else { 0 })).ok();
-        }
-        if is_stuck && !jobs.in_the_way.is_empty() {
-            // The copies couldn't be buried, so the merges that wait for that can't go ahead either.
-            let waits = |merge: &Merge| merge.watches.iter().any(|w| jobs.in_the_way.contains(&w.object));
-            for job in self.shared.jobs.take() {
-                match job {
-                    Job::Merge(merge) if waits(&merge) => drop(merge.reply.send(Err(WriteError::Full))),
-                    job => self.shared.jobs.borrow_mut().push_back(job),
-                }
-            }
-        }
+    /// Notes how far a committed batch has carried the pass, and trims the log if that was to the end.
+    async fn record_progress(&mut self, pass: Pass) -> Result<(), Full> {
+        self.pass = pass.next.map(|_| pass);
+        if self.pass.is_some() { Ok(()) } else { self.shared.log.trim(pass.cutoff).await }
+    }
+}
+
+/// Restates the copies with a flawed base, those with too many deltas, and the next few of the pass.
+async fn restate_some(
+    batch: &mut Batch<'_>,
+    merges: &[Merge],
+    next_relieved: &mut ObjectId,
+    pass: Option<&mut Pass>,
+) {
+    let flawed: Vec<_> = batch.shared.flawed.borrow().iter().copied().take(WINDOW).collect();
+    batch.restate(&flawed).await;
+    batch.shared.flawed.borrow_mut().retain(|object| !flawed.contains(object));
+    let merged = merges.iter().flat_map(Merge::objects);
+    batch.relieve_hot(merged.clone()).await;
+    batch.relieve_memory(next_relieved).await;
+    if let Some(pass) = pass {
+        // It must keep ahead of what the jobs add to the log.
+        batch.advance(pass, batch.weight() + CHORE_WEIGHT + 256 * merged.count()).await;
     }
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{CacheMode, Refusal};
-use kelpie_inode::{Action, Op};
+use kelpie_inode::{Action, Op, Verdict};
 use kelpie_log::Deposed;
 use kelpie_types::{LogId, NodeId};
 
@@ -63,38 +63,33 @@ impl Disk {
 
     async fn act(&self, session: &Session, ticket: u64, seen: u64, action: Action) -> Result<Reply, Deposed> {
         let needs_vacancy = matches!(action, Action::Rollback { .. } | Action::Delete { .. });
-        let is_due = || session.head.borrow().vet(ticket, seen, &action);
-        let mut user = None;
-        if needs_vacancy && is_due() == Ok(true) {
+        let vet = || session.head.borrow().vet(ticket, seen, &action);
+        let mut cut_off = None;
+        if needs_vacancy && vet() == Ok(Verdict::Append) {
             if let Absentee::CutOff(gateway) = self.defer_to_gateway(session).await? {
-                user = Some(gateway);
+                cut_off = Some(gateway);
             }
             self.is_vacated().await;
         }
-        if matches!(action, Action::Snapshot { .. }) && is_due() == Ok(true) {
+        if matches!(action, Action::Snapshot { .. }) && vet() == Ok(Verdict::Append) {
             self.wait_for_absent_gateway(session).await?;
         }
         session.writer.lease().await?;
+
+        // Nothing waits from here to the append, so the verdict still holds then.
         if session.head.borrow().has_forgotten(ticket, seen, &action) {
             return Ok(Reply::Forgotten);
         }
-        let mut outcome = is_due();
-        let user = self.has_client().then(|| self.gateway.peers.me()).or(user);
-        if let Some(node) = user.filter(|_| outcome == Ok(true) && needs_vacancy) {
-            outcome = Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) });
-        }
-        // The reason for a refusal may pass, and the network may deliver the same command again.
-        let was_refused = session.head.borrow().has_refused(ticket, seen);
-        match outcome {
-            Ok(true) if was_refused => outcome = Err(Refusal::Superseded),
-            Ok(_) | Err(Refusal::Superseded | Refusal::NoSuchDisk) => {}
-            Err(_) if was_refused => {}
-            Err(_) => {
-                session.append_command(Op::act(ticket, Action::Refused));
+        let user = self.has_client().then(|| self.gateway.peers.me()).or(cut_off);
+        let verdict = match (vet(), user) {
+            (Ok(Verdict::Append), Some(node)) if needs_vacancy => {
+                Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) })
             }
-        }
-        let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
-        if outcome == Ok(true) {
+            (verdict, _) => verdict,
+        };
+        let verdict = session.make_refusal_final(ticket, seen, verdict);
+        if verdict == Ok(Verdict::Append) {
+            let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
             let position = session.append_command(Op::act(ticket, action));
             if frees {
                 session.ask_for_checkpoint(position);
@@ -104,7 +99,7 @@ impl Disk {
         let unlisted = session.head.borrow().unlisted;
         session.commit_commands().await?;
         session.catalog_informed(unlisted).await?;
-        Ok(outcome.map_or_else(Reply::Refused, |_| Reply::Done))
+        Ok(verdict.map_or_else(Reply::Refused, |_| Reply::Done))
     }
 
     /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks.
@@ -121,5 +116,26 @@ impl Disk {
             rt.sleep(SETTLE_WAIT / 4).await;
         }
         Ok(())
+    }
+}
+
+impl Session {
+    /// The reason for a refusal may pass, and the network may deliver the same command again. So a
+    /// refusal goes on record, and a command that has one there stays refused.
+    fn make_refusal_final(
+        &self,
+        ticket: u64,
+        seen: u64,
+        verdict: Result<Verdict, Refusal>,
+    ) -> Result<Verdict, Refusal> {
+        let was_refused = self.head.borrow().has_refused(ticket, seen);
+        match verdict {
+            Ok(Verdict::Append) if was_refused => return Err(Refusal::Superseded),
+            // These reasons never pass.
+            Ok(_) | Err(Refusal::Superseded | Refusal::NoSuchDisk) => {}
+            Err(_) if was_refused => {}
+            Err(_) => drop(self.append_command(Op::act(ticket, Action::Refused))),
+        }
+        verdict
     }
 }

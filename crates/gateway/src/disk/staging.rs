@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kelpie_env::{Instant, Pacer, Rt};
 use kelpie_holder::{Staging, Stagings};
-use kelpie_inode::{Folded, Op, Step, born_with, slot_runs};
+use kelpie_inode::{Folded, Op, Step, slot_runs, stored};
 use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Content, DiskId, ObjectId, Position, Slot};
 
@@ -167,7 +167,7 @@ impl Session {
         };
         let object = ObjectId { disk, slot, birth };
         let mut staged = Staged { stager: &self.stager, object, staging: None };
-        staged.staging = gateway.objects.stage(born_with(object, first, &bytes)).await;
+        staged.staging = gateway.objects.stage(stored::born_with(object, first, &bytes)).await;
         if staged.staging.is_some() {
             gateway.staged_bytes.update(|total| total + length);
         }

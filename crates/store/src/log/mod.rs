@@ -2,9 +2,9 @@
 //!
 //! A commit takes whole pages, so a torn write can't harm an earlier one. Each page has its own
 //! checksum, and is good if either mirror has it. The log ends before the first commit that lacks a page.
-//!
-//! A page is: checksum (4), the previous page's checksum (4), bytes used (2), whether it ends its
-//! commit (1), zero (1), payload.
+
+mod page;
+mod replay;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -13,17 +13,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use kelpie_env::{FileError, Folder, Rt, Witness};
-use kelpie_types::{BLOCK_SIZE, crc32c};
-use xxhash_rust::xxh3::xxh3_64;
+use page::PAYLOAD;
+use page::Page;
 
 use crate::OpenError;
 use crate::breath::Breath;
 use crate::head::Head;
 use crate::pages::{Full, MIB, Pages, Run, Unreadable};
 
-const HEADER: usize = 12;
-/// Bytes of records that a page holds.
-pub const PAYLOAD: u64 = (BLOCK_SIZE - HEADER) as u64;
 const PAGES_PER_FILE: u64 = 256 * MIB;
 /// Taken ahead of need, so that removals can be logged on a drive that something else has filled.
 const HEADROOM: u64 = MIB / 4;
@@ -49,43 +46,6 @@ pub struct Mark {
     pub page: u64,
     /// How much of the log lies before it, without the padding.
     pub record_bytes: u64,
-}
-
-struct Page {
-    checksum: u32,
-    previous: u32,
-    last: bool,
-    payload: Bytes,
-}
-
-impl Page {
-    fn encode(number: u64, previous: u32, last: bool, payload: &[u8]) -> (u32, Bytes) {
-        let mut page = Vec::with_capacity(BLOCK_SIZE);
-        page.extend([0; 4]);
-        page.extend(previous.to_le_bytes());
-        page.extend((payload.len() as u16).to_le_bytes());
-        page.extend([u8::from(last), 0]);
-        page.extend(payload);
-        let checksum = Self::checksum(number, &page);
-        page[..4].copy_from_slice(&checksum.to_le_bytes());
-        page.resize(BLOCK_SIZE, 0);
-        (checksum, page.into())
-    }
-
-    fn decode(number: u64, page: &Bytes) -> Option<Self> {
-        let word = |at: usize| u32::from_le_bytes([page[at], page[at + 1], page[at + 2], page[at + 3]]);
-        let end = HEADER + usize::from(word(8) as u16);
-        (end > HEADER && word(0) == Self::checksum(number, page.get(..end)?)).then(|| Self {
-            checksum: word(0),
-            previous: word(4),
-            last: page[10] == 1,
-            payload: page.slice(HEADER..end),
-        })
-    }
-
-    fn checksum(number: u64, used: &[u8]) -> u32 {
-        crc32c(&used[4..]) ^ xxh3_64(&number.to_le_bytes()) as u32
-    }
 }
 
 pub struct Log {
@@ -133,68 +93,6 @@ impl Log {
             record_bytes: Cell::new(0),
             flaw: Cell::new(None),
         })
-    }
-
-    /// Hands each whole commit and its address to `apply`, until that refuses one. Then mends each
-    /// mirror from the other, cuts off the rest, and makes it all durable.
-    pub async fn replay(&self, mut apply: impl AsyncFnMut(u64, &[u8]) -> bool) -> Result<(), OpenError> {
-        let (mut next, mut previous, mut commit) = (self.start.get(), None, Vec::new());
-        let mut more = true;
-        while more {
-            let numbers: Vec<u64> = (next..next + (next - self.start.get()).clamp(16, 4 * MIB)).collect();
-            let (first, second) = join(self.mirrors[0].read(&numbers), self.mirrors[1].read(&numbers)).await;
-            let mut mends = [Vec::new(), Vec::new()];
-            for (first, second) in first.iter().zip(&second) {
-                let follows = |page: &Page| previous.is_none_or(|previous| page.previous == previous);
-                let decode = |bytes: &Bytes| {
-                    Page::decode(next, bytes).filter(follows).map(|page| (page, bytes.clone()))
-                };
-                let mut found = decode(first).or_else(|| decode(second));
-                if found.is_none() {
-                    // All that follows will be cut off, so this must be the end and not just a bad read.
-                    found = self.read_surely(next, decode).await?;
-                }
-                let Some((page, good)) = found else {
-                    more = false;
-                    break;
-                };
-                for (mends, bytes) in mends.iter_mut().zip([first, second]) {
-                    if *bytes != good {
-                        mends.push((next, good.clone()));
-                    }
-                }
-                commit.extend_from_slice(&page.payload);
-                (next, previous) = (next + 1, Some(page.checksum));
-                if page.last {
-                    more = apply(self.end.get() * PAYLOAD, &commit).await;
-                    if !more {
-                        break;
-                    }
-                    self.record_bytes.update(|bytes| bytes + commit.len() as u64);
-                    commit.clear();
-                    self.end.set(next);
-                    self.last_checksum.set(page.checksum);
-                }
-            }
-            for (mirror, mends) in self.mirrors.iter().zip(mends) {
-                if mirror.write(&mends).await.is_err() {
-                    self.flaw.set(Some(next - 1));
-                }
-            }
-        }
-        for mirror in &self.mirrors {
-            // Pages of a torn commit must not be taken for the sequel of a later one.
-            mirror.drop_from(self.end.get()).await.map_err(|Full| FileError::Full)?;
-            mirror.drop_before(self.start.get()).await.ok();
-        }
-        self.reserved_end.set(self.end.get());
-        self.sync().await;
-        // Cutting off the end gave back the headroom. On a full drive, take as much of it as is left.
-        let mut pages = HEADROOM;
-        while pages > 0 && self.make_room((pages * PAYLOAD) as usize).await.is_err() {
-            pages /= 2;
-        }
-        Ok(())
     }
 
     /// The pages in use.

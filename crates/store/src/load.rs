@@ -1,24 +1,21 @@
-//! Loading block maps, and the cache of them.
+//! Loading block maps from the drive.
 //!
-//! A map is its base, then the edits in its state record, then the deltas in memory. Cached maps are
-//! kept up to date by the writer and are never the only source of anything, so any can be evicted.
+//! A map is its base, then the edits in its state record, then the deltas in memory.
 //!
 //! | Neither mirror is good, and                   | A reader | The writer                        |
 //! |-----------------------------------------------|----------|-----------------------------------|
 //! | the drive reads, and repeats the same bytes   | unknown  | forgets the copy: it is ruined    |
 //! | reads fail, or differ, or nothing else reads  | damaged  | waits, and in the end halts       |
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{READ_PATIENCE, Signal};
-use kelpie_types::{ObjectId, Set, codec, crc32c};
-use quick_cache::unsync::{Cache, DefaultLifecycle};
-use rustc_hash::FxBuildHasher;
+use kelpie_env::READ_PATIENCE;
+use kelpie_types::{ObjectId, codec, crc32c};
 
 use crate::ReadError;
 use crate::breath::Breath;
+use crate::cache::BlockMap;
 use crate::log::Location;
 use crate::map::{self, Entry};
 use crate::pages::Unreadable;
@@ -26,9 +23,6 @@ use crate::record::{Base, Record, State};
 use crate::shared::Shared;
 use crate::table::Row;
 
-const CACHE_BYTES: u64 = 32 << 20;
-/// What a cached map costs besides its entries.
-const OVERHEAD: usize = 256;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// After this many failures in a row, on a drive that reads other things, the sectors count as bad.
 const FAILURES_MAX: u32 = 4;
@@ -39,65 +33,13 @@ impl From<Unreadable> for ReadError {
     }
 }
 
-pub type BlockMap = Rc<Vec<Entry>>;
-
-#[derive(Clone)]
-struct Bytesize;
-
-impl quick_cache::Weighter<ObjectId, BlockMap> for Bytesize {
-    fn weight(&self, _: &ObjectId, map: &BlockMap) -> u64 {
-        (OVERHEAD + map.capacity() * size_of::<Entry>()) as u64
-    }
-}
-
-pub struct Maps {
-    cache: RefCell<Cache<ObjectId, BlockMap, Bytesize, FxBuildHasher>>,
-    loading: RefCell<Set<ObjectId>>,
-    loaded: Signal,
-}
-
-impl Default for Maps {
-    fn default() -> Self {
-        let cache = Cache::with(CACHE_BYTES, Bytesize, FxBuildHasher, DefaultLifecycle::default());
-        Self { cache: RefCell::new(cache), loading: RefCell::default(), loaded: Signal::default() }
-    }
-}
-
-impl Maps {
-    pub fn cached(&self, object: ObjectId) -> Option<BlockMap> {
-        self.cache.borrow().get(&object).cloned()
-    }
-
-    pub fn insert(&self, object: ObjectId, map: BlockMap) {
-        self.cache.borrow_mut().insert(object, map);
-    }
-
-    pub fn evict(&self, object: ObjectId) {
-        self.cache.borrow_mut().remove(&object);
-    }
-
-    pub fn edit(&self, object: ObjectId, edits: &[u8]) {
-        let mut cache = self.cache.borrow_mut();
-        let Some(mut cached) = cache.get_mut(&object) else { return };
-        map::apply(Rc::make_mut(&mut cached), map::decode(edits).expect("the writer encoded them"));
-        drop(cached);
-        // Only an insertion evicts, and the map may have grown.
-        if cache.weight() > CACHE_BYTES
-            && let Some((_, grown)) = cache.remove(&object)
-        {
-            cache.insert(object, grown);
-        }
-    }
-}
-
-/// Makes others wait for a load instead of repeating it, until it ends or is cancelled.
-struct Loading<'a>(&'a Maps, ObjectId);
-
-impl Drop for Loading<'_> {
-    fn drop(&mut self) {
-        self.0.loading.borrow_mut().remove(&self.1);
-        self.0.loaded.notify();
-    }
+/// Which mirrors a load reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mirrors {
+    /// The second only where the first is bad.
+    AsNeeded,
+    /// Both, so that flaws in the second are found too.
+    Both,
 }
 
 impl Shared {
@@ -110,8 +52,7 @@ impl Shared {
         if let Some(map) = self.maps.cached(object) {
             return Ok(Some(map));
         }
-        self.maps.loaded.until(|| self.maps.loading.borrow_mut().insert(object).then_some(())).await;
-        let _loading = Loading(&self.maps, object);
+        let _loading = self.maps.begin_load(object).await;
         self.map_unshared(object).await
     }
 
@@ -124,23 +65,23 @@ impl Shared {
         if let Some(map) = self.maps.cached(object) {
             return Ok(Some(map));
         }
-        let map = self.map_from_drive(object, false).await?;
+        let map = self.map_from_drive(object, Mirrors::AsNeeded).await?;
         Ok(map.inspect(|map| self.maps.insert(object, map.clone())))
     }
 
-    /// Passes the cache by. With `thorough`, reads the second mirrors too.
+    /// Passes the cache by.
     pub async fn map_from_drive(
         &self,
         object: ObjectId,
-        thorough: bool,
+        mirrors: Mirrors,
     ) -> Result<Option<BlockMap>, Unreadable> {
         loop {
             let Some(location) = self.location(object) else { return Ok(None) };
-            if thorough {
+            if mirrors == Mirrors::Both {
                 self.log.inspect(location).await;
             }
             let stored = match self.state(location).await {
-                Ok(Some(state)) => self.stored_map(&state, thorough).await,
+                Ok(Some(state)) => self.stored_map(&state, mirrors).await,
                 other => other.map(|_| None),
             };
             if self.log.is_flawed() {
@@ -161,7 +102,7 @@ impl Shared {
         if let Some(map) = self.maps.cached(object) {
             return Some(map);
         }
-        let read = async || self.note_failure(object, self.stored_map(state, false).await);
+        let read = async || self.note_failure(object, self.stored_map(state, Mirrors::AsNeeded).await);
         self.finish_map(object, self.insist(object, read).await)
     }
 
@@ -238,10 +179,14 @@ impl Shared {
         Some(Rc::new(map))
     }
 
-    async fn stored_map(&self, state: &State, thorough: bool) -> Result<Option<Vec<Entry>>, Unreadable> {
+    async fn stored_map(&self, state: &State, mirrors: Mirrors) -> Result<Option<Vec<Entry>>, Unreadable> {
         let Some(base) = &state.base else { return Ok(decode_map(&[], &state.edits).await) };
         let first = self.read_base(base, 0).await;
-        let second = if first.is_none() || thorough { Some(self.read_base(base, 1).await) } else { None };
+        let second = if first.is_none() || mirrors == Mirrors::Both {
+            Some(self.read_base(base, 1).await)
+        } else {
+            None
+        };
         if first.is_none() || second == Some(None) {
             self.flawed.borrow_mut().insert(state.info.object);
             self.work.notify();

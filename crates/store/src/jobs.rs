@@ -1,0 +1,91 @@
+//! Choosing which of the callers' jobs go into one batch, and answering them.
+
+use std::collections::VecDeque;
+
+use kelpie_types::{Change, ObjectId, Set};
+
+use crate::pages::Full;
+use crate::shared::{Amend, Job, Merge, Shared};
+use crate::watch::Watch;
+use crate::{ReadError, WriteError};
+
+const BATCH_BYTES_MAX: usize = 32 << 20;
+/// Of those, the most that may be write-back or repair, since a guest's staged write waits for a whole batch.
+const BACKGROUND_BYTES_MAX: usize = 4 << 20;
+const BATCH_JOBS_MAX: usize = 512;
+
+#[derive(Default)]
+pub struct Jobs {
+    pub merges: Vec<Merge>,
+    pub amends: Vec<Amend>,
+    /// Removed copies that a waiting merge would make anew.
+    pub in_the_way: Vec<ObjectId>,
+}
+
+impl Jobs {
+    /// Takes jobs in order, but for those that must wait for a later batch.
+    pub fn gather(shared: &Shared) -> Self {
+        let (mut queue, index) = (shared.jobs.borrow_mut(), shared.index.borrow());
+        let (mut jobs, mut waiting, mut bytes) = (Self::default(), VecDeque::new(), 0);
+        // Every job is planned against the map from before the batch, so only merges can share a copy.
+        let (mut merged, mut amended) = (Set::default(), Set::default());
+        let mut background_bytes = 0;
+        for _ in 0..BATCH_JOBS_MAX {
+            match queue.pop_front_if(|_| bytes < BATCH_BYTES_MAX) {
+                None => break,
+                Some(Job::Merge(merge))
+                    if !merge.is_staging() && background_bytes >= BACKGROUND_BYTES_MAX =>
+                {
+                    waiting.push_back(Job::Merge(merge));
+                }
+                Some(Job::Merge(merge)) => {
+                    let objects = merge.watches.iter().filter(|w| !w.is_interrupted()).map(|w| w.object);
+                    let before = jobs.in_the_way.len();
+                    jobs.in_the_way.extend(objects.clone().filter(|object| index.doomed.contains(object)));
+                    if jobs.in_the_way.len() > before || objects.clone().any(|o| amended.contains(&o)) {
+                        waiting.push_back(Job::Merge(merge));
+                    } else {
+                        merged.extend(objects);
+                        let weight = merge.changes.iter().map(Change::weight).sum::<usize>();
+                        bytes += weight;
+                        background_bytes += if merge.is_staging() { 0 } else { weight };
+                        jobs.merges.push(merge);
+                    }
+                }
+                Some(Job::Amend(amend)) => {
+                    if !merged.contains(&amend.watch.object) && amended.insert(amend.watch.object) {
+                        jobs.amends.push(amend);
+                    } else {
+                        waiting.push_back(Job::Amend(amend));
+                    }
+                }
+            }
+        }
+        waiting.into_iter().rev().for_each(|job| queue.push_front(job));
+        jobs
+    }
+
+    /// `answers` has one for each amendment, which holds if the jobs' records were stored.
+    pub fn answer(self, answers: Vec<Result<u64, ReadError>>, stored: Result<(), Full>) {
+        for merge in self.merges {
+            let interrupted = merge.watches.iter().any(Watch::is_interrupted);
+            let answer = if interrupted { Err(WriteError::Interrupted) } else { Ok(()) };
+            merge.reply.send(stored.map_err(|Full| WriteError::Full).and(answer)).ok();
+        }
+        for (amend, answer) in self.amends.into_iter().zip(answers) {
+            amend.reply.send(answer.map(|freed| if stored.is_ok() { freed } else { 0 })).ok();
+        }
+    }
+}
+
+/// Refuses the queued merges that can't go ahead because there was no room to bury these copies.
+pub fn refuse_those_behind(shared: &Shared, unburied: &[ObjectId]) {
+    for job in shared.jobs.take() {
+        match job {
+            Job::Merge(merge) if merge.objects().any(|object| unburied.contains(&object)) => {
+                merge.reply.send(Err(WriteError::Full)).ok();
+            }
+            job => shared.jobs.borrow_mut().push_back(job),
+        }
+    }
+}
