@@ -14,7 +14,7 @@ so three keepers that share it usually need two rounds.
   machine, in three rounds, one disk at depth 16 went from 8,808 to 9,635, 8,364 to 10,016 and 9,467 to 9,435 writes a second. At 3,300 I/Os a second, I/Os per
   CPU-second rose by 28 to 42%, but part of that work has only moved to a kernel thread, which isn't counted.
   The first version dropped the flag after any one slow write. A busy drive has those either way, so it now takes a run of them.
-- **Polling for waits that are always short** (`os/vigil.rs`): an NBD client that answers at once, its lone read, and a lone read from a
+- **Polling for waits that are always short** (`turns/vigil.rs`): an NBD client that answers at once, its lone read, and a lone read from a
   fast drive. A read at depth 1 went from about 0.30 to 0.18 ms here. It costs CPU: 3,400 to 3,900 such reads for a CPU-second, not 5,300.
   On the quiet machine, whose wake-ups are slower, the first version gained in only one round of three; our guess was that no wait ever
   looked short while it was being slept through, and the limit now allows for that. `KELPIE_POLLING=off` turns it off.

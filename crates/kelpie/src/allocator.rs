@@ -33,6 +33,9 @@ fn is_buffer(size: usize, align: usize) -> bool {
     size >= BUFFER_SIZE_MIN && align < ALIGNMENT
 }
 
+// `alloc_zeroed` is left to clear what `alloc` gives. The allocators' own versions save that only on pages
+// fresh from the kernel, and `tend` sees to it that a busy node's pages are used ones.
+//
 // SAFETY: which allocator owns a block depends only on its layout, which callers must repeat.
 unsafe impl GlobalAlloc for BySize {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -78,6 +81,7 @@ unsafe impl GlobalAlloc for BySize {
     }
 }
 
+// SAFETY: this is mimalloc's signature. It frees only what is unused, and any thread may call it.
 unsafe extern "C" {
     safe fn mi_collect(force: bool);
 }
@@ -89,14 +93,20 @@ mod system {
     const M_TRIM_THRESHOLD: c_int = -1;
     const M_MMAP_THRESHOLD: c_int = -3;
 
+    /// Smaller buffers come from the heap, and not from a mapping of their own.
+    const MAPPED_SIZE_MIN: c_int = 16 << 20;
+    /// This much may lie free at the heap's end, so that giving memory back is left to `tend`.
+    const FREE_END_MAX: c_int = 256 << 20;
+
+    // SAFETY: these are glibc's signatures. Neither takes a pointer, and both lock the heap.
     unsafe extern "C" {
         safe fn mallopt(parameter: c_int, value: c_int) -> c_int;
         safe fn malloc_trim(padding: usize) -> c_int;
     }
 
     pub fn keep_free_pages() {
-        mallopt(M_MMAP_THRESHOLD, 16 << 20);
-        mallopt(M_TRIM_THRESHOLD, 256 << 20);
+        mallopt(M_MMAP_THRESHOLD, MAPPED_SIZE_MIN);
+        mallopt(M_TRIM_THRESHOLD, FREE_END_MAX);
     }
 
     pub fn release_free_pages() {

@@ -3,6 +3,7 @@
 mod allocator;
 mod bench;
 mod cli;
+mod environment;
 mod error;
 mod local;
 mod manage;

@@ -1,12 +1,15 @@
-//! Making a secret, and keeping the files that hold one from other users.
+//! The files that hold a secret: making them, reading them, and keeping them from other users.
 
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
+use kelpie_api::Key;
 use kelpie_os::Secret;
 use rustix::fs::{FileType, Mode, fchmod, fstat};
 
-use crate::error::Result;
+use crate::error::{Context, Result};
 use crate::output;
 
 /// The shell makes the file in `kelpie secret > FILE`, and usually lets everyone read it.
@@ -19,6 +22,22 @@ pub fn print() -> Result {
         let _ = fchmod(&stdout, Mode::from_raw_mode(status.st_mode) - Mode::RWXO);
     }
     output::write(format_args!("{}\n", Secret::generate().reveal()))
+}
+
+/// Never replaces a file.
+pub fn write_new_secret(path: &Path) -> std::io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    writeln!(file, "{}", Secret::generate().reveal())?;
+    file.sync_all()
+}
+
+pub fn read_secret(path: &Path) -> Result<Secret> {
+    let contents = std::fs::read_to_string(path).on("read the secret file", path)?;
+    Secret::parse(&contents).on("use the secret file", path)
+}
+
+pub fn api_key(secret: &Secret) -> Key {
+    Key::new(secret.reveal().as_bytes())
 }
 
 /// Not a refusal: container runtimes mount secrets this way, in a folder that is private.

@@ -1,14 +1,15 @@
 //! Which node a command talks to, and with what secret.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use futures::FutureExt;
 use futures::future::select_ok;
 use kelpie_api::{Client, Fault, Key};
-use kelpie_os::Secret;
 
-use crate::error::{Context, Error, Result};
-use crate::local::{self, Manifest};
+use crate::environment;
+use crate::error::{Error, Result};
+use crate::local::Manifest;
+use crate::secret::{api_key, read_secret};
 
 /// Where the Debian package's configuration puts them.
 const PACKAGED_SECRET: &str = "/etc/kelpie/secret";
@@ -16,7 +17,7 @@ const PACKAGED_API: &str = "127.0.0.1:7401";
 /// How many of a local cluster's nodes are tried.
 const CANDIDATES_MAX: usize = 8;
 
-// The environment is read by hand: `node` shares these flags, and KELPIE_API is no address to listen on.
+// Clap isn't told of the variables: `node` shares these flags, and KELPIE_API is no address to listen on.
 #[derive(Default, clap::Args)]
 pub struct Target {
     /// Any node's API; for `node`, the address to serve it on [env: KELPIE_API]
@@ -30,10 +31,9 @@ pub struct Target {
 impl Target {
     /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
     pub async fn client(&self) -> Result<Client> {
-        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-        let api = self.api.clone().or_else(|| variable("KELPIE_API"));
-        let secret_file = self.secret_file.clone().or_else(|| variable("KELPIE_SECRET_FILE").map(Into::into));
-        let local = match (&api, &secret_file, local::default_dir()) {
+        let api = self.api.clone().or(environment::api()?);
+        let secret_file = self.secret_file.clone().or_else(environment::secret_file);
+        let local = match (&api, &secret_file, environment::state_dir()) {
             (Some(_), Some(_), _) | (_, _, None) => None,
             (_, _, Some(dir)) => Manifest::load(&dir)?,
         };
@@ -62,13 +62,4 @@ async fn any_node(local: &Manifest, key: &Key) -> Result<Client> {
     select_ok(attempts).await.map(|(client, _)| client).map_err(|error: kelpie_api::ClientError| {
         Error::failed(format!("the local cluster isn't serving; `kelpie up` brings it back ({error})"))
     })
-}
-
-pub fn read_secret(path: &Path) -> Result<Secret> {
-    let contents = std::fs::read_to_string(path).on("read the secret file", path)?;
-    Secret::parse(&contents).on("use the secret file", path)
-}
-
-pub fn api_key(secret: &Secret) -> Key {
-    Key::new(secret.reveal().as_bytes())
 }

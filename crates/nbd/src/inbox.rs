@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
-use kelpie_os::yield_turn;
+use kelpie_turns::yield_turn;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::Hangup;

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use kelpie_front::IoError;
-use kelpie_os::yield_turn;
+use kelpie_turns::yield_turn;
 use tokio::io::AsyncWrite;
 
 use crate::Hangup;

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::Exports;
+use kelpie_turns::Polling;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -35,6 +36,8 @@ pub struct Options {
     pub connections_max: usize,
     /// How long in all a client may keep its handshake waiting.
     pub handshake_time_max: Duration,
+    /// Whether to stay awake for a client that waits on one quick request after another.
+    pub polling: Polling,
 }
 
 impl Default for Options {
@@ -44,6 +47,7 @@ impl Default for Options {
             memory: 64 << 20,
             connections_max: 4096,
             handshake_time_max: Duration::from_secs(20),
+            polling: Polling::On,
         }
     }
 }
@@ -214,7 +218,7 @@ impl<E: Exports> Server<E> {
             self.transmitting.borrow_mut().insert(seat.id, sender);
             debug!(export, "an NBD client connected");
             let (inbox, account) = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()));
-            transmit(&mut stream, volume, agreement, inbox, account, dismissal).await?;
+            transmit(&mut stream, volume, agreement, inbox, account, dismissal, self.options.polling).await?;
         }
         // Closing on unread input resets the connection, which could destroy the last replies.
         let farewell = async {

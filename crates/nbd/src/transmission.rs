@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{IoError, Volume};
-use kelpie_os::{Vigil, yield_turn};
+use kelpie_turns::{Polling, Vigil, yield_turn};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
@@ -36,13 +36,15 @@ pub async fn transmit(
     inbox: Inbox,
     mut account: Account,
     mut dismissal: Dismissal,
+    polling: Polling,
 ) -> Result<(), Hangup> {
     let mut intake = Intake::new(inbox, agreement);
     let mut outbox = Outbox::new(agreement);
     // It first polls its futures in the order given, so requests start in the order received.
     let mut running = FuturesUnordered::new();
     let mut linger: Option<Pin<Box<Sleep>>> = None;
-    let (mut for_client, mut for_reply) = (Vigil::new(CLIENT_POLL_MAX), Vigil::new(READ_POLL_MAX));
+    let (mut for_client, mut for_reply) =
+        (Vigil::new(polling, CLIENT_POLL_MAX), Vigil::new(polling, READ_POLL_MAX));
 
     let turn = |cx: &mut Context<'_>| {
         if !intake.is_closed() && Pin::new(&mut dismissal).poll(cx).is_ready() {

@@ -15,6 +15,7 @@ use common::{measure, print_heading};
 use futures::future::try_join_all;
 use kelpie_env::{File, Folder, Rt};
 use kelpie_os::{DataFolder, Engine, run};
+use kelpie_turns::Polling;
 use rustix::fs::{Advice, fadvise};
 
 const KIB: usize = 1 << 10;
@@ -28,7 +29,7 @@ fn main() {
     print_heading();
     for engine in [Engine::Uring, Engine::Threads] {
         run(async |rt| {
-            let folder = DataFolder::open_with(rt.clone(), scratch.path(), engine).unwrap();
+            let folder = DataFolder::open_with(rt.clone(), scratch.path(), engine, Polling::On).unwrap();
             let file = folder.open("data").await.unwrap();
             let filler = noise(&rt, MIB);
             for offset in (file.size()..FILE_SIZE as u64).step_by(MIB) {

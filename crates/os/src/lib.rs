@@ -9,18 +9,16 @@ mod peer;
 mod runtime;
 mod secret;
 mod tls;
-mod vigil;
 
 use std::io;
 use std::net::SocketAddr;
 
-pub use folder::{DataFolder, Engine, FolderError};
+pub use folder::{DataFolder, Engine, FolderError, UnknownEngine};
 pub use heartbeat::{DatagramKey, HeartbeatSocket};
 pub use peer::{PeerListener, PeerNetwork, frame};
 pub use runtime::{raise_file_limit, run};
 pub use rustls;
 pub use secret::{Secret, SecretError};
-pub use vigil::{Vigil, yield_turn};
 
 /// A port could not be taken.
 #[derive(Debug, thiserror::Error)]

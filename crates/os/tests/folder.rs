@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use kelpie_env::{FileError, Folder, Rt};
 use kelpie_os::{DataFolder, Engine, FolderError, run};
+use kelpie_turns::Polling;
 
 const BLOCK: usize = 4096;
 const ENGINES: [Engine; 2] = [Engine::Threads, Engine::Uring];
@@ -19,7 +20,9 @@ fn on_each_engine(test: impl AsyncFn(Rt, Rc<DataFolder>, &Path)) {
         for engine in ENGINES {
             let scratch = tempfile::tempdir_in(parent).unwrap();
             let path = scratch.path().join("new/data");
-            run(async |rt| test(rt.clone(), DataFolder::open_with(rt, &path, engine).unwrap(), &path).await);
+            run(async |rt| {
+                test(rt.clone(), DataFolder::open_with(rt, &path, engine, Polling::On).unwrap(), &path).await
+            });
         }
     }
 }
@@ -144,7 +147,11 @@ fn either_engine_reads_what_the_other_wrote() {
     let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     for (round, engine) in (0..4).zip(ENGINES.into_iter().cycle()) {
         run(async |rt| {
-            let file = DataFolder::open_with(rt, scratch.path(), engine).unwrap().open("a").await.unwrap();
+            let file = DataFolder::open_with(rt, scratch.path(), engine, Polling::On)
+                .unwrap()
+                .open("a")
+                .await
+                .unwrap();
             assert!(file.read(0, BLOCK).await.unwrap() == blocks(round, 1));
             file.write(0, vec![blocks(round + 1, 1)]).await.unwrap();
         });

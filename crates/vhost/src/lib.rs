@@ -98,9 +98,3 @@ fn watch(file: File) -> std::io::Result<AsyncFd<File>> {
     // SAFETY: the `File` owns its descriptor, and nothing in this crate swaps it while it is registered.
     Ok(unsafe { AsyncFd::register_with_interest(file, Interest::READABLE) }?)
 }
-
-/// Has the task run again, but only after the event loop has looked at its other sockets. Simply waking
-/// it would let a busy client take dozens of turns first.
-fn yield_turn(cx: &mut std::task::Context<'_>) {
-    let _ = std::pin::pin!(tokio::task::yield_now()).poll(cx);
-}

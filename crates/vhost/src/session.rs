@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{Exports, Volume};
+use kelpie_turns::yield_turn;
 use rustix::net::SendFlags;
 use tokio::net::UnixStream;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -29,7 +30,7 @@ use crate::memory::Memory;
 use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::ring::Ring;
 use crate::unsaved::Unsaved;
-use crate::{Hangup, Stop, yield_turn};
+use crate::{Hangup, Stop};
 
 /// A guest's requests wait in its own memory once those under way cost this much.
 const COST_MAX: u64 = 8 << 20;

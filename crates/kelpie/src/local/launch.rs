@@ -17,7 +17,7 @@ use super::manifest::{Entry, Manifest};
 use super::process::{self, Process};
 use crate::error::{Context, Error, Result};
 use crate::output::{count_bar, note};
-use crate::target::{api_key, read_secret};
+use crate::secret::{api_key, read_secret};
 
 const POLL: Duration = Duration::from_millis(50);
 /// How many new nodes may be joining at once.

@@ -5,18 +5,16 @@ mod manifest;
 mod process;
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-
-use kelpie_os::Secret;
 
 pub use manifest::Manifest;
 
 use self::launch::Launch;
+use crate::environment;
 use crate::error::{Context, Error, Result};
 use crate::output::{Output, note};
+use crate::secret::write_new_secret;
 use crate::signals::stop_request;
 use crate::units::{Size, count};
 
@@ -55,16 +53,11 @@ fn as_typed<T: std::str::FromStr>(text: &str) -> std::result::Result<String, T::
     text.parse::<T>().map(|_| text.to_owned())
 }
 
-pub fn default_dir() -> Option<PathBuf> {
-    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kelpie"))
-}
-
 impl Folder {
     fn path(&self) -> Result<PathBuf> {
         self.dir
             .clone()
-            .or_else(default_dir)
+            .or_else(environment::state_dir)
             .ok_or(Error::Usage("there is no home folder; give --dir".into()))
     }
 
@@ -85,7 +78,7 @@ pub async fn up(up: Up, output: Output) -> Result {
     let previous = Manifest::load(&dir)?;
     let manifest = Manifest::plan(&dir, previous.clone(), &up)?;
     if previous.is_none() && !manifest.secret_file.exists() {
-        write_secret(&manifest.secret_file).on("write", &manifest.secret_file)?;
+        write_new_secret(&manifest.secret_file).on("write", &manifest.secret_file)?;
     }
     let mut launch = Launch::new(&dir, manifest, up.detach)?;
     let started = tokio::select! {
@@ -118,12 +111,6 @@ pub async fn down(folder: Folder, output: Output) -> Result {
     process::stop(&manifest, &running).await?;
     let stopped = count(running.len() as u64, "node");
     output.done(format!("Stopped {stopped}. `kelpie up{}` brings the cluster back.", folder.flag()))
-}
-
-fn write_secret(path: &Path) -> std::io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    writeln!(file, "{}", Secret::generate().reveal())?;
-    file.sync_all()
 }
 
 fn welcome(manifest: &Manifest, dir: &Path, up: &Up) -> String {

@@ -1,62 +1,57 @@
 //! `kelpie node`: joins the protocols to this machine's sockets, files and signals.
+//!
+//! A node's life: settle its `settings`, take its `claims`, join the cluster, serve, save, and stop.
 
+mod address;
+mod claims;
+mod logging;
 mod settings;
+mod systemd;
 
-use std::io::IsTerminal;
-use std::net::TcpListener;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures::future::{try_join, try_join_all, try_maybe_done};
 use kelpie_env::{Env, Rt};
 use kelpie_node::{Config, Node};
-use kelpie_os::{DataFolder, HeartbeatSocket, PeerListener, PeerNetwork};
+use kelpie_os::PeerNetwork;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 pub use settings::Flags;
 
-use self::settings::{LogFormat, Settings};
+use self::claims::{Claims, FrontEnds};
+use self::settings::Settings;
 use crate::error::{Context, Error, Result};
-use crate::secret::warn_if_exposed;
+use crate::secret::api_key;
 use crate::signals::stop_request;
-use crate::target::{api_key, read_secret};
 
-/// SIGTERM and SIGINT stop the node. SIGUSR1 does the first half of that, and lets a whole cluster stop
-/// safely: the node dismisses its clients, saves their writes and closes its API, but answers its peers.
+/// How a node is asked to stop serving.
+#[derive(PartialEq, Eq)]
+enum Ending {
+    /// SIGTERM or SIGINT: dismiss the clients, save their writes, close the API, and exit.
+    Stop,
+    /// SIGUSR1: the same, but answer peers until told to stop. That lets a whole cluster stop safely.
+    Retire,
+}
+
 pub async fn run(rt: Rt, settings: Settings) -> Result {
     let mut stop = pin!(stop_request()?);
     let mut retire = signal(SignalKind::user_defined1()).doing("catch SIGUSR1")?;
-    start_logging(settings.log_format)?;
+    let mut ending = Box::pin(async {
+        tokio::select! {
+            () = &mut stop => Ending::Stop,
+            _ = retire.recv() => Ending::Retire,
+        }
+    });
+    logging::start(settings.log_format)?;
     rt.spawn(crate::allocator::tend(rt.clone()));
 
-    // All that can be refused is taken before anything is changed.
-    let secret = read_secret(&settings.secret_file)?;
-    std::iter::once(&settings.secret_file)
-        .chain(&settings.nbd_tls_psk)
-        .for_each(|path| warn_if_exposed(path));
-    let tls = settings.nbd_tls_psk.as_deref().map(kelpie_nbd::Tls::from_psk_file).transpose();
-    let nbd_options = kelpie_nbd::Options { tls: tls.map_err(Error::failed)?, ..Default::default() };
-    let folder = DataFolder::open(rt.clone(), &settings.data).map_err(Error::failed)?;
-    let peers = PeerListener::bind(settings.listen).map_err(Error::failed)?;
-    let datagrams = HeartbeatSocket::bind(settings.listen, &secret).map_err(Error::failed)?;
-    let api = TcpListener::bind(settings.api).doing(format_args!("listen on {}", settings.api))?;
-    let nbd_listeners =
-        settings.nbd.iter().map(|endpoint| kelpie_nbd::Listener::bind(endpoint).map_err(Error::failed));
-    let nbd_listeners = nbd_listeners.collect::<Result<Vec<_>>>()?;
-    let vhost =
-        settings.vhost_dir.as_deref().map(kelpie_vhost::Folder::open).transpose().map_err(Error::failed)?;
+    let Claims { secret, folder, peers, heartbeats: socket, api, front_ends } = Claims::take(&rt, &settings)?;
     let (api, calls) =
         kelpie_api::Server::start(api, api_key(&secret), &settings.name).doing("start the API")?;
-    tracing::info!(
-        name = settings.name,
-        address = settings.advertise,
-        version = env!("CARGO_PKG_VERSION"),
-        "starting"
-    );
-    if let Err(error) = tell_systemd() {
+    let version = env!("CARGO_PKG_VERSION");
+    tracing::info!(name = settings.name, address = settings.advertise, version, "starting");
+    if let Err(error) = systemd::notify_ready() {
         tracing::warn!(%error, "cannot tell systemd that the node has started");
     }
 
@@ -64,53 +59,53 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     let joining = async {
         let (opening, heartbeats) =
             Node::open(env, config(&settings)).await.on("start on", &settings.data)?;
-        let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), datagrams.start(rt)));
+        let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
         std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
         peers.serve(&secret, opening.service());
         opening.join().await.doing("join the cluster")
     };
     let node = tokio::select! {
         node = joining => node?,
-        () = &mut stop => return Ok(()),
-        _ = retire.recv() => return Ok(()),
+        _ = &mut ending => return Ok(()),
     };
 
     rt.spawn(calls.serve(node.clone()));
+    tracing::info!(api = %settings.api, "serving");
+    let (ending, dismissed) = serve_guests(&node, front_ends, ending).await?;
+    let saved = node.shutdown().await.map_err(Error::failed);
+    drop(api);
+    if ending == Ending::Retire {
+        stop.await;
+    }
+    saved.and(dismissed)
+}
+
+/// Serves until `ending`, and then dismisses every guest. Also returns how that went, since the node
+/// must save their writes either way.
+async fn serve_guests(
+    node: &Rc<Node>,
+    FrontEnds { nbd: listeners, nbd_options, vhost }: FrontEnds,
+    ending: impl Future<Output = Ending>,
+) -> Result<(Ending, Result)> {
     let nbd = kelpie_nbd::Server::new(node.clone(), nbd_options);
-    let (keep_guests, dismissal) = tokio::sync::oneshot::channel::<()>();
-    let mut guests =
-        pin!(try_maybe_done(try_join_all(vhost.map(|folder| folder.serve(node.clone(), dismissal)))));
-    let serving = async {
-        let clients = try_join_all(nbd_listeners.into_iter().map(|listener| nbd.serve(listener)));
-        try_join(clients, &mut guests).await.doing("serve disks")?;
+    let (keep_vhost, dismissal) = tokio::sync::oneshot::channel::<()>();
+    let vhost = vhost.map(|folder| folder.serve(node.clone(), dismissal));
+    // Without a folder this ends at once, and it is awaited again below.
+    let mut vhost = pin!(try_maybe_done(try_join_all(vhost)));
+    let failure = async {
+        let nbd = try_join_all(listeners.into_iter().map(|listener| nbd.serve(listener)));
+        try_join(nbd, &mut vhost).await.doing("serve disks")?;
         std::future::pending().await
     };
-    tracing::info!(api = %settings.api, "serving");
-    let retiring = tokio::select! {
-        failed = serving => return failed,
-        () = &mut stop => false,
-        _ = retire.recv() => true,
+    let ending = tokio::select! {
+        failure = failure => return failure,
+        ending = ending => ending,
     };
 
     tracing::info!("stopping");
-    drop(keep_guests);
-    let ((), dismissed) = tokio::join!(nbd.stop(), guests);
-    let saved = node.shutdown().await.map_err(Error::failed);
-    drop(api);
-    if retiring {
-        stop.await;
-    }
-    saved.and(dismissed.doing("dismiss the guests"))
-}
-
-/// So that `systemctl start` reports bad settings, and the command after it finds the API open.
-fn tell_systemd() -> std::io::Result<()> {
-    let Some(socket) = std::env::var_os("NOTIFY_SOCKET") else { return Ok(()) };
-    let address = match socket.as_encoded_bytes().strip_prefix(b"@") {
-        Some(name) => SocketAddr::from_abstract_name(name),
-        None => SocketAddr::from_pathname(&socket),
-    };
-    UnixDatagram::unbound()?.send_to_addr(b"READY=1", &address?).map(drop)
+    drop(keep_vhost);
+    let ((), dismissed) = tokio::join!(nbd.stop(), vhost);
+    Ok((ending, dismissed.doing("dismiss the guests")))
 }
 
 fn config(settings: &Settings) -> Config {
@@ -125,17 +120,4 @@ fn config(settings: &Settings) -> Config {
         repair_after: settings.repair_after,
     };
     Config { membership, cache_size: settings.cache_size, staging: settings.staging }
-}
-
-fn start_logging(format: LogFormat) -> Result {
-    let wanted = std::env::var("KELPIE_LOG").unwrap_or("info,raft=warn".into());
-    let filter: Targets = wanted.parse().map_err(|error| Error::Usage(format!("KELPIE_LOG: {error}")))?;
-    // Reporting a failure to log would panic, and a full log drive must not stop the node.
-    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
-    let layer = match format {
-        LogFormat::Text => layer.with_ansi(std::io::stderr().is_terminal()).boxed(),
-        LogFormat::Json => layer.json().flatten_event(true).boxed(),
-    };
-    tracing_subscriber::registry().with(layer).with(filter).init();
-    Ok(())
 }

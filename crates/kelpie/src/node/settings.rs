@@ -1,15 +1,20 @@
-//! A node's settings: flags, over a configuration file, over defaults.
+//! A node's settings: flags, over the environment, over a configuration file, over defaults.
 
 use std::fmt::Display;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
 use kelpie_nbd::Endpoint;
 use kelpie_node::StagingPolicy;
+use kelpie_os::Engine;
+use kelpie_turns::Polling;
 use serde::{Deserialize, Deserializer};
 
+use super::address::{HostPort, reachable_at};
+use super::logging::LogFormat;
+use crate::environment;
 use crate::error::{Context, Error, Result};
 use crate::target::Target;
 use crate::units::Size;
@@ -66,11 +71,12 @@ pub struct Flags {
     /// The gateway's memory for data, clean and dirty [default: 256M]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<Parsed<Size>>,
-    /// Writes this large go straight to their holders when a disk is busy [default: 64K]
-    #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_FROM")]
+    /// Writes this large go straight to their holders when a disk is busy [default: 64K] [env: KELPIE_STAGE_FROM]
+    #[arg(long, value_name = "SIZE")]
     stage_from: Option<Parsed<Size>>,
-    /// A disk is busy when such writes come at more than this much a second, or an eighth of it in a deep queue [default: 24M]
-    #[arg(long, value_name = "SIZE", env = "KELPIE_STAGE_ABOVE")]
+    /// A disk is busy when such writes come at more than this much a second, or an eighth of it in a deep
+    /// queue [default: 24M] [env: KELPIE_STAGE_ABOVE]
+    #[arg(long, value_name = "SIZE")]
     stage_above: Option<Parsed<Size>>,
     /// How long a node may be down before all its data is re-copied [default: 5m]
     #[arg(long, value_name = "DURATION")]
@@ -83,13 +89,6 @@ pub struct Flags {
     api: Option<String>,
     #[arg(skip)]
     secret_file: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum LogFormat {
-    Text,
-    Json,
 }
 
 #[derive(Debug)]
@@ -112,6 +111,8 @@ pub struct Settings {
     pub staging: StagingPolicy,
     pub repair_after: Duration,
     pub log_format: LogFormat,
+    pub io_engine: Engine,
+    pub polling: Polling,
 }
 
 impl Flags {
@@ -122,6 +123,9 @@ impl Flags {
         let listen = self.listen.or(file.listen).ok_or(needs("listen"))?;
         let api = common.api.or(file.api).ok_or(needs("api"))?;
         let join: Vec<_> = either(self.join, file.join).into_iter().map(|address| address.0).collect();
+        let stage_from = bytes(self.stage_from, environment::stage_from()?, file.stage_from);
+        let stage_above = bytes(self.stage_above, environment::stage_above()?, file.stage_above);
+        let usual_staging = StagingPolicy::default();
         let settings = Settings {
             name: self.name.or(file.name).unwrap_or_else(hostname),
             data: self.data.or(file.data).ok_or(needs("data"))?,
@@ -140,22 +144,18 @@ impl Flags {
             host: self.host.or(file.host).unwrap_or_else(hostname),
             rack: self.rack.or(file.rack).unwrap_or_default(),
             weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),
-            cache_size: self.cache_size.or(file.cache_size).map_or(CACHE_SIZE_DEFAULT, |size| size.0.0),
+            cache_size: bytes(self.cache_size, None, file.cache_size).unwrap_or(CACHE_SIZE_DEFAULT),
             staging: StagingPolicy {
-                bytes_min: self
-                    .stage_from
-                    .or(file.stage_from)
-                    .map_or(StagingPolicy::default().bytes_min, |size| size.0.0),
-                logged_rate: self
-                    .stage_above
-                    .or(file.stage_above)
-                    .map_or(StagingPolicy::default().logged_rate, |size| size.0.0),
+                bytes_min: stage_from.unwrap_or(usual_staging.bytes_min),
+                logged_rate: stage_above.unwrap_or(usual_staging.logged_rate),
             },
             repair_after: self
                 .repair_after
                 .or(file.repair_after)
                 .map_or(REPAIR_AFTER_DEFAULT, |time| *time.0),
             log_format: self.log_format.or(file.log_format).unwrap_or(LogFormat::Text),
+            io_engine: environment::io_engine()?,
+            polling: environment::polling(),
         };
         kelpie_front::check_name(&settings.name).map_err(|error| Error::Usage(error.to_string()))?;
         if settings.cache_size < CACHE_SIZE_MIN.0 {
@@ -175,26 +175,14 @@ impl Flags {
     }
 }
 
-fn either<T>(flags: Vec<Parsed<T>>, file: Vec<Parsed<T>>) -> Vec<T> {
-    if flags.is_empty() { file } else { flags }.into_iter().map(|value| value.0).collect()
+fn bytes(flag: Option<Parsed<Size>>, variable: Option<Size>, file: Option<Parsed<Size>>) -> Option<u64> {
+    let Size(bytes) = flag.map(|Parsed(size)| size).or(variable).or(file.map(|Parsed(size)| size))?;
+    Some(bytes)
 }
 
-/// For a node that listens on every interface: the one that leads to the members, or else outside.
-fn reachable_at(listen: SocketAddr, join: &[String]) -> Result<SocketAddr> {
-    if !listen.ip().is_unspecified() {
-        return Ok(listen);
-    }
-    // Connecting a UDP socket consults the routing table, and sends nothing.
-    let source = |target: SocketAddr| -> Option<IpAddr> {
-        let socket = UdpSocket::bind((listen.ip(), 0)).ok()?;
-        socket.connect(target).and_then(|()| socket.local_addr()).ok().map(|local| local.ip().to_canonical())
-    };
-    let members = join.iter().flat_map(|address| address.to_socket_addrs().into_iter().flatten());
-    // Debian maps a host's own name to loopback, so that is used only if no member is anywhere else.
-    let ip = (members.filter_map(source).min_by_key(IpAddr::is_loopback))
-        .or_else(|| source(SocketAddr::from(([192, 0, 2, 1], 9))))
-        .ok_or(Error::Usage("can't tell how other nodes reach this one; give --advertise".into()))?;
-    Ok(SocketAddr::new(ip, listen.port()))
+/// Lists aren't joined: any flag hides all that the file has.
+fn either<T>(flags: Vec<Parsed<T>>, file: Vec<Parsed<T>>) -> Vec<T> {
+    if flags.is_empty() { file } else { flags }.into_iter().map(|value| value.0).collect()
 }
 
 /// Something that reads the same in a flag and in the file.
@@ -212,20 +200,6 @@ impl<T: FromStr> FromStr for Parsed<T> {
 impl<'de, T: FromStr<Err: Display>> Deserialize<'de> for Parsed<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
         String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
-    }
-}
-
-#[derive(Clone)]
-struct HostPort(String);
-
-impl FromStr for HostPort {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
-        match text.rsplit_once(':') {
-            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(Self(text.into())),
-            _ => Err("an address is HOST:PORT"),
-        }
     }
 }
 

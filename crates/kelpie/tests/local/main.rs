@@ -156,6 +156,18 @@ fn a_taken_port_is_named_and_nothing_is_left() {
 }
 
 #[test]
+fn a_bad_variable_is_named_before_a_node_touches_anything() {
+    let cluster = Cluster::new();
+    let node = "node --data data --secret-file key --listen 127.0.0.1:0 --api 127.0.0.1:0";
+    for name in ["KELPIE_IO_ENGINE", "KELPIE_LOG", "KELPIE_STAGE_FROM", "KELPIE_STAGE_ABOVE"] {
+        let output = cluster.command(node).env(name, "not=valid").output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && said.contains(name), "{name}: {said}");
+    }
+    assert!(!cluster.home.path().join("data").exists());
+}
+
+#[test]
 fn in_the_foreground_ctrl_c_stops_every_node() {
     let cluster = Cluster::new();
     let mut up = cluster.command(&cluster.up()).stdout(Stdio::piped()).spawn().unwrap();

@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 use file::DataFile;
 use futures::TryFutureExt;
 use kelpie_env::{File, FileError, Folder, Local, Rt};
+use kelpie_turns::Polling;
 use pool::Pool;
 use ring::Ring;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags};
@@ -48,14 +49,18 @@ pub enum Engine {
     Uring,
 }
 
-impl FromStr for Engine {
-    type Err = FolderError;
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no I/O engine `{0}`: choose `uring` or `threads`")]
+pub struct UnknownEngine(String);
 
-    fn from_str(name: &str) -> Result<Self, FolderError> {
+impl FromStr for Engine {
+    type Err = UnknownEngine;
+
+    fn from_str(name: &str) -> Result<Self, UnknownEngine> {
         match name {
             "threads" => Ok(Self::Threads),
             "uring" => Ok(Self::Uring),
-            _ => Err(FolderError::UnknownEngine(name.to_owned())),
+            _ => Err(UnknownEngine(name.to_owned())),
         }
     }
 }
@@ -66,8 +71,6 @@ pub enum FolderError {
     InUse(PathBuf),
     #[error("can't open the data folder {0}: {1}")]
     Failed(PathBuf, io::Error),
-    #[error("there is no I/O engine `{0}`: choose `uring` or `threads`")]
-    UnknownEngine(String),
 }
 
 /// A folder that stays locked until it, its files and their operations are all gone.
@@ -86,16 +89,20 @@ struct Directory {
 }
 
 impl DataFolder {
-    /// Creates the folder if need be, and locks it. The variable `KELPIE_IO_ENGINE` may name the engine.
+    /// Creates the folder if need be, and locks it.
     ///
     /// Unlike the folder's operations this blocks, for up to two seconds if the lock is taken.
     pub fn open(rt: Rt, path: impl AsRef<Path>) -> Result<Rc<Self>, FolderError> {
-        let named = std::env::var("KELPIE_IO_ENGINE").ok().filter(|name| !name.is_empty());
-        Self::open_with(rt, path, named.map_or(Ok(Engine::default()), |name| name.parse())?)
+        Self::open_with(rt, path, Engine::default(), Polling::default())
     }
 
-    /// As [`open`](Self::open), with the given engine.
-    pub fn open_with(rt: Rt, path: impl AsRef<Path>, engine: Engine) -> Result<Rc<Self>, FolderError> {
+    /// As [`open`](Self::open), with a choice of engine, and of whether io_uring polls for a lone read.
+    pub fn open_with(
+        rt: Rt,
+        path: impl AsRef<Path>,
+        engine: Engine,
+        polling: Polling,
+    ) -> Result<Rc<Self>, FolderError> {
         let path = path.as_ref();
         let directory = Directory::open(path).map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => FolderError::InUse(path.to_owned()),
@@ -105,7 +112,7 @@ impl DataFolder {
             directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?.into();
         let ring = match engine {
             Engine::Threads => None,
-            Engine::Uring => Ring::start(&rt)
+            Engine::Uring => Ring::start(&rt, polling)
                 .inspect_err(|error| tracing::info!(%error, "no io_uring, so using threads"))
                 .ok(),
         };

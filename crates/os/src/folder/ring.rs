@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use io_uring::{IoUring, opcode, squeue, types};
 use kelpie_env::{ALIGNMENT, FileError, Local, Rt};
+use kelpie_turns::{Polling, Vigil, yield_turn};
 use rustc_hash::FxHashMap;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -25,7 +26,6 @@ use super::aligned::Aligned;
 use super::dsync::Dsync;
 use super::stored::Stored;
 use super::{file_error, sync_error};
-use crate::{Vigil, yield_turn};
 
 /// The most operations in the kernel at once. The rings have room for them all, so they never overflow.
 const DEPTH: usize = 256;
@@ -82,7 +82,7 @@ struct Transfer {
 }
 
 impl Ring {
-    pub fn start(rt: &Rt) -> io::Result<Rc<Self>> {
+    pub fn start(rt: &Rt, polling: Polling) -> io::Result<Rc<Self>> {
         let ring = IoUring::new(DEPTH as u32)?;
         // The kernel's own limit follows the number of cores, and a few slow syncs would fill it.
         // Kernels too old for this call (before 5.15) are left to the thread pool.
@@ -95,7 +95,7 @@ impl Ring {
             queues: queues.clone(),
             running: FxHashMap::default(),
             last_ticket: 0,
-            vigil: Vigil::new(READ_POLL_MAX),
+            vigil: Vigil::new(polling, READ_POLL_MAX),
         };
         rt.spawn(poll_fn(move |context| driver.poll(context)));
         Ok(Rc::new(Self(queues)))

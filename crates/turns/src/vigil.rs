@@ -4,9 +4,6 @@
 //! 35 µs to the wait. A thread that polls instead pays for the whole wait, on a core that guests
 //! share. So only short waits are polled, and only while nearly all of them are short.
 
-use std::pin::pin;
-use std::sync::LazyLock;
-use std::task::Context;
 use std::time::{Duration, Instant};
 
 /// It takes this many more short waits than four times the long ones to begin polling.
@@ -17,24 +14,31 @@ const LONG_WAIT_COST: u8 = 4;
 /// A wait that was slept through includes being woken, which takes up to this long.
 const WAKING: Duration = Duration::from_micros(100);
 
-static IS_ALLOWED: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("KELPIE_POLLING").is_none_or(|value| value != "off"));
+/// Whether CPU time may be spent on shortening waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Polling {
+    #[default]
+    On,
+    Off,
+}
 
 /// One kind of wait, which comes again and again.
 pub struct Vigil {
+    polling: Polling,
     limit: Duration,
     since: Option<Instant>,
     credit: u8,
 }
 
 impl Vigil {
-    pub fn new(limit: Duration) -> Self {
-        Self { limit, since: None, credit: 0 }
+    /// No wait is polled for longer than `limit`.
+    pub fn new(polling: Polling, limit: Duration) -> Self {
+        Self { polling, limit, since: None, credit: 0 }
     }
 
     /// Whether its waits have lately been short.
     pub fn is_kept(&self) -> bool {
-        self.credit >= CREDIT_NEEDED && *IS_ALLOWED
+        self.credit >= CREDIT_NEEDED && self.polling == Polling::On
     }
 
     /// Begins a wait, unless one is under way, and says whether it is worth polling.
@@ -54,19 +58,13 @@ impl Vigil {
     }
 }
 
-/// Has the task run again, but only after the event loop has looked at its sockets. Simply waking it
-/// would give it dozens of turns first.
-pub fn yield_turn(context: &mut Context<'_>) {
-    let _ = pin!(tokio::task::yield_now()).poll(context);
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     /// How many of the waits, given in microseconds, were polled.
-    fn polled(waits: impl Iterator<Item = u64>) -> usize {
-        let (mut vigil, mut now) = (Vigil::new(Duration::from_micros(100)), Instant::now());
+    fn polled(polling: Polling, waits: impl Iterator<Item = u64>) -> usize {
+        let (mut vigil, mut now) = (Vigil::new(polling, Duration::from_micros(100)), Instant::now());
         let polled = waits.filter(|&micros| {
             let polls = vigil.wait(now);
             now += Duration::from_micros(micros);
@@ -79,7 +77,12 @@ mod tests {
 
     #[test]
     fn only_waits_that_are_nearly_always_short_are_polled() {
-        assert_eq!(polled((0..100).map(|n| if n % 20 == 19 { 900 } else { 40 })), 92);
-        assert_eq!(polled((0..100).map(|n| if n % 4 == 3 { 900 } else { 40 })), 0);
+        assert_eq!(polled(Polling::On, (0..100).map(|n| if n % 20 == 19 { 900 } else { 40 })), 92);
+        assert_eq!(polled(Polling::On, (0..100).map(|n| if n % 4 == 3 { 900 } else { 40 })), 0);
+    }
+
+    #[test]
+    fn nothing_is_polled_when_polling_is_off() {
+        assert_eq!(polled(Polling::Off, (0..100).map(|_| 40)), 0);
     }
 }

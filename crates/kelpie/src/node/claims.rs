@@ -1,0 +1,55 @@
+//! What a node takes for itself on its machine: its keys, folders and ports.
+//!
+//! Any of them can be refused, so all are taken before the node changes anything.
+
+use std::net::TcpListener;
+use std::rc::Rc;
+
+use kelpie_env::Rt;
+use kelpie_os::{DataFolder, HeartbeatSocket, PeerListener, Secret};
+
+use super::settings::Settings;
+use crate::error::{Context, Error, Result};
+use crate::secret::{read_secret, warn_if_exposed};
+
+pub struct Claims {
+    pub secret: Secret,
+    pub folder: Rc<DataFolder>,
+    pub peers: PeerListener,
+    pub heartbeats: HeartbeatSocket,
+    pub api: TcpListener,
+    pub front_ends: FrontEnds,
+}
+
+/// The ways in for guests.
+pub struct FrontEnds {
+    pub nbd: Vec<kelpie_nbd::Listener>,
+    pub nbd_options: kelpie_nbd::Options,
+    pub vhost: Option<kelpie_vhost::Folder>,
+}
+
+impl Claims {
+    pub fn take(rt: &Rt, settings: &Settings) -> Result<Self> {
+        let secret = read_secret(&settings.secret_file)?;
+        warn_if_exposed(&settings.secret_file);
+        settings.nbd_tls_psk.iter().for_each(|path| warn_if_exposed(path));
+        let tls = settings.nbd_tls_psk.as_deref().map(kelpie_nbd::Tls::from_psk_file);
+        let tls = tls.transpose().map_err(Error::failed)?;
+
+        let folder = DataFolder::open_with(rt.clone(), &settings.data, settings.io_engine, settings.polling)
+            .map_err(Error::failed)?;
+        let peers = PeerListener::bind(settings.listen).map_err(Error::failed)?;
+        let heartbeats = HeartbeatSocket::bind(settings.listen, &secret).map_err(Error::failed)?;
+        let api = TcpListener::bind(settings.api).doing(format_args!("listen on {}", settings.api))?;
+
+        let bind = |endpoint| kelpie_nbd::Listener::bind(endpoint).map_err(Error::failed);
+        let nbd = settings.nbd.iter().map(bind).collect::<Result<_>>()?;
+        let vhost = settings.vhost_dir.as_deref().map(kelpie_vhost::Folder::open);
+        let front_ends = FrontEnds {
+            nbd,
+            nbd_options: kelpie_nbd::Options { tls, polling: settings.polling, ..Default::default() },
+            vhost: vhost.transpose().map_err(Error::failed)?,
+        };
+        Ok(Self { secret, folder, peers, heartbeats, api, front_ends })
+    }
+}
