@@ -7,7 +7,6 @@
 mod arrivals;
 mod block;
 mod disk;
-mod handshake;
 mod ledger;
 mod link;
 mod mix;
@@ -32,7 +31,7 @@ pub use report::{Mark, Phase, Report, Tick};
 pub use run::run;
 pub use uri::{Uri, UriError};
 pub use usage::Process;
-pub use waits::Waits;
+pub use waits::{Summary, Waits};
 
 /// Why a run could not start, or does not count.
 #[derive(Debug, thiserror::Error)]
@@ -58,8 +57,8 @@ pub enum Fault {
     Failed(u32),
     #[error("no answer for {0:?}")]
     Silent(Duration),
-    #[error("refused: {0}")]
-    Refused(String),
+    #[error(transparent)]
+    Handshake(#[from] kelpie_nbd_wire::client::OpenError),
     #[error("the disk, or the span of it in use, is under 1 MiB")]
     TooSmall,
     #[error("the server broke the protocol: {0}")]

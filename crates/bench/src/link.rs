@@ -3,18 +3,21 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::net::TcpStream;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
+use kelpie_nbd_wire::client;
+use kelpie_nbd_wire::transmission::{self as wire, Request, SimpleReply};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
 use crate::Fault;
 use crate::block::{BLOCK_SIZE, Stamp};
+use crate::uri::{Server, Uri};
 
-const REQUEST_MAGIC: u32 = 0x2560_9513;
-const REPLY_MAGIC: u32 = 0x6744_6698;
-const REPLY_SIZE: usize = 16;
 /// Requests are gathered into one send until it is this large.
 const BATCH_SIZE: usize = 128 << 10;
 
@@ -35,8 +38,22 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(socket: OwnedFd) -> Self {
-        Self { socket, unsent: VecDeque::new(), refused: None, partial: Vec::new() }
+    /// Blocks until the export is open, and also returns its size.
+    pub fn connect(uri: &Uri, patience: Duration) -> Result<(Self, u64), Fault> {
+        let (size, socket) = match &uri.server {
+            Server::Tcp(address) => {
+                let mut stream = TcpStream::connect(address)?;
+                stream.set_nodelay(true)?;
+                stream.set_read_timeout(Some(patience))?;
+                (client::open(&mut stream, &uri.export)?, stream.into())
+            }
+            Server::Unix(path) => {
+                let mut stream = UnixStream::connect(path)?;
+                stream.set_read_timeout(Some(patience))?;
+                (client::open(&mut stream, &uri.export)?, stream.into())
+            }
+        };
+        Ok((Self { socket, unsent: VecDeque::new(), refused: None, partial: Vec::new() }, size))
     }
 
     pub fn socket(&self) -> BorrowedFd<'_> {
@@ -96,12 +113,11 @@ impl Link {
 
     /// Takes the header of a successful reply, and returns its cookie.
     pub fn take_reply(&mut self, input: &mut &[u8]) -> Result<Option<usize>, Fault> {
-        let Some(header) = self.take(input, REPLY_SIZE) else { return Ok(None) };
-        let header = u128::from_be_bytes((*header).try_into().expect("a reply is 16 bytes"));
-        match ((header >> 96) as u32, (header >> 64) as u32) {
-            (REPLY_MAGIC, 0) => Ok(Some(header as u64 as usize)),
-            (REPLY_MAGIC, error) => Err(Fault::Failed(error)),
-            _ => Err(Fault::Protocol("a reply with the wrong magic number")),
+        let Some(header) = self.take(input, SimpleReply::SIZE) else { return Ok(None) };
+        match SimpleReply::decode((*header).try_into().expect("a whole header was taken")) {
+            Some(SimpleReply { errno: 0, cookie }) => Ok(Some(cookie as usize)),
+            Some(SimpleReply { errno, .. }) => Err(Fault::Failed(errno)),
+            None => Err(Fault::Protocol("a reply with the wrong magic number")),
         }
     }
 }
@@ -114,18 +130,15 @@ fn send_some(socket: &OwnedFd, bytes: &[u8]) -> Result<usize, Fault> {
 }
 
 fn encode(cookie: usize, command: Command, out: &mut Vec<u8>) {
-    let (code, blocks, stamp) = match command {
-        Command::Read(blocks) => (0u32, blocks, None),
-        Command::Write(blocks, stamp) => (1, blocks, Some(stamp)),
-        Command::Disconnect => (2, 0..0, None),
-        Command::Flush => (3, 0..0, None),
+    let (command, blocks, stamp) = match command {
+        Command::Read(blocks) => (wire::Command::Read, blocks, None),
+        Command::Write(blocks, stamp) => (wire::Command::Write, blocks, Some(stamp)),
+        Command::Disconnect => (wire::Command::Disconnect, 0..0, None),
+        Command::Flush => (wire::Command::Flush, 0..0, None),
     };
+    let offset = blocks.start * BLOCK_SIZE as u64;
     let length = (blocks.end - blocks.start) as usize * BLOCK_SIZE;
-    out.extend(REQUEST_MAGIC.to_be_bytes());
-    out.extend(code.to_be_bytes());
-    out.extend((cookie as u64).to_be_bytes());
-    out.extend((blocks.start * BLOCK_SIZE as u64).to_be_bytes());
-    out.extend((length as u32).to_be_bytes());
+    out.extend(Request { flags: 0, command, cookie: cookie as u64, offset, length: length as u32 }.encode());
     if let Some(stamp) = stamp {
         let start = out.len();
         out.resize(start + length, 0);

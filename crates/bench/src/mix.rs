@@ -11,6 +11,11 @@ use rand_distr::Zipf;
 /// 1 MiB: the largest request, and so the smallest disk.
 pub const REQUEST_BLOCKS_MAX: u64 = 256;
 
+const USUAL_WRITE: Kind = Kind::Write { flush_at: 8 };
+const FLUSHED_WRITE: Kind = Kind::Write { flush_at: 1 };
+/// It prompts no flush, and is covered by those that others prompt.
+const LAZY_WRITE: Kind = Kind::Write { flush_at: usize::MAX };
+
 const WRITE_SHARE: f64 = 0.7;
 /// Sizes in blocks, with their shares in thousandths. Three quarters are 16 KiB or less, as in
 /// Alibaba's and Tencent's published traces, and the mean is 25 KiB.
@@ -88,7 +93,8 @@ pub struct Requests {
     stride: u64,
     shift: u64,
     /// Where the last sequential read, and the last sequential write, ended.
-    cursors: [u64; 2],
+    read_cursor: u64,
+    write_cursor: u64,
 }
 
 impl Requests {
@@ -102,25 +108,25 @@ impl Requests {
             ranks: Zipf::new(disk_blocks as f64, skew).expect("the size and the skew were checked"),
             stride: stride.expect("the size plus one is coprime to it"),
             shift: rng.random_range(0..disk_blocks),
-            cursors: [0; 2],
+            read_cursor: 0,
+            write_cursor: 0,
             rng,
         }
     }
 
     pub fn draw(&mut self) -> Request {
-        let write = |flush_at| Kind::Write { flush_at };
-        let usual = if self.rng.random_bool(WRITE_SHARE) { write(8) } else { Kind::Read };
+        let usual = if self.rng.random_bool(WRITE_SHARE) { USUAL_WRITE } else { Kind::Read };
         let (kind, blocks) = match self.mix {
             Mix::Small => (usual, self.skewed(1)),
             Mix::Mixed => (usual, self.mixed(usual)),
             Mix::Commit => match self.rng.random_range(0..4) {
                 0 => (Kind::Read, self.database_page()),
-                1 => (write(usize::MAX), self.database_page()),
-                _ => (write(1), self.database_log()),
+                1 => (LAZY_WRITE, self.database_page()),
+                _ => (FLUSHED_WRITE, self.database_log()),
             },
-            Mix::WriteFlush => (write(1), self.uniform()),
+            Mix::WriteFlush => (FLUSHED_WRITE, self.uniform()),
             Mix::Read => (Kind::Read, self.uniform()),
-            Mix::SeqWrite => (write(8), self.onward(write(8), REQUEST_BLOCKS_MAX, self.disk_blocks)),
+            Mix::SeqWrite => (USUAL_WRITE, self.onward(USUAL_WRITE, REQUEST_BLOCKS_MAX, self.disk_blocks)),
             Mix::SeqRead => (Kind::Read, self.onward(Kind::Read, REQUEST_BLOCKS_MAX, self.disk_blocks)),
         };
         Request { kind, blocks }
@@ -138,9 +144,13 @@ impl Requests {
         start..start + length
     }
 
+    fn cursor(&mut self, kind: Kind) -> &mut u64 {
+        if kind == Kind::Read { &mut self.read_cursor } else { &mut self.write_cursor }
+    }
+
     /// Carries on from the last request of this kind, stopping short at `limit` and then starting over.
     fn onward(&mut self, kind: Kind, length: u64, limit: u64) -> Range<u64> {
-        let cursor = &mut self.cursors[usize::from(kind != Kind::Read)];
+        let cursor = self.cursor(kind);
         let start = *cursor % limit;
         *cursor = limit.min(start + length);
         start..*cursor
@@ -154,7 +164,7 @@ impl Requests {
         });
         let length = size.expect("the shares add up to 1000").0;
         if self.rng.random_bool(MIXED_JUMP_SHARE) {
-            self.cursors[usize::from(kind != Kind::Read)] = self.skewed(length).start;
+            *self.cursor(kind) = self.skewed(length).start;
         }
         self.onward(kind, length, self.disk_blocks)
     }
@@ -167,7 +177,7 @@ impl Requests {
     /// The log goes round the first sixteenth of the disk.
     fn database_log(&mut self) -> Range<u64> {
         let length = self.rng.random_range(1..=4);
-        self.onward(Kind::Write { flush_at: 1 }, length, self.disk_blocks / 16)
+        self.onward(FLUSHED_WRITE, length, self.disk_blocks / 16)
     }
 }
 

@@ -5,15 +5,25 @@ use crate::report::{Report, TICK, Tick};
 
 const LEFT: f64 = 70.0;
 const RIGHT: f64 = 880.0;
-/// The bottom and top of each panel.
-const WAITS: (f64, f64) = (320.0, 75.0);
-const RATE: (f64, f64) = (470.0, 360.0);
+const WAITS: Panel = Panel { bottom: 320.0, top: 75.0 };
+const RATE: Panel = Panel { bottom: 470.0, top: 360.0 };
 const DECADES: [&str; 8] = ["10 µs", "100 µs", "1 ms", "10 ms", "100 ms", "1 s", "10 s", "100 s"];
 const POINTS_MAX: usize = 800;
 const LABEL_LENGTH_MAX: usize = 40;
 const RED: &str = "#c8402f";
 const BLUE: &str = "#2563a8";
 const GREEN: &str = "#2c7d57";
+
+struct Panel {
+    bottom: f64,
+    top: f64,
+}
+
+impl Panel {
+    fn y(&self, share: f64) -> f64 {
+        between(self.bottom, self.top, share)
+    }
+}
 
 struct Canvas {
     seconds: f64,
@@ -59,7 +69,7 @@ impl Report {
     }
 
     fn verdict(&self) -> String {
-        let tail = |phase: &crate::Phase| phase.durable_write.summary_ms()[2];
+        let tail = |phase: &crate::Phase| phase.durable_write.summary().p999_ms;
         match (&self.void, &self.after) {
             (Some(why), _) => format!("VOID: {why}"),
             (None, Some(after)) if after.durable_write.count() > 0 => format!(
@@ -77,7 +87,7 @@ impl Report {
 
 impl Canvas {
     fn x(&self, seconds: f64) -> f64 {
-        between((LEFT, RIGHT), seconds / self.seconds)
+        between(LEFT, RIGHT, seconds / self.seconds)
     }
 
     fn time_axis(&mut self) {
@@ -85,38 +95,38 @@ impl Canvas {
         for index in 0..=(self.seconds / step + 1e-6) as u32 {
             let seconds = (f64::from(index) * step * 1e3).round() / 1e3;
             let x = self.x(seconds);
-            for (bottom, top) in [WAITS, RATE] {
+            for Panel { bottom, top } in [WAITS, RATE] {
                 self.line(&[(x, bottom), (x, top)], r##"stroke="#eee""##);
             }
-            self.text(x, RATE.0 + 18.0, r#"text-anchor="middle""#, &format!("{seconds} s"));
+            self.text(x, RATE.bottom + 18.0, r#"text-anchor="middle""#, &format!("{seconds} s"));
         }
     }
 
     fn waits(&mut self, longest_us: &[(f64, f64)], mean_us: &[(f64, f64)]) {
-        let y = |us: f64| between(WAITS, (us / 10.0).log10() / (DECADES.len() - 1) as f64);
+        let y = |us: f64| WAITS.y((us / 10.0).log10() / (DECADES.len() - 1) as f64);
         for (power, label) in (1..).zip(DECADES) {
             self.level(y(10f64.powi(power)), label);
         }
-        self.text(LEFT, WAITS.1 - 8.0, "", "Wait, by when the request fell due");
+        self.text(LEFT, WAITS.top - 8.0, "", "Wait, by when the request fell due");
         for (points, colour, name, x) in [(mean_us, BLUE, "mean", 770.0), (longest_us, RED, "longest", 825.0)]
         {
             self.series(points, colour, y);
-            self.text(x, WAITS.1 - 8.0, &format!(r#"fill="{colour}" font-weight="bold""#), name);
+            self.text(x, WAITS.top - 8.0, &format!(r#"fill="{colour}" font-weight="bold""#), name);
         }
     }
 
     fn rate(&mut self, points: &[(f64, f64)]) {
         let top = 2.0 * round_up(points.iter().map(|point| point.1 / 2.0).fold(1.0, f64::max));
         for share in [0.0, 0.5, 1.0] {
-            self.level(between(RATE, share), &format!("{}", top * share));
+            self.level(RATE.y(share), &format!("{}", top * share));
         }
-        self.text(LEFT, RATE.1 - 8.0, "", "Reads and writes answered a second");
-        self.series(points, GREEN, |rate| between(RATE, rate / top));
+        self.text(LEFT, RATE.top - 8.0, "", "Reads and writes answered a second");
+        self.series(points, GREEN, |rate| RATE.y(rate / top));
     }
 
     fn mark(&mut self, seconds: f64, index: usize, label: &str) {
         let x = self.x(seconds);
-        for (bottom, top) in [WAITS, RATE] {
+        for Panel { bottom, top } in [WAITS, RATE] {
             self.line(&[(x, bottom), (x, top)], r##"stroke="#333" stroke-dasharray="4 3""##);
         }
         let mut label: String = label.chars().take(LABEL_LENGTH_MAX + 1).collect();
@@ -125,7 +135,7 @@ impl Canvas {
             label.push('…');
         }
         let (x, anchor) = if seconds < self.seconds / 3.0 { (x + 5.0, "start") } else { (x - 5.0, "end") };
-        let y = WAITS.0 - 6.0 - 14.0 * (index % 4) as f64;
+        let y = WAITS.bottom - 6.0 - 14.0 * (index % 4) as f64;
         self.text(x, y, &format!(r#"text-anchor="{anchor}""#), &label);
     }
 
@@ -150,7 +160,7 @@ impl Canvas {
     }
 }
 
-fn between((from, to): (f64, f64), share: f64) -> f64 {
+fn between(from: f64, to: f64, share: f64) -> f64 {
     from + (to - from) * share.clamp(0.0, 1.0)
 }
 

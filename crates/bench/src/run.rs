@@ -15,7 +15,7 @@ use crate::mix::{REQUEST_BLOCKS_MAX, Requests};
 use crate::report::{Mark, Phase, Report};
 use crate::tally::{Tally, Window};
 use crate::worker::Worker;
-use crate::{Contents, Error, Fault, Mix, Pace, Plan, Process, handshake};
+use crate::{Contents, Error, Fault, Mix, Pace, Plan, Process};
 
 const ATTACHES_AT_ONCE: usize = 32;
 /// For each thread.
@@ -81,10 +81,10 @@ fn in_parallel<T: Send, R: Send>(items: &mut [T], work: impl Fn(&mut T) -> R + S
 fn attach(plan: &Plan) -> Result<Vec<Vec<Attached>>, Error> {
     let connect = |index: usize| {
         let blame = |fault| Error::Disk { uri: plan.uris[index].clone(), fault };
-        let (socket, size) = handshake::connect(&plan.uris[index], plan.patience).map_err(blame)?;
+        let (link, size) = Link::connect(&plan.uris[index], plan.patience).map_err(blame)?;
         match size.min(plan.span.unwrap_or(size)) / BLOCK_SIZE as u64 {
             ..REQUEST_BLOCKS_MAX => Err(blame(Fault::TooSmall)),
-            blocks => Ok(Attached { index, link: Link::new(socket), blocks }),
+            blocks => Ok(Attached { index, link, blocks }),
         }
     };
     let count = plan.uris.len();

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Phase, Report};
+use crate::{Phase, Report, Summary};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -26,8 +26,8 @@ impl Display for Report {
             write!(f, "\nThe benchmark itself used {:.2} cores.", self.own_cpu_seconds / self.seconds())?;
         }
         if self.lag.count() > 0 {
-            let [p50, _, p999, _] = self.lag.summary_ms();
-            write!(f, " It started requests {p50:.3} ms late at the median, {p999:.3} ms at p99.9.")?;
+            let Summary { p50_ms, p999_ms, .. } = self.lag.summary();
+            write!(f, " It started requests {p50_ms:.3} ms late at the median, {p999_ms:.3} ms at p99.9.")?;
         }
         match &self.void {
             Some(why) => write!(f, "\nVOID: {why}"),
@@ -56,7 +56,8 @@ impl Report {
         ];
         for (name, waits) in rows.into_iter().filter(|(_, waits)| waits.count() > 0) {
             write!(f, "\n  {name:14}{:>10}", waits.count())?;
-            waits.summary_ms().iter().try_for_each(|wait| write!(f, "{wait:>11.3}"))?;
+            let Summary { p50_ms, p99_ms, p999_ms, max_ms } = waits.summary();
+            [p50_ms, p99_ms, p999_ms, max_ms].iter().try_for_each(|wait| write!(f, "{wait:>11.3}"))?;
         }
         let percent = 100.0 * phase.share_of_disks_over_1s;
         write!(f, "\n  disks that waited over 1 s: {disks_over_1s} of {} ({percent:.1}%)", self.disks)

@@ -12,6 +12,14 @@ const WAIT_MAX_US: u64 = 86_400_000_000;
 #[serde(from = "Stored", into = "Stored")]
 pub struct Waits(Histogram<u64>);
 
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Stored {
     count: u64,
@@ -30,11 +38,11 @@ impl Default for Waits {
 }
 
 impl Waits {
-    pub fn record(&mut self, wait: Duration) {
+    pub(crate) fn record(&mut self, wait: Duration) {
         self.0.saturating_record(wait.as_micros() as u64);
     }
 
-    pub fn merge(&mut self, other: &Self) {
+    pub(crate) fn merge(&mut self, other: &Self) {
         self.0.add(&other.0).expect("all histograms have the same bounds");
     }
 
@@ -42,15 +50,15 @@ impl Waits {
         self.0.len()
     }
 
-    /// The median, p99, p99.9 and longest wait, in milliseconds.
-    pub fn summary_ms(&self) -> [f64; 4] {
-        [0.5, 0.99, 0.999, 1.0].map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1e3)
+    pub fn summary(&self) -> Summary {
+        let ms = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
+        Summary { p50_ms: ms(0.5), p99_ms: ms(0.99), p999_ms: ms(0.999), max_ms: ms(1.0) }
     }
 }
 
 impl From<Waits> for Stored {
     fn from(waits: Waits) -> Self {
-        let [p50_ms, p99_ms, p999_ms, max_ms] = waits.summary_ms();
+        let Summary { p50_ms, p99_ms, p999_ms, max_ms } = waits.summary();
         let buckets = waits.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value()));
         Self { count: waits.count(), p50_ms, p99_ms, p999_ms, max_ms, histogram_us: buckets.collect() }
     }

@@ -91,7 +91,7 @@ async fn requests_that_fall_due_during_a_stall_are_charged_for_it() {
         };
         let (report, ()) = tokio::join!(run(Plan { uris: plan.uris[..1].into(), depth: 1, ..plan }), stall);
         // Only one request was ever sent to the stalled disk, yet all of them waited.
-        assert!(report.before.durable_write.summary_ms()[0] > 1000.0);
+        assert!(report.before.durable_write.summary().p50_ms > 1000.0);
         assert_eq!(report.before.share_of_disks_over_1s, 1.0);
     })
     .await;

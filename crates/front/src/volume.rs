@@ -6,6 +6,8 @@ use crate::{CacheMode, Error};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
+/// A write is atomic within each aligned block of this size, so a long one is cut between blocks.
+pub const BLOCK_SIZE: u64 = kelpie_types::BLOCK_SIZE as u64;
 /// The longest read or write. Zeroing has no limit.
 pub const REQUEST_SIZE_MAX: usize = 32 << 20;
 

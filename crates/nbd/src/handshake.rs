@@ -3,23 +3,22 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use kelpie_front::{Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, Volume, VolumeInfo};
+use kelpie_front::{BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, Volume, VolumeInfo};
+use kelpie_nbd_wire::handshake::option::EXPORT_NAME;
+use kelpie_nbd_wire::handshake::{
+    FIXED_NEWSTYLE, GREETING, INFO_BLOCK_SIZE, INFO_EXPORT, NO_ZEROES, OPTION_MAGIC, REPLY_MAGIC, Reply,
+};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::Hangup;
-use crate::option::{ALLOCATION_CONTEXT, ALLOCATION_CONTEXT_ID, ClientOption, EXPORT_NAME, Reply};
+use crate::option::{ALLOCATION_CONTEXT, ALLOCATION_CONTEXT_ID, ClientOption};
 use crate::request::Agreement;
 
-const GREETING: &[u8] = b"NBDMAGICIHAVEOPT\0\x03";
-const OPTION_MAGIC: u64 = u64::from_be_bytes(*b"IHAVEOPT");
-const REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
-const FIXED_NEWSTYLE: u32 = 1;
-const NO_ZEROES: u32 = 2;
-const INFO_EXPORT: u16 = 0;
-const INFO_BLOCK_SIZE: u16 = 3;
-const PREFERRED_BLOCK_SIZE: u32 = 4096;
+const FLAGS: u16 = FIXED_NEWSTYLE | NO_ZEROES;
+/// What follows the answer to `EXPORT_NAME`, unless the client can do without.
+const PADDING_SIZE: usize = 124;
 const OPTION_SIZE_MAX: usize = 16 << 10;
 
 /// How long a client may yet keep the handshake waiting. The server's own delays don't count.
@@ -82,14 +81,10 @@ impl<'a, E: Exports> Handshake<'a, E> {
     }
 
     pub async fn greet(&mut self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<(), Hangup> {
-        self.patience.spend(stream.write_all(GREETING)).await?;
+        self.patience.spend(stream.write_all(&[&GREETING[..], &FLAGS.to_be_bytes()].concat())).await?;
         let flags = self.patience.spend(stream.read_u32()).await?;
-        self.no_zeroes = flags & NO_ZEROES != 0;
-        if flags & !(FIXED_NEWSTYLE | NO_ZEROES) == 0 {
-            Ok(())
-        } else {
-            Err(Hangup::Protocol("unknown client flags"))
-        }
+        self.no_zeroes = flags & u32::from(NO_ZEROES) != 0;
+        if flags & !u32::from(FLAGS) == 0 { Ok(()) } else { Err(Hangup::Protocol("unknown client flags")) }
     }
 
     /// Starts afresh each time, since nothing said before STARTTLS can be trusted after it.
@@ -179,11 +174,11 @@ impl<'a, E: Exports> Handshake<'a, E> {
             ClientOption::MetaContext { export, allocation, set } => {
                 self.meta_context(export, allocation, set)
             }
-            ClientOption::Info { export, go: false } => match self.exports.describe(export).await {
+            ClientOption::Info(export) => match self.exports.describe(export).await {
                 Ok(info) => self.describe(info),
                 Err(error) => self.refuse(&error),
             },
-            ClientOption::Info { export, go: true } => match self.exports.open(export).await {
+            ClientOption::Go(export) => match self.exports.open(export).await {
                 Ok(volume) => {
                     self.describe(volume.info());
                     return Ok(Some(self.opened(volume, export)));
@@ -193,7 +188,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
             ClientOption::ExportName(export) => {
                 let volume = self.exports.open(export).await.map_err(Hangup::Refused)?;
                 self.replies = self.size_and_flags(volume.info());
-                self.replies.put_bytes(0, if self.no_zeroes { 0 } else { 124 });
+                self.replies.put_bytes(0, if self.no_zeroes { 0 } else { PADDING_SIZE });
                 return Ok(Some(self.opened(volume, export)));
             }
         }
@@ -237,25 +232,17 @@ impl<'a, E: Exports> Handshake<'a, E> {
 
     fn describe(&mut self, info: VolumeInfo) {
         self.reply(Reply::Info, &[&INFO_EXPORT.to_be_bytes()[..], &self.size_and_flags(info)].concat());
-        let sizes = [SECTOR_SIZE as u32, PREFERRED_BLOCK_SIZE, REQUEST_SIZE_MAX as u32].map(u32::to_be_bytes);
+        let sizes = [SECTOR_SIZE as u32, BLOCK_SIZE as u32, REQUEST_SIZE_MAX as u32].map(u32::to_be_bytes);
         self.reply(Reply::Info, &[&INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()].concat());
         self.reply(Reply::Ack, &[]);
     }
 
     fn size_and_flags(&self, info: VolumeInfo) -> Vec<u8> {
-        const HAS_FLAGS: u16 = 1 << 0;
-        const READ_ONLY: u16 = 1 << 1;
-        const FLUSH: u16 = 1 << 2;
-        const FUA: u16 = 1 << 3;
-        const TRIM: u16 = 1 << 5;
-        const WRITE_ZEROES: u16 = 1 << 6;
-        const DF: u16 = 1 << 7;
-        const MULTI_CONN: u16 = 1 << 8;
-        const CACHE: u16 = 1 << 10;
-        const FAST_ZERO: u16 = 1 << 11;
+        use kelpie_nbd_wire::handshake::ability::*;
 
         let access = if info.read_only { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | FAST_ZERO };
-        let flags = HAS_FLAGS | FLUSH | MULTI_CONN | CACHE | access | if self.structured { DF } else { 0 };
+        let replies = if self.structured { DONT_FRAGMENT } else { 0 };
+        let flags = HAS_FLAGS | FLUSH | MULTI_CONN | CACHE | access | replies;
         [&info.size.to_be_bytes()[..], &flags.to_be_bytes()].concat()
     }
 

@@ -6,17 +6,18 @@
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use kelpie_front::{IoError, Volume};
+use kelpie_front::{BLOCK_SIZE, IoError, Volume};
+use kelpie_nbd_wire::transmission::{Command, Request};
 use tokio::io::AsyncRead;
 
 use crate::Hangup;
 use crate::budget::Account;
 use crate::inbox::Inbox;
 use crate::piece::{EXTENTS_SIZE_MAX, OVERHEAD, Piece, Verdict};
-use crate::request::{Agreement, Command, DONT_FRAGMENT, Failure, Request};
+use crate::request::{Agreement, Failure, is_oversized};
 
 const PIECE_SIZE_MAX: usize = 1 << 20;
-const BLOCK_SIZE: u64 = 4096;
+/// Pieces under way on one connection.
 const RUNNING_MAX: usize = 256;
 
 pub enum Next {
@@ -69,6 +70,7 @@ impl Intake {
         self.closed
     }
 
+    /// Refuses every later request.
     pub fn fence(&mut self) {
         self.fenced = true;
     }
@@ -83,8 +85,8 @@ impl Intake {
     ) -> Poll<Result<Next, Hangup>> {
         self.current.take_if(|current| current.is_abandoned(self.agreement));
         if self.current.is_none() && !self.closed {
-            let request = Request::parse(&ready!(self.inbox.poll_array(cx, stream))?)?;
-            self.begin(request, volume);
+            let header = ready!(self.inbox.poll_array(cx, stream))?;
+            self.begin(Request::decode(&header).ok_or(Hangup::Protocol("bad request magic"))?, volume);
         }
         let Some(current) = &mut self.current else { return Poll::Ready(Ok(Next::Closed)) };
 
@@ -120,10 +122,10 @@ impl Intake {
         let refusal = if self.fenced {
             Some(IoError::Fenced.into())
         } else {
-            request.check(self.agreement, volume.info()).err()
+            self.agreement.check(&request, volume.info()).err()
         };
         let mut to_skip = 0;
-        if request.command == Command::Write && request.is_oversized() {
+        if request.command == Command::Write && is_oversized(&request) {
             // More likely garbage than the start of gigabytes worth waiting for.
             self.closed = true;
         } else if request.command == Command::Write && refusal.is_some() {
@@ -140,14 +142,14 @@ impl Current {
 
     /// An unbroken read whose first piece failed has had its answer.
     fn is_abandoned(&self, agreement: Agreement) -> bool {
-        is_unbroken_read(&self.request, agreement)
+        agreement.is_unbroken_read(&self.request)
             && self.verdict.as_ref().is_some_and(|verdict| verdict.get().is_some())
     }
 
     /// No other reply may come between the pieces of an unbroken read.
     fn must_run_alone(&self, agreement: Agreement, length: usize) -> bool {
         self.refusal.is_none()
-            && is_unbroken_read(&self.request, agreement)
+            && agreement.is_unbroken_read(&self.request)
             && length < self.request.length as usize
     }
 
@@ -155,7 +157,7 @@ impl Current {
     fn cut(&self, agreement: Agreement, account: &mut Account, running: usize) -> Option<Piece> {
         let request = self.request;
         let offset = request.offset + self.done as u64;
-        let unbroken = is_unbroken_read(&request, agreement);
+        let unbroken = agreement.is_unbroken_read(&request);
         let left = request.length as usize - self.done;
         let limit = if unbroken { account.allowance() } else { account.allowance().min(PIECE_SIZE_MAX) };
         let length = match request.command {
@@ -179,9 +181,4 @@ impl Current {
             verdict: None,
         })
     }
-}
-
-/// Whether the data must go out as one run of bytes behind one header.
-pub fn is_unbroken_read(request: &Request, agreement: Agreement) -> bool {
-    request.command == Command::Read && (!agreement.structured || request.has(DONT_FRAGMENT))
 }

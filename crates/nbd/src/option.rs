@@ -1,34 +1,10 @@
-//! The handshake's options, and what they are answered with.
+//! Parses the options that a client sends during the handshake.
 
 use bytes::Buf;
-
-pub const EXPORT_NAME: u32 = 1;
-const ABORT: u32 = 2;
-const LIST: u32 = 3;
-const STARTTLS: u32 = 5;
-const INFO: u32 = 6;
-const GO: u32 = 7;
-const STRUCTURED_REPLY: u32 = 8;
-const LIST_META_CONTEXT: u32 = 9;
-const SET_META_CONTEXT: u32 = 10;
+use kelpie_nbd_wire::handshake::option::*;
 
 pub const ALLOCATION_CONTEXT: &str = "base:allocation";
 pub const ALLOCATION_CONTEXT_ID: u32 = 1;
-
-#[derive(Clone, Copy, Debug)]
-#[repr(u32)]
-pub enum Reply {
-    Ack = 1,
-    Server = 2,
-    Info = 3,
-    MetaContext = 4,
-    Unsupported = 1 << 31 | 1,
-    Policy = 1 << 31 | 2,
-    Invalid = 1 << 31 | 3,
-    TlsRequired = 1 << 31 | 5,
-    UnknownExport = 1 << 31 | 6,
-    TooBig = 1 << 31 | 9,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ClientOption<'a> {
@@ -36,9 +12,15 @@ pub enum ClientOption<'a> {
     Abort,
     List,
     StartTls,
-    Info { export: &'a str, go: bool },
+    Info(&'a str),
+    Go(&'a str),
     StructuredReply,
-    MetaContext { export: &'a str, allocation: bool, set: bool },
+    /// Whether `base:allocation` was asked about, and whether to select it or only list it.
+    MetaContext {
+        export: &'a str,
+        allocation: bool,
+        set: bool,
+    },
     Unsupported,
     Malformed,
 }
@@ -64,7 +46,7 @@ impl<'a> ClientOption<'a> {
                 // Which facts the client asks for doesn't matter: it is told all that there are.
                 let requests = usize::from(data.try_get_u16().ok()?);
                 data.split_off(..requests * 2)?;
-                Self::Info { export, go: code == GO }
+                if code == GO { Self::Go(export) } else { Self::Info(export) }
             }
             LIST_META_CONTEXT | SET_META_CONTEXT => {
                 let set = code == SET_META_CONTEXT;

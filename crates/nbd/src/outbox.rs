@@ -8,27 +8,26 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use kelpie_front::IoError;
+use kelpie_nbd_wire::transmission::{
+    CHUNK_BLOCK_STATUS, CHUNK_DATA, CHUNK_ERROR, CHUNK_MAGIC, Command, Request, SimpleReply,
+};
 use kelpie_turns::yield_turn;
 use tokio::io::AsyncWrite;
 
 use crate::Hangup;
 use crate::budget::Account;
-use crate::intake::is_unbroken_read;
 use crate::option::ALLOCATION_CONTEXT_ID;
 use crate::piece::{Finished, OVERHEAD, Piece};
-use crate::request::{Agreement, Command, Failure, Request};
+use crate::request::{Agreement, Failure};
 
-const SIMPLE_MAGIC: u32 = 0x6744_6698;
-const CHUNK_MAGIC: u32 = 0x668e_33ef;
-const CHUNK_DATA: u16 = 1;
-const CHUNK_BLOCK_STATUS: u16 = 5;
-const CHUNK_ERROR: u16 = 1 << 15 | 1;
-
+/// A data chunk's header, with its offset.
 const HEAD_SIZE_MAX: usize = 28;
 /// Linux's IOV_MAX.
 const SLICES_MAX: usize = 1024;
 /// A client that reads as fast as we write has to let the thread's other work in.
 const BYTES_PER_TURN: usize = 1 << 20;
+/// One burst shouldn't make a connection costly for as long as it lives.
+const IDLE_PARTS_MAX: usize = 128;
 
 enum Part {
     /// Held inline, at the end of the array, to save an allocation for each reply.
@@ -61,7 +60,11 @@ impl Outbox {
         Self { agreement, parts: VecDeque::new() }
     }
 
-    pub fn push(&mut self, (mut piece, result): Finished, account: &mut Account) -> Result<(), Hangup> {
+    pub fn push(
+        &mut self,
+        Finished { mut piece, result }: Finished,
+        account: &mut Account,
+    ) -> Result<(), Hangup> {
         let mut failure = result.as_ref().err().copied();
         let mut last = true;
         if let Some(verdict) = piece.verdict.take() {
@@ -70,7 +73,7 @@ impl Outbox {
             last = Rc::strong_count(&verdict) == 1;
         }
         let request = piece.request;
-        let unbroken = is_unbroken_read(&request, self.agreement);
+        let unbroken = self.agreement.is_unbroken_read(&request);
         let mut data = result.unwrap_or_default();
         match failure {
             Some(_) if unbroken && piece.offset != request.offset => return Err(Hangup::BrokenReply),
@@ -93,7 +96,7 @@ impl Outbox {
         let request = &piece.request;
         let offset = piece.offset.to_be_bytes();
         match request.command {
-            Command::Read if !is_unbroken_read(request, self.agreement) => {
+            Command::Read if !self.agreement.is_unbroken_read(request) => {
                 self.push_chunk_head(request, CHUNK_DATA, last, &offset, piece.length);
             }
             Command::Read if piece.offset != request.offset => {}
@@ -126,7 +129,7 @@ impl Outbox {
     }
 
     fn push_simple(&mut self, request: &Request, errno: u32) {
-        self.push_head(&[&SIMPLE_MAGIC.to_be_bytes(), &errno.to_be_bytes(), &request.cookie.to_be_bytes()]);
+        self.push_head(&[&SimpleReply { errno, cookie: request.cookie }.encode()]);
     }
 
     fn push_chunk_head(
@@ -180,8 +183,7 @@ impl Outbox {
             self.advance(count, account);
             sent += count;
         }
-        // One burst shouldn't make a connection costly for as long as it lives.
-        self.parts.shrink_to(128);
+        self.parts.shrink_to(IDLE_PARTS_MAX);
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
     }
 

@@ -5,13 +5,16 @@ use std::rc::Rc;
 
 use bytes::{BufMut, Bytes};
 use kelpie_front::{Extent, Volume};
+use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
+use kelpie_nbd_wire::transmission::{Command, Request};
 
-use crate::request::{Command, FUA, Failure, ONE_EXTENT, Request};
+use crate::request::Failure;
 
 /// Stands for a piece's bookkeeping, here and in the volume.
 pub const OVERHEAD: usize = 1024;
 /// The most bytes of extents in one reply. The client asks again for the rest.
 pub const EXTENTS_SIZE_MAX: usize = 8 << 10;
+const EXTENT_SIZE: usize = 8;
 
 /// The first failure among a request's pieces. Whoever holds the last reference sends the verdict.
 pub type Verdict = Rc<Cell<Option<Failure>>>;
@@ -26,14 +29,17 @@ pub struct Piece {
     pub verdict: Option<Verdict>,
 }
 
-/// A piece, with the data for its reply.
-pub type Finished = (Piece, Result<Vec<Bytes>, Failure>);
+pub struct Finished {
+    pub piece: Piece,
+    /// The data for its reply.
+    pub result: Result<Vec<Bytes>, Failure>,
+}
 
 impl Piece {
     /// `input` is a write's payload, or the reason to refuse the request.
     pub async fn run(self, volume: &impl Volume, input: Result<Bytes, Failure>) -> Finished {
         let result = self.execute(volume, input).await;
-        (self, result)
+        Finished { piece: self, result }
     }
 
     async fn execute(
@@ -55,7 +61,7 @@ impl Piece {
             }
             Command::BlockStatus => {
                 let extents = volume.extents(*offset, request.length.into()).await?;
-                let count_max = if request.has(ONE_EXTENT) { 1 } else { EXTENTS_SIZE_MAX / 8 };
+                let count_max = if request.has(ONE_EXTENT) { 1 } else { EXTENTS_SIZE_MAX / EXTENT_SIZE };
                 return Ok(vec![encode_extents(&extents, count_max)]);
             }
             Command::Write => volume.write(*offset, payload, request.has(FUA)).await?,

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{IoError, Volume};
 use kelpie_turns::{Polling, Vigil, yield_turn};
@@ -17,6 +18,7 @@ use crate::budget::Account;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Next};
 use crate::outbox::Outbox;
+use crate::piece::{Finished, Piece};
 use crate::request::{Agreement, Failure};
 
 /// How long a closing connection waits for a client that isn't taking its replies.
@@ -34,75 +36,136 @@ pub async fn transmit(
     volume: impl Volume,
     agreement: Agreement,
     inbox: Inbox,
-    mut account: Account,
-    mut dismissal: Dismissal,
+    account: Account,
+    dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
-    let mut intake = Intake::new(inbox, agreement);
-    let mut outbox = Outbox::new(agreement);
-    // It first polls its futures in the order given, so requests start in the order received.
-    let mut running = FuturesUnordered::new();
-    let mut linger: Option<Pin<Box<Sleep>>> = None;
-    let (mut for_client, mut for_reply) =
-        (Vigil::new(polling, CLIENT_POLL_MAX), Vigil::new(polling, READ_POLL_MAX));
+    let mut connection = Connection {
+        stream,
+        volume: &volume,
+        intake: Intake::new(inbox, agreement),
+        running: FuturesUnordered::new(),
+        outbox: Outbox::new(agreement),
+        account,
+        dismissal,
+        linger: None,
+        for_client: Vigil::new(polling, CLIENT_POLL_MAX),
+        for_reply: Vigil::new(polling, READ_POLL_MAX),
+    };
+    let turn = |cx: &mut Context<'_>| connection.turn(cx, Piece::run);
+    // A turn bounds its own work. Tokio's budget would put off some pieces' first steps, out of order.
+    tokio::task::unconstrained(poll_fn(turn)).await
+}
 
-    let turn = |cx: &mut Context<'_>| {
-        if !intake.is_closed() && Pin::new(&mut dismissal).poll(cx).is_ready() {
-            intake.close();
+/// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
+struct Connection<'a, S, V, F> {
+    stream: &'a mut S,
+    volume: &'a V,
+    intake: Intake,
+    /// It first polls its futures in the order given, so requests start in the order received.
+    running: FuturesUnordered<F>,
+    outbox: Outbox,
+    account: Account,
+    dismissal: Dismissal,
+    linger: Option<Pin<Box<Sleep>>>,
+    for_client: Vigil,
+    for_reply: Vigil,
+}
+
+impl<'a, S, V, F> Connection<'a, S, V, F>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+    V: Volume,
+    F: Future<Output = Finished>,
+{
+    fn turn(
+        &mut self,
+        cx: &mut Context<'_>,
+        run: impl Fn(Piece, &'a V, Result<Bytes, Failure>) -> F,
+    ) -> Poll<Result<(), Hangup>> {
+        if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
+            self.intake.close();
         }
-        let was_running = running.len();
+        let stopped_at = self.start_pieces(cx, run)?;
+        let (was_running, was_held) = (self.running.len(), self.account.held());
+        self.finish_pieces(cx)?;
+        let all_sent = self.outbox.poll_send(cx, self.stream, &mut self.account)?.is_ready();
+        let some_finished = self.running.len() < was_running;
+
+        self.keep_vigil(cx, some_finished, all_sent);
+        match stopped_at {
+            Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
+            // There is room again, and nothing else would wake the task to use it.
+            Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
+            _ => {}
+        }
+        self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
+    }
+
+    /// Starts all that have come and fit, and returns what it stopped at.
+    fn start_pieces(
+        &mut self,
+        cx: &mut Context<'_>,
+        run: impl Fn(Piece, &'a V, Result<Bytes, Failure>) -> F,
+    ) -> Result<Poll<Next>, Hangup> {
+        let was_running = self.running.len();
         let stopped_at = loop {
-            match intake.poll_next(cx, stream, &volume, &mut account, running.len())? {
-                Poll::Ready(Next::Piece(piece, input)) => running.push(piece.run(&volume, input)),
+            match self.intake.poll_next(
+                cx,
+                self.stream,
+                self.volume,
+                &mut self.account,
+                self.running.len(),
+            )? {
+                Poll::Ready(Next::Piece(piece, input)) => self.running.push(run(piece, self.volume, input)),
                 other => break other,
             }
         };
-        intake.inbox.end_turn();
-
-        let before = (running.len(), account.held());
-        if before.0 > was_running {
-            for_client.end(Instant::now());
+        self.intake.inbox.end_turn();
+        if self.running.len() > was_running {
+            self.for_client.end(Instant::now());
         }
-        while let Poll::Ready(Some(finished)) = running.poll_next_unpin(cx) {
-            match finished.1 {
+        Ok(stopped_at)
+    }
+
+    fn finish_pieces(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
+        while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx) {
+            match finished.result {
                 Err(Failure::Volume(IoError::ShuttingDown)) => {
-                    intake.close();
+                    self.intake.close();
+                    // It takes another turn to find the intake closed.
                     yield_turn(cx);
                 }
-                Err(Failure::Volume(IoError::Fenced)) => intake.fence(),
+                Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
                 _ => {}
             }
-            outbox.push(finished, &mut account)?;
+            self.outbox.push(finished, &mut self.account)?;
         }
-        let all_sent = outbox.poll_send(cx, stream, &mut account)?.is_ready();
+        Ok(())
+    }
 
+    /// Stays awake for the client's next request, or for its only one to finish, if that is worth while.
+    fn keep_vigil(&mut self, cx: &mut Context<'_>, some_finished: bool, all_sent: bool) {
         let now = Instant::now();
-        if running.len() < before.0 {
-            for_reply.end(now);
+        if some_finished {
+            self.for_reply.end(now);
         }
-        let polls = match running.len() {
-            0 => all_sent && for_client.wait(now),
-            1 => for_client.is_kept() && for_reply.wait(now),
+        let polls = match self.running.len() {
+            0 => all_sent && self.for_client.wait(now),
+            1 => self.for_client.is_kept() && self.for_reply.wait(now),
             _ => false,
         };
         if polls {
             yield_turn(cx);
         }
-        match stopped_at {
-            Poll::Ready(Next::Closed) if running.is_empty() && all_sent => return Poll::Ready(Ok(())),
-            Poll::Ready(Next::Full) if before != (running.len(), account.held()) => yield_turn(cx),
-            _ => {}
+    }
+
+    /// Ready when a closing connection has had nothing but replies to send for too long.
+    fn poll_linger(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if !self.intake.is_closed() || !self.running.is_empty() {
+            self.linger = None;
+            return Poll::Pending;
         }
-        if intake.is_closed() && running.is_empty() {
-            return linger
-                .get_or_insert_with(|| Box::pin(sleep(LINGER)))
-                .as_mut()
-                .poll(cx)
-                .map(|()| Err(Hangup::TooSlow));
-        }
-        linger = None;
-        Poll::Pending
-    };
-    // A turn bounds its own work. Tokio's budget would put off some pieces' first steps, out of order.
-    tokio::task::unconstrained(poll_fn(turn)).await
+        self.linger.get_or_insert_with(|| Box::pin(sleep(LINGER))).as_mut().poll(cx)
+    }
 }

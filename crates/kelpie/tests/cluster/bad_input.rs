@@ -22,21 +22,21 @@ fn bad_nbd_requests_are_refused() {
     let (mut client, junk) = (cluster.connect(0, "vm"), pattern(2 * BLOCK));
     assert_eq!(client.read(MIB - BLOCK, 2 * BLOCK), Err(EINVAL));
     assert_eq!(client.write(MIB - BLOCK, &junk), Err(ENOSPC));
-    assert_eq!(client.call(WRITE, usize::MAX - SECTOR + 1, junk.len(), &junk), Err(ENOSPC));
-    assert_eq!(client.call(WRITE_ZEROES, 0, 2 * MIB, &[]), Err(ENOSPC));
+    assert_eq!(client.call(Command::Write, usize::MAX - SECTOR + 1, junk.len(), &junk), Err(ENOSPC));
+    assert_eq!(client.call(Command::WriteZeroes, 0, 2 * MIB, &[]), Err(ENOSPC));
     assert_eq!(client.trim(0, 2 * MIB), Err(EINVAL));
     assert_eq!(client.read(0, 0), Err(EINVAL));
     assert_eq!(client.read(0, u32::MAX as usize), Err(EINVAL));
-    assert_eq!(client.call(999, 0, BLOCK, &[]), Err(EINVAL));
+    assert_eq!(client.call(Command::Unknown, 0, BLOCK, &[]), Err(EINVAL));
     assert_same(&client.read_all(), &image, "the disk, on the same connection");
 
     let mut oversized = cluster.connect(0, "vm");
-    assert!(oversized.call(WRITE, 0, 1 << 31, &[]).is_err());
+    assert!(oversized.call(Command::Write, 0, 1 << 31, &[]).is_err());
     let mut garbled = cluster.connect(0, "vm");
     garbled.stream.write_all(&junk[..28]).unwrap();
     assert_eq!(garbled.receive(), Err(Failure::HungUp));
     let mut cut_short = cluster.connect(0, "vm");
-    cut_short.send(WRITE, 0, junk.len(), &junk[..SECTOR]).unwrap();
+    cut_short.send(Command::Write, 0, junk.len(), &junk[..SECTOR]).unwrap();
     cut_short.stream.shutdown(Shutdown::Write).unwrap();
     assert_eq!(cut_short.receive(), Err(Failure::HungUp));
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::nbd::{WRITE, WRITE_ZEROES};
+use crate::harness::nbd::Command;
 use crate::harness::*;
 
 /// Queues 64 misaligned writes on an empty disk. Each crosses from one object into the next, and overlaps
@@ -21,7 +21,7 @@ fn overlapping_writes(cluster: &Cluster, cache: &str) -> Result<(), String> {
         .collect();
 
     let mut client = cluster.connect(0, cache);
-    writes.iter().for_each(|(offset, data)| client.send(WRITE, *offset, data.len(), data).unwrap());
+    writes.iter().for_each(|(offset, data)| client.send(Command::Write, *offset, data.len(), data).unwrap());
     writes.iter().for_each(|_| _ = client.receive().unwrap());
     client.flush().unwrap();
     let at_first = client.read_all();
@@ -73,7 +73,7 @@ fn partial_and_zeroing_requests_are_exact_to_the_sector() {
             match step % 4 {
                 0 => image.trim(&mut client, offset, length),
                 1 => {
-                    client.call(WRITE_ZEROES, offset, length, &[]).unwrap();
+                    client.call(Command::WriteZeroes, offset, length, &[]).unwrap();
                     image.0[offset..][..length].fill(0);
                 }
                 _ => image.scribble(&mut client, offset, length),

@@ -115,7 +115,7 @@ fn a_read_waits_for_holders_that_are_all_away_and_never_gives_zeros() {
     assert!(client.read(0, MIB).is_err());
     assert_ne!(cluster.run("status")["health"], "ok");
 
-    client.send(nbd::READ, 0, MIB, &[]).unwrap();
+    client.send(nbd::Command::Read, 0, MIB, &[]).unwrap();
     cluster.revive(&holders);
     assert_same(&client.receive().unwrap(), &image[..MIB], "the read that waited");
     drop(client);

@@ -1,6 +1,6 @@
 //! A disk has one gateway at a time: hand-over, takeover and fencing.
 
-use crate::harness::nbd::{FLUSH, READ, WRITE};
+use crate::harness::nbd::Command;
 use crate::harness::*;
 
 #[test]
@@ -68,9 +68,9 @@ fn a_paused_gateway_that_was_replaced_can_do_nothing_when_it_wakes() {
         image.scribble(&mut new, 0, 4 * BLOCK);
         let load = Load::start(new, image);
         // These wait in its sockets, so they are the first thing that it sees.
-        old[0].send(READ, 0, BLOCK, &[]).unwrap();
-        old[1].send(WRITE, 0, 8 * BLOCK, &pattern(8 * BLOCK)).unwrap();
-        old[2].send(FLUSH, 0, 0, &[]).unwrap();
+        old[0].send(Command::Read, 0, BLOCK, &[]).unwrap();
+        old[1].send(Command::Write, 0, 8 * BLOCK, &pattern(8 * BLOCK)).unwrap();
+        old[2].send(Command::Flush, 0, 0, &[]).unwrap();
         cluster.thaw(&[0]);
         for client in &mut old {
             assert!(client.receive().is_err(), "a request succeeded on the old gateway");
@@ -79,9 +79,9 @@ fn a_paused_gateway_that_was_replaced_can_do_nothing_when_it_wakes() {
 
         let image = load.finish();
         // Not even when the disk comes back to that node.
-        let _current = cluster.connect(0, cache);
+        let current = cluster.connect(0, cache);
         assert!(old[1].write(0, &pattern(BLOCK)).is_err());
-        drop((old, _current));
+        drop((old, current));
         cluster.assert_heals(&[(cache, &image)]);
     }
 }
@@ -103,7 +103,7 @@ fn a_gateway_killed_amid_writes_leaves_each_block_old_or_new_for_good() {
     let old = cluster.fill("vm", 8 * MIB);
     let (mut client, new) = (cluster.connect(0, "vm"), pattern(8 * MIB));
     for (piece, data) in new.chunks(MIB / 8).enumerate() {
-        client.send(WRITE, piece * data.len(), data.len(), data).unwrap();
+        client.send(Command::Write, piece * data.len(), data.len(), data).unwrap();
     }
     client.receive().unwrap();
     cluster.kill(&[0]);

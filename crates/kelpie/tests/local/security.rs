@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use kelpie_nbd_wire::transmission::{Command, Request, SimpleReply};
 use serde_json::Value;
 
 use crate::{Cluster, NODES, await_that};
@@ -16,6 +17,8 @@ const MIB: usize = 1 << 20;
 const PEER: u16 = 0;
 const API: u16 = 1;
 const NBD: u16 = 2;
+/// The server's greeting, and the export's size and flags.
+const NBD_WELCOME_SIZE: usize = 18 + 10;
 
 impl Cluster {
     fn started(flags: &str) -> Self {
@@ -58,13 +61,13 @@ impl Cluster {
     }
 }
 
+/// All that a client need say to open a disk, by the old option `EXPORT_NAME`. A flood can't wait for replies.
 fn nbd_handshake(disk: &str) -> Vec<u8> {
     [b"\0\0\0\x03IHAVEOPT\0\0\0\x01", &(disk.len() as u32).to_be_bytes()[..], disk.as_bytes()].concat()
 }
 
-fn nbd_request(is_write: bool, offset: usize, length: usize) -> Vec<u8> {
-    let head = [0x25, 0x60, 0x95, 0x13, 0, 0, 0, is_write.into(), 0, 0, 0, 0, 0, 0, 0, 0];
-    [&head[..], &(offset as u64).to_be_bytes(), &(length as u32).to_be_bytes()].concat()
+fn nbd_request(command: Command, offset: usize, length: usize) -> Vec<u8> {
+    Request { flags: 0, command, cookie: 0, offset: offset as u64, length: length as u32 }.encode().into()
 }
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
@@ -174,8 +177,8 @@ fn floods_on_every_port_take_bounded_memory_and_starve_no_other_disk() {
     cluster.import("loud", &vec![1; 32 * MIB]);
     let before = cluster.peak_memory();
     // Between them these ask for 2 TiB, and announce 6 GiB more.
-    let unread = [nbd_handshake("loud"), nbd_request(false, 0, 32 * MIB).repeat(320)].concat();
-    let unfinished = [nbd_handshake("loud"), nbd_request(true, 0, 32 * MIB), vec![2; MIB]].concat();
+    let unread = [nbd_handshake("loud"), nbd_request(Command::Read, 0, 32 * MIB).repeat(320)].concat();
+    let unfinished = [nbd_handshake("loud"), nbd_request(Command::Write, 0, 32 * MIB), vec![2; MIB]].concat();
     let header = [&b"GET /metrics HTTP/1.1\r\nx: "[..], &[b'x'; 15_000]].concat();
     let scrapes = b"GET /metrics HTTP/1.1\r\n\r\n".repeat(100);
     let hello = [&[22, 3, 1, 0x40, 0, 1, 0, 0xff, 0][..], &[0; 16_000]].concat();
@@ -202,9 +205,8 @@ fn floods_on_every_port_take_bounded_memory_and_starve_no_other_disk() {
         ),
     );
     let mut guest =
-        cluster.offer(NBD, &[nbd_handshake("quiet"), nbd_request(false, 0, quiet.len())].concat());
-    // The greeting, the export's size and flags, and the reply's header come first.
-    let mut received = vec![0; 18 + 10 + 16 + quiet.len()];
+        cluster.offer(NBD, &[nbd_handshake("quiet"), nbd_request(Command::Read, 0, quiet.len())].concat());
+    let mut received = vec![0; NBD_WELCOME_SIZE + SimpleReply::SIZE + quiet.len()];
     guest.read_exact(&mut received).unwrap();
     assert!(received.ends_with(&quiet));
     let growth = cluster.peak_memory() - before;
@@ -224,14 +226,14 @@ fn a_new_disk_shows_nothing_of_a_deleted_one_with_the_same_name() {
 
     // Parts of blocks, so that the rest of each must be filled in, on pages that have been used before.
     let (mut expected, mut guest) = (vec![0; SIZE], cluster.offer(NBD, &nbd_handshake("a")));
-    guest.read_exact(&mut [0; 18 + 10]).unwrap();
+    guest.read_exact(&mut [0; NBD_WELCOME_SIZE]).unwrap();
     for offset in (512..SIZE).step_by(MIB / 4) {
         expected[offset..][..512].fill(0x55);
-        guest.write_all(&[nbd_request(true, offset, 512), vec![0x55; 512]].concat()).unwrap();
-        guest.read_exact(&mut [0; 16]).unwrap();
+        guest.write_all(&[nbd_request(Command::Write, offset, 512), vec![0x55; 512]].concat()).unwrap();
+        guest.read_exact(&mut [0; SimpleReply::SIZE]).unwrap();
     }
-    guest.write_all(&nbd_request(false, 0, SIZE)).unwrap();
-    let mut received = vec![0; 16 + SIZE];
+    guest.write_all(&nbd_request(Command::Read, 0, SIZE)).unwrap();
+    let mut received = vec![0; SimpleReply::SIZE + SIZE];
     guest.read_exact(&mut received).unwrap();
     assert!(received.ends_with(&expected));
     // And again from the drives, with nothing cached.

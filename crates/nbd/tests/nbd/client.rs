@@ -1,4 +1,5 @@
-//! A client that says exactly what a test tells it to.
+//! A client that says exactly what a test tells it to. It spells the protocol out for itself, and so checks
+//! the numbers in `kelpie-nbd-wire`.
 
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};

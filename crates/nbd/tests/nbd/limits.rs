@@ -37,7 +37,9 @@ fn a_flood_waits_in_the_socket() {
         settle().await;
         assert_eq!(rig.disk.calls().len(), 256);
         rig.disk.hold(0..0);
-        assert_eq!(client.take(3000 * 16).await.len(), 3000 * 16);
+        for _ in 0..3000 {
+            assert_eq!(client.reply(0).await.errno, 0);
+        }
     });
 }
 

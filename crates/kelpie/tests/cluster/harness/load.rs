@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use super::nbd::{Client, WRITE};
+use super::nbd::{Client, Command};
 use super::{Image, SECTOR, assert_same, pattern, until};
 
 const DEPTH: usize = 8;
@@ -70,7 +70,7 @@ fn round(client: &mut Client, image: &mut Image, random: &mut fastrand::Rng) {
     for lane in 0..DEPTH {
         let data = pattern(random.usize(1..=WRITE_SECTORS_MAX) * SECTOR);
         let offset = (lane * stripe + random.usize(..stripe - WRITE_SECTORS_MAX)) * SECTOR;
-        client.send(WRITE, offset, data.len(), &data).expect("the gateway hung up");
+        client.send(Command::Write, offset, data.len(), &data).expect("the gateway hung up");
         image.0[offset..][..data.len()].copy_from_slice(&data);
     }
     (0..DEPTH).for_each(|_| _ = client.receive().expect("a write failed"));

@@ -4,25 +4,14 @@ use std::collections::HashMap;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
+pub use kelpie_nbd_wire::transmission::Command;
+use kelpie_nbd_wire::transmission::{Request, SimpleReply, errno};
+
 use super::{GIVE_UP, MIB};
 
-pub const READ: u16 = 0;
-pub const WRITE: u16 = 1;
-const DISCONNECT: u16 = 2;
-pub const FLUSH: u16 = 3;
-pub const TRIM: u16 = 4;
-pub const WRITE_ZEROES: u16 = 6;
-
-pub const EPERM: Failure = Failure::Errno(1);
-pub const EINVAL: Failure = Failure::Errno(22);
-pub const ENOSPC: Failure = Failure::Errno(28);
-
-const FIXED_NEWSTYLE_NO_ZEROES: u32 = 3;
-const OPTION_GO: u32 = 7;
-const REPLY_ACK: u32 = 1;
-const REPLY_INFO: u32 = 3;
-const REQUEST_MAGIC: u32 = 0x2560_9513;
-const REPLY_MAGIC: u32 = 0x6744_6698;
+pub const EPERM: Failure = Failure::Errno(errno::EPERM);
+pub const EINVAL: Failure = Failure::Errno(errno::EINVAL);
+pub const ENOSPC: Failure = Failure::Errno(errno::ENOSPC);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Failure {
@@ -49,31 +38,11 @@ pub struct Client {
 impl Client {
     /// The error is the server's reason.
     pub fn connect(address: &str, export: &str) -> Result<Self, String> {
-        let stream = TcpStream::connect(address).map_err(|error| error.to_string())?;
+        let mut stream = TcpStream::connect(address).map_err(|error| error.to_string())?;
         stream.set_nodelay(true).unwrap();
         stream.set_read_timeout(Some(GIVE_UP)).and(stream.set_write_timeout(Some(GIVE_UP))).unwrap();
-        let mut client = Self { stream, size: 0, next_cookie: 0, in_flight: HashMap::new() };
-        client.negotiate(export).map_err(|error| error.to_string())?;
-        Ok(client)
-    }
-
-    fn negotiate(&mut self, export: &str) -> io::Result<()> {
-        assert!(self.take(18)?.starts_with(b"NBDMAGICIHAVEOPT"));
-        let length = export.len() as u32;
-        let [flags, go, total, length] =
-            [FIXED_NEWSTYLE_NO_ZEROES, OPTION_GO, length + 6, length].map(u32::to_be_bytes);
-        let option = [&flags[..], b"IHAVEOPT", &go, &total, &length, export.as_bytes(), &[0, 0]];
-        self.stream.write_all(&option.concat())?;
-        loop {
-            let header = self.take(20)?;
-            let body = self.take(word(&header[16..]) as usize)?;
-            match word(&header[12..]) {
-                REPLY_ACK => return Ok(()),
-                REPLY_INFO if body.starts_with(&[0, 0]) => self.size = long(&body[2..]) as usize,
-                REPLY_INFO => {}
-                _ => return Err(io::Error::other(String::from_utf8_lossy(&body))),
-            }
-        }
+        let size = kelpie_nbd_wire::client::open(&mut stream, export).map_err(|error| error.to_string())?;
+        Ok(Self { stream, size: size as usize, next_cookie: 0, in_flight: HashMap::new() })
     }
 
     fn take(&mut self, length: usize) -> io::Result<Vec<u8>> {
@@ -82,20 +51,26 @@ impl Client {
     }
 
     /// Queues a request, and doesn't wait for its reply.
-    pub fn send(&mut self, command: u16, offset: usize, length: usize, data: &[u8]) -> Result<(), Failure> {
+    pub fn send(
+        &mut self,
+        command: Command,
+        offset: usize,
+        length: usize,
+        data: &[u8],
+    ) -> Result<(), Failure> {
         self.next_cookie += 1;
-        self.in_flight.insert(self.next_cookie, if command == READ { length } else { 0 });
-        let [magic, command, length] = [REQUEST_MAGIC, command.into(), length as u32].map(u32::to_be_bytes);
-        let [cookie, offset] = [self.next_cookie, offset as u64].map(u64::to_be_bytes);
-        Ok(self.stream.write_all(&[&magic[..], &command, &cookie, &offset, &length, data].concat())?)
+        self.in_flight.insert(self.next_cookie, if command == Command::Read { length } else { 0 });
+        let (cookie, offset, length) = (self.next_cookie, offset as u64, length as u32);
+        let header = Request { flags: 0, command, cookie, offset, length }.encode();
+        Ok(self.stream.write_all(&[&header, data].concat())?)
     }
 
     /// The next reply, to whichever request.
     pub fn receive(&mut self) -> Result<Vec<u8>, Failure> {
-        let header = self.take(16)?;
-        assert_eq!(word(&header), REPLY_MAGIC);
-        let length = self.in_flight.remove(&long(&header[8..])).expect("a reply has a request");
-        match word(&header[4..]) {
+        let header = self.take(SimpleReply::SIZE)?.try_into().unwrap();
+        let reply = SimpleReply::decode(&header).expect("a reply has its magic number");
+        let length = self.in_flight.remove(&reply.cookie).expect("a reply has a request");
+        match reply.errno {
             0 => Ok(self.take(length)?),
             errno => Err(Failure::Errno(errno)),
         }
@@ -103,7 +78,7 @@ impl Client {
 
     pub fn call(
         &mut self,
-        command: u16,
+        command: Command,
         offset: usize,
         length: usize,
         data: &[u8],
@@ -113,7 +88,7 @@ impl Client {
     }
 
     pub fn read(&mut self, offset: usize, length: usize) -> Result<Vec<u8>, Failure> {
-        self.call(READ, offset, length, &[])
+        self.call(Command::Read, offset, length, &[])
     }
 
     #[track_caller]
@@ -127,31 +102,23 @@ impl Client {
 
     pub fn write(&mut self, offset: usize, data: &[u8]) -> Result<(), Failure> {
         let mut pieces = data.chunks(MIB).zip((offset..).step_by(MIB));
-        pieces.try_for_each(|(piece, offset)| self.call(WRITE, offset, piece.len(), piece).map(drop))
+        pieces.try_for_each(|(piece, offset)| self.call(Command::Write, offset, piece.len(), piece).map(drop))
     }
 
     pub fn trim(&mut self, offset: usize, length: usize) -> Result<(), Failure> {
-        self.call(TRIM, offset, length, &[]).map(drop)
+        self.call(Command::Trim, offset, length, &[]).map(drop)
     }
 
     pub fn flush(&mut self) -> Result<(), Failure> {
-        self.call(FLUSH, 0, 0, &[]).map(drop)
+        self.call(Command::Flush, 0, 0, &[]).map(drop)
     }
 }
 
 /// Waits for the server to close its end, so that the next step of a test finds the disk free.
 impl Drop for Client {
     fn drop(&mut self) {
-        if self.size > 0 && !std::thread::panicking() && self.send(DISCONNECT, 0, 0, &[]).is_ok() {
+        if !std::thread::panicking() && self.send(Command::Disconnect, 0, 0, &[]).is_ok() {
             let _ = io::copy(&mut self.stream, &mut io::sink());
         }
     }
-}
-
-fn word(bytes: &[u8]) -> u32 {
-    u32::from_be_bytes(*bytes.first_chunk().unwrap())
-}
-
-fn long(bytes: &[u8]) -> u64 {
-    u64::from_be_bytes(*bytes.first_chunk().unwrap())
 }
