@@ -38,13 +38,12 @@ pub fn run<F: Future>(main: impl FnOnce(Rt) -> F) -> F::Output {
     output
 }
 
-/// Lets the process have as many open files as it may, and says how many that is.
-pub fn raise_file_limit() -> u64 {
+/// Lets the process have as many open files as it may.
+pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "can't raise the limit on open files");
     }
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Random bytes from the kernel, fit for keys.

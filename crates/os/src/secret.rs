@@ -2,9 +2,7 @@
 
 use std::fmt;
 
-use rustls::{ClientConfig, ServerConfig};
-
-use crate::{runtime, tls};
+use crate::runtime;
 
 const LENGTH_MIN: usize = 16;
 
@@ -37,19 +35,9 @@ impl Secret {
     }
 
     /// A key that says nothing of the secret, or of the key for any other purpose.
-    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+    pub(crate) fn derive(&self, purpose: &str) -> [u8; 32] {
         let root = blake3::derive_key("kelpie cluster secret, version 1", self.0.as_bytes());
         blake3::keyed_hash(&root, purpose.as_bytes()).into()
-    }
-
-    /// Admits only clients made by [`tls_client`](Self::tls_client) from the same secret and purpose.
-    pub fn tls_server(&self, purpose: &str) -> ServerConfig {
-        tls::server(self, purpose)
-    }
-
-    /// Trusts only the matching [`tls_server`](Self::tls_server), whatever server name is asked for.
-    pub fn tls_client(&self, purpose: &str) -> ClientConfig {
-        tls::client(self, purpose)
     }
 }
 

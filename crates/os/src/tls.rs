@@ -24,29 +24,33 @@ use crate::Secret;
 /// What precedes the 32-byte seed in an Ed25519 private key's PKCS #8 form (RFC 8410).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
-pub(crate) fn server(secret: &Secret, purpose: &str) -> ServerConfig {
-    let mut config = ServerConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("the provider has TLS 1.3 suites")
-        .with_client_cert_verifier(OnlyKey::of(&key(secret, purpose, "client")))
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key(secret, purpose, "server"))));
-    config.session_storage = Arc::new(NoServerSessionStorage {});
-    config.send_tls13_tickets = 0;
-    config
-}
+impl Secret {
+    /// Admits only clients made by [`tls_client`](Self::tls_client) from the same secret and purpose.
+    pub fn tls_server(&self, purpose: &str) -> ServerConfig {
+        let (ours, theirs) = (key(self, purpose, "server"), key(self, purpose, "client"));
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3 suites")
+            .with_client_cert_verifier(OnlyKey::of(&theirs))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        config
+    }
 
-pub(crate) fn client(secret: &Secret, purpose: &str) -> ClientConfig {
-    let mut config = ClientConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("the provider has TLS 1.3 suites")
-        .dangerous()
-        .with_custom_certificate_verifier(OnlyKey::of(&key(secret, purpose, "server")))
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key(
-            secret, purpose, "client",
-        ))));
-    config.resumption = Resumption::disabled();
-    config.enable_sni = false;
-    config
+    /// Trusts only the matching [`tls_server`](Self::tls_server), whatever server name is asked for.
+    pub fn tls_client(&self, purpose: &str) -> ClientConfig {
+        let (ours, theirs) = (key(self, purpose, "client"), key(self, purpose, "server"));
+        let mut config = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3 suites")
+            .dangerous()
+            .with_custom_certificate_verifier(OnlyKey::of(&theirs))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(ours)));
+        config.resumption = Resumption::disabled();
+        config.enable_sni = false;
+        config
+    }
 }
 
 fn provider() -> Arc<CryptoProvider> {
@@ -86,15 +90,33 @@ impl OnlyKey {
     fn check_key(&self, shown: &CertificateDer) -> Result<(), Error> {
         if *shown == self.public { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
     }
+}
 
-    fn check_signature(&self, message: &[u8], signature: &DigitallySignedStruct) -> Verdict {
-        verify_tls13_signature_with_raw_key(
-            message,
-            &self.public.as_ref().into(),
-            signature,
-            &self.algorithms,
-        )
-    }
+/// The methods that rustls asks of both kinds of verifier, in two unrelated traits.
+macro_rules! signature_checks {
+    () => {
+        fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Verdict {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            _: &CertificateDer,
+            signed: &DigitallySignedStruct,
+        ) -> Verdict {
+            let public = self.public.as_ref().into();
+            verify_tls13_signature_with_raw_key(message, &public, signed, &self.algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
 }
 
 impl ServerCertVerifier for OnlyKey {
@@ -109,26 +131,7 @@ impl ServerCertVerifier for OnlyKey {
         self.check_key(shown).map(|()| ServerCertVerified::assertion())
     }
 
-    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Verdict {
-        Err(PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        _: &CertificateDer,
-        signed: &DigitallySignedStruct,
-    ) -> Verdict {
-        self.check_signature(message, signed)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        vec![SignatureScheme::ED25519]
-    }
-
-    fn requires_raw_public_keys(&self) -> bool {
-        true
-    }
+    signature_checks!();
 }
 
 impl ClientCertVerifier for OnlyKey {
@@ -145,24 +148,5 @@ impl ClientCertVerifier for OnlyKey {
         self.check_key(shown).map(|()| ClientCertVerified::assertion())
     }
 
-    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Verdict {
-        Err(PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        _: &CertificateDer,
-        signed: &DigitallySignedStruct,
-    ) -> Verdict {
-        self.check_signature(message, signed)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        vec![SignatureScheme::ED25519]
-    }
-
-    fn requires_raw_public_keys(&self) -> bool {
-        true
-    }
+    signature_checks!();
 }

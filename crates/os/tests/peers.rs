@@ -333,7 +333,7 @@ fn half_sent_requests_share_bounded_room_and_keep_nobody_out() {
         };
         let hoarders = join_all((0..10).map(hoard)).await;
         assert_eq!(pair.call(Lane::Guest, vec![1; MIB]).await.unwrap().len(), MIB);
-        let still_open = hoarders.into_iter().filter_map(|stream| closed(stream).now_or_never().xor(Some(0)));
-        assert!(still_open.count() <= 4);
+        let still_open = hoarders.into_iter().map(|stream| closed(stream).now_or_never().is_none());
+        assert!(still_open.filter(|&open| open).count() <= 4);
     });
 }

@@ -24,12 +24,24 @@ pub struct Dsync {
     prompt_writes: u32,
 }
 
+/// One write that is being timed.
+#[derive(Clone, Copy)]
+pub struct Trial {
+    pub with_flag: bool,
+    began: Instant,
+}
+
 impl Dsync {
-    pub fn is_usable(&self, now: Instant) -> bool {
+    /// Chooses the way for a write that begins now.
+    pub fn begin(&self, now: Instant) -> Trial {
+        Trial { with_flag: self.is_usable(now), began: now }
+    }
+
+    fn is_usable(&self, now: Instant) -> bool {
         self.paused_until.is_none_or(|until| now >= until)
     }
 
-    pub fn note(&mut self, with_flag: bool, began: Instant, now: Instant) {
+    pub fn end(&mut self, Trial { with_flag, began }: Trial, now: Instant) {
         let took = now - began;
         if !with_flag {
             self.separate = (self.separate * 15 + took) / 16;
@@ -38,7 +50,9 @@ impl Dsync {
         self.flagged = (self.flagged * 7 + took) / 8;
         if self.flagged < STALL + 2 * self.separate {
             self.prompt_writes = (self.prompt_writes + 1) % WRITES_TO_FORGIVE;
-            self.pause /= if self.prompt_writes == 0 { 2 } else { 1 };
+            if self.prompt_writes == 0 {
+                self.pause /= 2;
+            }
         } else if self.is_usable(now) {
             self.pause = (self.pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
             (self.paused_until, self.flagged) = (Some(now + self.pause), self.separate);
@@ -53,10 +67,10 @@ mod tests {
     /// How many of a run of writes use the flag, if those that do take `flagged` microseconds.
     fn flagged(dsync: &mut Dsync, now: &mut Instant, flagged: u64) -> usize {
         let writes = (0..200_000).filter(|_| {
-            let (began, with_flag) = (*now, dsync.is_usable(*now));
-            *now += Duration::from_micros(if with_flag { flagged } else { 250 });
-            dsync.note(with_flag, began, *now);
-            with_flag
+            let trial = dsync.begin(*now);
+            *now += Duration::from_micros(if trial.with_flag { flagged } else { 250 });
+            dsync.end(trial, *now);
+            trial.with_flag
         });
         writes.count()
     }

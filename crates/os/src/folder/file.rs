@@ -26,13 +26,16 @@ pub struct DataFile {
 
 /// Closing the last handle on a removed file frees its blocks, which takes milliseconds. This one is
 /// closed on another thread.
-struct Closer(Option<Arc<Stored>>, Pool);
+struct Closer {
+    stored: Option<Arc<Stored>>,
+    pool: Pool,
+}
 
 impl Drop for Closer {
     fn drop(&mut self) {
-        if let Some(stored) = self.0.take().filter(|stored| stored.is_removed()) {
+        if let Some(stored) = self.stored.take().filter(|stored| stored.is_removed()) {
             let key = stored.as_fd().as_raw_fd();
-            drop(self.1.run(key, move || {
+            drop(self.pool.run(key, move || {
                 drop(stored);
                 Ok(())
             }));
@@ -42,7 +45,7 @@ impl Drop for Closer {
 
 impl DataFile {
     pub fn new(stored: Arc<Stored>, pool: Pool, ring: Option<Rc<Ring>>) -> Self {
-        let _closer = Closer(Some(stored.clone()), pool.clone());
+        let _closer = Closer { stored: Some(stored.clone()), pool: pool.clone() };
         Self { ring: ring.filter(|_| stored.direct), stored, pool, _closer }
     }
 

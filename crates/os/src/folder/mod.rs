@@ -1,39 +1,36 @@
 //! A node's data folder, and the two engines that move its data.
 //!
-//! Names and space are always handled on the thread pool. The engines differ in reads, writes and syncs.
+//! Names and space are always handled on the thread pool. The engines differ in reads, writes and syncs:
+//! `ring` is the usual one, and `pool` is the fallback where io_uring or direct I/O is refused.
 
 mod aligned;
+mod directory;
 mod dsync;
 mod file;
+mod operation;
 mod pool;
 mod ring;
 mod stored;
 
 use std::cell::Cell;
-use std::collections::HashMap;
-use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
 use std::str::FromStr;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use file::DataFile;
 use futures::TryFutureExt;
 use kelpie_env::{File, FileError, Folder, Local, Rt};
 use kelpie_turns::Polling;
-use pool::Pool;
-use ring::Ring;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags};
-use stored::Stored;
+use rustix::fs::AtFlags;
 
-/// How long a process that was killed may take to let go of the folder.
-const FOLDER_LOCK_WAIT: Duration = Duration::from_secs(2);
-/// How long its last writes may take to leave the drive's queue.
-const FILE_LOCK_WAIT: Duration = Duration::from_secs(60);
+use self::directory::Directory;
+use self::file::DataFile;
+use self::pool::Pool;
+use self::ring::Ring;
+
 const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);
 /// With less than this free, the figure is fetched whenever it is wanted.
 const FREE_SPACE_LOW: u64 = 4 << 30;
@@ -79,13 +76,6 @@ pub struct DataFolder {
     pool: Pool,
     ring: Option<Rc<Ring>>,
     free_space: Cell<u64>,
-}
-
-/// The part of a folder that the pool's threads use.
-struct Directory {
-    handle: Arc<fs::File>,
-    /// By inode, so that opening a file twice gives two views of one size.
-    open: Mutex<HashMap<u64, std::sync::Weak<Stored>>>,
 }
 
 impl DataFolder {
@@ -180,78 +170,6 @@ async fn watch_free_space(rt: Rt, folder: Weak<DataFolder>) {
         let Some(folder) = folder.upgrade() else { return };
         if let Ok(free_space) = folder.run(Directory::free_space).await {
             folder.free_space.set(free_space);
-        }
-    }
-}
-
-impl Directory {
-    fn open(path: &Path) -> io::Result<Self> {
-        create_durably(&std::path::absolute(path)?)?;
-        let handle = fs::File::open(path)?;
-        // The lock is on the folder itself: there is no lock file to go stale, or to be deleted.
-        lock(&handle, FOLDER_LOCK_WAIT)?;
-        // A predecessor that was killed may have left names that we can see but a power cut would undo.
-        handle.sync_all()?;
-        Ok(Self { handle: Arc::new(handle), open: Mutex::default() })
-    }
-
-    fn open_file(&self, name: &str, direct: bool) -> io::Result<Arc<Stored>> {
-        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
-        let file = fs::File::from(rustix::fs::openat(&self.handle, name, flags, Mode::RUSR | Mode::WUSR)?);
-        let inode = file.metadata()?.ino();
-        let mut open = self.open.lock().expect("nothing panics under this lock");
-        open.retain(|_, stored| stored.strong_count() > 0);
-        if let Some(stored) = open.get(&inode).and_then(std::sync::Weak::upgrade) {
-            return Ok(stored);
-        }
-        // Writes given to io_uring can outlive their process, and so its lock on the folder. They
-        // keep their own file open, though, so once we hold this lock none can still land.
-        lock(&file, FILE_LOCK_WAIT)?;
-        let stored = Arc::new(Stored::new(file, direct, self.handle.clone())?);
-        open.insert(inode, Arc::downgrade(&stored));
-        Ok(stored)
-    }
-
-    fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in rustix::fs::Dir::read_from(&self.handle)? {
-            let entry = entry?;
-            // A folder at the top of a drive holds `lost+found`. Some file systems give no types.
-            if entry.file_type() != FileType::Directory
-                && let Ok(name) = entry.file_name().to_str()
-                && !matches!(name, "." | "..")
-            {
-                names.push(name.to_owned());
-            }
-        }
-        names.sort();
-        Ok(names)
-    }
-
-    fn free_space(&self) -> io::Result<u64> {
-        let drive = rustix::fs::fstatvfs(&self.handle)?;
-        Ok(drive.f_bavail.saturating_mul(drive.f_frsize))
-    }
-}
-
-fn create_durably(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durably(parent)?;
-    match fs::create_dir(path) {
-        Err(error) if !path.is_dir() => Err(error),
-        _ => fs::File::open(parent)?.sync_all(),
-    }
-}
-
-/// Fails with `WouldBlock` if somebody else still has the lock after `patience`.
-fn lock(file: &fs::File, patience: Duration) -> io::Result<()> {
-    let deadline = Instant::now() + patience;
-    loop {
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                std::thread::sleep(Duration::from_millis(10))
-            }
-            outcome => return Ok(outcome?),
         }
     }
 }

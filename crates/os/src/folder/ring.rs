@@ -7,15 +7,15 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::RawFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use io_uring::{IoUring, opcode, squeue, types};
-use kelpie_env::{ALIGNMENT, FileError, Local, Rt};
+use io_uring::IoUring;
+use kelpie_env::{FileError, Local, Rt};
 use kelpie_turns::{Polling, Vigil, yield_turn};
 use rustc_hash::FxHashMap;
 use tokio::io::Interest;
@@ -23,9 +23,9 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 
 use super::aligned::Aligned;
-use super::dsync::Dsync;
+use super::dsync::{Dsync, Trial};
+use super::operation::{Operation, Step, Syncing, Transfer};
 use super::stored::Stored;
-use super::{file_error, sync_error};
 
 /// The most operations in the kernel at once. The rings have room for them all, so they never overflow.
 const DEPTH: usize = 256;
@@ -41,7 +41,7 @@ pub struct Ring(Rc<RefCell<Queues>>);
 
 #[derive(Default)]
 struct Queues {
-    by_file: FxHashMap<i32, Queue>,
+    by_file: FxHashMap<RawFd, Queue>,
     driver: Option<Waker>,
     closed: bool,
     dsync: Dsync,
@@ -51,34 +51,6 @@ struct Queues {
 struct Queue {
     waiting: VecDeque<Operation>,
     running: usize,
-}
-
-struct Operation {
-    file: Arc<Stored>,
-    step: Step,
-    /// For a small synced write: when it began, and whether it has the flag.
-    timed: Option<(Instant, bool)>,
-    /// Gets the bytes read, or none.
-    caller: oneshot::Sender<Result<Bytes, FileError>>,
-}
-
-enum Step {
-    Read(Transfer),
-    Write(Transfer, Syncing),
-    Sync,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Syncing {
-    None,
-    ByFlag,
-    Afterwards,
-}
-
-struct Transfer {
-    offset: u64,
-    buffer: Aligned,
-    done: usize,
 }
 
 impl Ring {
@@ -107,11 +79,7 @@ impl Ring {
         offset: u64,
         length: usize,
     ) -> Local<'static, Result<Bytes, FileError>> {
-        Box::pin(self.queue(
-            file,
-            Step::Read(Transfer { offset, buffer: Aligned::new(length), done: 0 }),
-            None,
-        ))
+        Box::pin(self.queue(file, Step::Read(Transfer::new(offset, Aligned::new(length))), None))
     }
 
     pub fn write(
@@ -127,14 +95,14 @@ impl Ring {
             buffer[filled..][..part.len()].copy_from_slice(part);
             filled += part.len();
         }
-        let now = (then_sync && filled <= DSYNC_SIZE_MAX).then(Instant::now);
-        let timed = now.map(|now| (now, self.0.borrow().dsync.is_usable(now)));
-        let syncing = match timed {
-            Some((_, true)) => Syncing::ByFlag,
+        let is_small_and_synced = then_sync && filled <= DSYNC_SIZE_MAX;
+        let trial = is_small_and_synced.then(|| self.0.borrow().dsync.begin(Instant::now()));
+        let syncing = match trial {
+            Some(Trial { with_flag: true, .. }) => Syncing::ByFlag,
             _ if then_sync => Syncing::Afterwards,
             _ => Syncing::None,
         };
-        let outcome = self.queue(file, Step::Write(Transfer { offset, buffer, done: 0 }, syncing), timed);
+        let outcome = self.queue(file, Step::Write(Transfer::new(offset, buffer), syncing), trial);
         Box::pin(async { outcome.await.map(drop) })
     }
 
@@ -147,10 +115,10 @@ impl Ring {
         &self,
         file: &Arc<Stored>,
         step: Step,
-        timed: Option<(Instant, bool)>,
+        trial: Option<Trial>,
     ) -> impl Future<Output = Result<Bytes, FileError>> + use<> {
         let (caller, outcome) = oneshot::channel();
-        let operation = Operation { file: file.clone(), step, timed, caller };
+        let operation = Operation { file: file.clone(), step, trial, caller };
         let mut queues = self.0.borrow_mut();
         queues.by_file.entry(operation.descriptor()).or_default().waiting.push_back(operation);
         queues.driver.take().into_iter().for_each(Waker::wake);
@@ -163,77 +131,6 @@ impl Drop for Ring {
         let mut queues = self.0.borrow_mut();
         queues.closed = true;
         queues.driver.take().into_iter().for_each(Waker::wake);
-    }
-}
-
-impl Operation {
-    fn descriptor(&self) -> i32 {
-        self.file.as_fd().as_raw_fd()
-    }
-
-    fn entry(&mut self) -> squeue::Entry {
-        let file = types::Fd(self.descriptor());
-        match &mut self.step {
-            Step::Read(transfer) => {
-                let (address, length, offset) = transfer.rest();
-                opcode::Read::new(file, address, length).offset(offset).build()
-            }
-            Step::Write(transfer, syncing) => {
-                let (address, length, offset) = transfer.rest();
-                let flags = if *syncing == Syncing::ByFlag { libc::RWF_DSYNC } else { 0 };
-                opcode::Write::new(file, address, length).offset(offset).rw_flags(flags).build()
-            }
-            Step::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
-        }
-    }
-
-    /// Takes the kernel's result, and either answers the caller or returns what is left to do.
-    fn advance(self, result: i32) -> Option<Self> {
-        let Self { file, step, timed, caller } = self;
-        let result = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
-        let outcome = match (step, result) {
-            (step, Err(error)) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {
-                return Some(Self { file, step, timed, caller });
-            }
-            (Step::Sync, Err(error)) => Err(sync_error(error)),
-            (_, Err(error)) => Err(file_error(error)),
-            (Step::Sync, Ok(_)) => Ok(Bytes::new()),
-            (Step::Read(mut transfer), Ok(count)) => {
-                transfer.done += count;
-                let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
-                if !at_end_of_file && transfer.done < transfer.buffer.len() {
-                    return Some(Self { file, step: Step::Read(transfer), timed, caller });
-                }
-                transfer.buffer[transfer.done..].fill(0);
-                Ok(Bytes::from_owner(transfer.buffer))
-            }
-            (Step::Write(transfer, _), Ok(0)) if !transfer.buffer.is_empty() => {
-                Err(file_error(ErrorKind::WriteZero.into()))
-            }
-            (Step::Write(mut transfer, syncing), Ok(count)) => {
-                transfer.done += count;
-                if count > 0 {
-                    file.grew_to(transfer.offset + transfer.done as u64);
-                }
-                if transfer.done < transfer.buffer.len() {
-                    return Some(Self { file, step: Step::Write(transfer, syncing), timed, caller });
-                }
-                if syncing == Syncing::Afterwards {
-                    return Some(Self { file, step: Step::Sync, timed, caller });
-                }
-                Ok(Bytes::new())
-            }
-        };
-        let _ = caller.send(outcome);
-        None
-    }
-}
-
-impl Transfer {
-    /// The address, length and file offset of what is still to be moved.
-    fn rest(&mut self) -> (*mut u8, u32, u64) {
-        let rest = &mut self.buffer[self.done..];
-        (rest.as_mut_ptr(), rest.len().min(1 << 30) as u32, self.offset + self.done as u64)
     }
 }
 
@@ -309,11 +206,11 @@ impl Driver {
             // An emptied queue is kept: descriptors are reused, so there are never many.
             let queue = queues.by_file.entry(operation.descriptor()).or_default();
             queue.running -= 1;
-            let timed = operation.timed;
+            let trial = operation.trial;
             if let Some(unfinished) = operation.advance(completion.result()) {
                 queue.waiting.push_front(unfinished);
-            } else if let Some((began, with_flag)) = timed {
-                queues.dsync.note(with_flag, began, Instant::now());
+            } else if let Some(trial) = trial {
+                queues.dsync.end(trial, Instant::now());
             }
         }
     }

@@ -89,7 +89,7 @@ impl PeerNetwork {
         Rc::new(Self(Rc::new(links)))
     }
 
-    /// Bytes of requests so far, as encrypted. The listener counts replies.
+    /// Bytes of requests so far, as encrypted.
     pub fn bytes_sent(&self) -> u64 {
         self.0.bytes_sent.get()
     }

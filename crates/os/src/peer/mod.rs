@@ -7,6 +7,7 @@ mod client;
 pub mod frame;
 mod handshakes;
 mod outbox;
+mod room;
 mod server;
 mod tcp;
 mod ticker;

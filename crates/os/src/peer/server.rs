@@ -10,8 +10,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use kelpie_env::{Lane, Service};
@@ -21,9 +20,10 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::frame::{Frame, Unfinished};
+use super::frame::Frame;
 use super::handshakes::Handshakes;
 use super::outbox::Outbox;
+use super::room::{Claim, Room, Waiter};
 use super::ticker::{Ticker, ticks};
 use super::wire::{STEP_SIZE, Wire};
 use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, protocol_name, tcp};
@@ -41,8 +41,6 @@ const STALLED_TICKS_MAX: u32 = ticks(Duration::from_secs(5));
 
 /// The bytes of long requests that may be on their way in, on each lane.
 const ARRIVING_MAX: usize = 64 << 20;
-/// A caller that stops partway through one for this long is cut off, if others are waiting for its room.
-const HOARDING_TICKS_MAX: u32 = ticks(Duration::from_secs(1));
 
 /// The bytes of running requests, from all peers, at which a lane's connections stop being read.
 fn work_limit(lane: Lane) -> usize {
@@ -56,7 +54,6 @@ fn work_limit(lane: Lane) -> usize {
 pub struct PeerListener {
     socket: std::net::TcpListener,
     address: SocketAddr,
-    bytes_sent: Arc<AtomicU64>,
 }
 
 impl PeerListener {
@@ -67,18 +64,13 @@ impl PeerListener {
             socket.bind(&address.into())?;
             socket.listen(BACKLOG)?;
             let socket = std::net::TcpListener::from(socket);
-            Ok(Self { address: socket.local_addr()?, socket, bytes_sent: Arc::default() })
+            Ok(Self { address: socket.local_addr()?, socket })
         };
         bind().map_err(|error| BindError::new(address, error))
     }
 
     pub fn local_addr(&self) -> SocketAddr {
         self.address
-    }
-
-    /// A running count of the bytes of replies, as encrypted.
-    pub fn bytes_sent(&self) -> Arc<AtomicU64> {
-        self.bytes_sent.clone()
     }
 
     /// Answers calls in the background, until this thread's event loop ends.
@@ -89,10 +81,11 @@ impl PeerListener {
             service,
             acceptor: Arc::new(config).into(),
             handshakes: Handshakes::default(),
-            lanes: LANES.map(|lane| Rc::new(Work { limit: work_limit(lane), ..Work::default() })),
-            arriving: LANES.map(|_| Rc::new(Work { limit: ARRIVING_MAX, ..Work::default() })),
+            lanes: LANES.map(|lane| Rooms {
+                running: Room::new(work_limit(lane)),
+                arriving: Room::new(ARRIVING_MAX),
+            }),
             ticker: Rc::default(),
-            bytes_sent: self.bytes_sent,
         };
         let listener = TcpListener::from_std(self.socket).expect("the event loop takes a listening socket");
         spawn_local(Rc::new(server).accept(listener));
@@ -103,51 +96,32 @@ struct Server {
     service: Rc<dyn Service>,
     acceptor: TlsAcceptor,
     handshakes: Handshakes,
-    lanes: [Rc<Work>; LANES.len()],
-    arriving: [Rc<Work>; LANES.len()],
+    lanes: [Rooms; LANES.len()],
     ticker: Rc<Ticker>,
-    bytes_sent: Arc<AtomicU64>,
 }
 
-/// The requests running on one lane, or those arriving on it.
-#[derive(Default)]
-struct Work {
-    limit: usize,
-    weight: Cell<usize>,
-    /// The connections that stopped reading for want of room, longest wait first.
-    held_up: RefCell<Vec<(Rc<Caller>, Waker)>>,
+/// What all the connections on one lane share.
+#[derive(Clone)]
+struct Rooms {
+    running: Rc<Room>,
+    arriving: Rc<Room>,
 }
 
 /// What a connection shares with its requests' tasks.
-#[derive(Default)]
 struct Caller {
     /// `None` once the connection has ended.
     replies: RefCell<Option<Outbox>>,
     running: Cell<usize>,
-    held_up: Cell<bool>,
 }
 
 struct Connection {
     wire: Wire,
-    work: Rc<Work>,
     caller: Rc<Caller>,
+    rooms: Rooms,
+    waiter: Waiter,
+    claim: Option<Claim>,
     tick: Option<u64>,
     stalled_ticks: u32,
-    arriving: Rc<Work>,
-    claim: Option<Claim>,
-}
-
-/// Room for the long request that a connection is receiving.
-struct Claim {
-    arriving: Rc<Work>,
-    request: Unfinished,
-    idle_ticks: u32,
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.arriving.finish(self.request.length);
-    }
 }
 
 impl Server {
@@ -191,66 +165,39 @@ impl Server {
         let lane = lane.ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
         Ok(Box::new(Connection {
             wire: Wire::new(socket, tls.into())?,
-            work: self.lanes[lane as usize].clone(),
-            caller: Rc::new(Caller { replies: RefCell::new(Some(Outbox::default())), ..Caller::default() }),
+            caller: Rc::new(Caller { replies: RefCell::new(Some(Outbox::default())), running: Cell::new(0) }),
+            rooms: self.lanes[lane as usize].clone(),
+            waiter: Waiter::default(),
+            claim: None,
             tick: None,
             stalled_ticks: 0,
-            arriving: self.arriving[lane as usize].clone(),
-            claim: None,
         }))
     }
 
     fn step(&self, context: &mut Context, connection: &mut Connection) -> io::Result<()> {
-        let Connection { wire, work, caller, tick, stalled_ticks, arriving, claim } = connection;
-        let mut replies = caller.replies.borrow_mut();
-        let replies = replies.as_mut().expect("only this task ends the connection");
-        replies.set_writer(context.waker());
-        let sent = wire.send(context, replies)?;
-        self.bytes_sent.fetch_add(sent as u64, Ordering::Relaxed);
-
-        let backed_up = replies.weight() >= UNSENT_MAX;
-        if sent > 0 || !backed_up {
-            *stalled_ticks = 0;
-        }
-        let ticked = self.ticker.ticked(tick, context);
-        if ticked {
-            wire.inspect()?;
-            replies.shrink();
-            *stalled_ticks += 1;
-            if *stalled_ticks > STALLED_TICKS_MAX {
-                return Err(ErrorKind::TimedOut.into());
-            }
-        }
+        let ticked = self.ticker.ticked(&mut connection.tick, context);
+        let backed_up = connection.send_replies(context, ticked)?;
         // Whatever lifts one of these conditions also wakes this task.
-        if backed_up || caller.running.get() >= RUNNING_MAX || !work.has_room(caller, context) {
+        if backed_up || !connection.find_room(context) {
             return Ok(());
         }
-        if let Some(request) =
-            wire.unfinished().filter(|request| request.length > STEP_SIZE && claim.is_none())
-        {
-            if !arriving.has_room(caller, context) {
-                return Ok(());
-            }
-            arriving.weight.update(|weight| weight + request.length);
-            *claim = Some(Claim { arriving: arriving.clone(), request, idle_ticks: 0 });
-        }
+        let Connection { wire, caller, rooms, claim, .. } = connection;
         wire.receive(context, |request| {
-            claim.take();
-            self.start(request, work.clone(), caller.clone());
+            *claim = None;
+            self.start(request, &rooms.running, caller.clone());
         })?;
         claim.as_mut().zip(wire.unfinished()).map_or(Ok(()), |(claim, request)| claim.follow(request, ticked))
     }
 
-    fn start(&self, Frame { call, body }: Frame, work: Rc<Work>, caller: Rc<Caller>) {
-        let weight = body.len() + REQUEST_OVERHEAD;
-        work.weight.set(work.weight.get() + weight);
-        caller.running.set(caller.running.get() + 1);
+    fn start(&self, Frame { call, body }: Frame, room: &Rc<Room>, caller: Rc<Caller>) {
+        let share = room.take(body.len() + REQUEST_OVERHEAD);
+        caller.running.update(|running| running + 1);
         let service = self.service.clone();
         spawn_local(async move {
             let reply = service.handle(body).await;
             // First, so that the room goes to those who waited before this caller's connection wakes.
-            work.finish(weight);
-            caller.running.set(caller.running.get() - 1);
+            drop(share);
+            caller.running.update(|running| running - 1);
             if let Some(replies) = &mut *caller.replies.borrow_mut() {
                 replies.push(call, reply.into());
             }
@@ -258,33 +205,38 @@ impl Server {
     }
 }
 
-impl Claim {
-    /// Fails if the request has stalled, and stands in others' way.
-    fn follow(&mut self, request: Unfinished, ticked: bool) -> io::Result<()> {
-        let is_idle = std::mem::replace(&mut self.request, request) == request;
-        self.idle_ticks = if is_idle { self.idle_ticks + u32::from(ticked) } else { 0 };
-        let hoards = self.idle_ticks > HOARDING_TICKS_MAX && !self.arriving.held_up.borrow().is_empty();
-        if hoards { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
-    }
-}
-
-impl Work {
-    /// If there is none, wakes the task when there is.
-    fn has_room(&self, caller: &Rc<Caller>, context: &Context) -> bool {
-        let full = self.weight.get() >= self.limit;
-        if full && !caller.held_up.replace(true) {
-            self.held_up.borrow_mut().push((caller.clone(), context.waker().clone()));
+impl Connection {
+    /// Says whether too many are still unsent. Fails if the path has died, or the caller is frozen.
+    fn send_replies(&mut self, context: &mut Context, ticked: bool) -> io::Result<bool> {
+        let mut replies = self.caller.replies.borrow_mut();
+        let replies = replies.as_mut().expect("only this task ends the connection");
+        replies.set_writer(context.waker());
+        let sent = self.wire.send(context, replies)?;
+        let backed_up = replies.weight() >= UNSENT_MAX;
+        if sent > 0 || !backed_up {
+            self.stalled_ticks = 0;
         }
-        !full
+        if ticked {
+            self.wire.inspect()?;
+            replies.shrink();
+            self.stalled_ticks += 1;
+        }
+        if self.stalled_ticks > STALLED_TICKS_MAX { Err(ErrorKind::TimedOut.into()) } else { Ok(backed_up) }
     }
 
-    fn finish(&self, weight: usize) {
-        self.weight.set(self.weight.get() - weight);
-        if self.weight.get() < self.limit {
-            for (caller, waker) in self.held_up.take() {
-                caller.held_up.set(false);
-                waker.wake();
+    /// Whether the socket may be read. A long request that has begun to arrive gets its claim here.
+    fn find_room(&mut self, context: &Context) -> bool {
+        if self.caller.running.get() >= RUNNING_MAX || self.rooms.running.is_full(&self.waiter, context) {
+            return false;
+        }
+        if self.claim.is_none()
+            && let Some(request) = self.wire.unfinished().filter(|request| request.length > STEP_SIZE)
+        {
+            if self.rooms.arriving.is_full(&self.waiter, context) {
+                return false;
             }
+            self.claim = Some(Claim::new(&self.rooms.arriving, request));
         }
+        true
     }
 }

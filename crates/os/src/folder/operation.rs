@@ -1,0 +1,123 @@
+//! One read, write or sync on io_uring. It may take several entries: the kernel can stop short, and a
+//! write can be followed by its sync.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use io_uring::{opcode, squeue, types};
+use kelpie_env::{ALIGNMENT, FileError};
+use tokio::sync::oneshot;
+
+use super::aligned::Aligned;
+use super::dsync::Trial;
+use super::stored::Stored;
+use super::{file_error, sync_error};
+
+/// An entry's length has 32 bits, and its result 31.
+const ENTRY_SIZE_MAX: usize = 1 << 30;
+
+pub struct Operation {
+    pub file: Arc<Stored>,
+    pub step: Step,
+    /// Set for a small synced write, from which `dsync` learns.
+    pub trial: Option<Trial>,
+    /// Gets the bytes read, or none.
+    pub caller: oneshot::Sender<Result<Bytes, FileError>>,
+}
+
+pub enum Step {
+    Read(Transfer),
+    Write(Transfer, Syncing),
+    Sync,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Syncing {
+    None,
+    ByFlag,
+    Afterwards,
+}
+
+pub struct Transfer {
+    offset: u64,
+    buffer: Aligned,
+    done: usize,
+}
+
+impl Operation {
+    pub fn descriptor(&self) -> RawFd {
+        self.file.as_fd().as_raw_fd()
+    }
+
+    /// It points into the operation, which must stay alive until the kernel is done.
+    pub fn entry(&mut self) -> squeue::Entry {
+        let file = types::Fd(self.descriptor());
+        match &mut self.step {
+            Step::Read(transfer) => {
+                let (address, length, offset) = transfer.rest();
+                opcode::Read::new(file, address, length).offset(offset).build()
+            }
+            Step::Write(transfer, syncing) => {
+                let (address, length, offset) = transfer.rest();
+                let flags = if *syncing == Syncing::ByFlag { libc::RWF_DSYNC } else { 0 };
+                opcode::Write::new(file, address, length).offset(offset).rw_flags(flags).build()
+            }
+            Step::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
+        }
+    }
+
+    /// Takes the kernel's result, and either answers the caller or returns what is left to do.
+    pub fn advance(self, result: i32) -> Option<Self> {
+        let Self { file, step, trial, caller } = self;
+        let result = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
+        let outcome = match (step, result) {
+            (step, Err(error)) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {
+                return Some(Self { file, step, trial, caller });
+            }
+            (Step::Sync, Err(error)) => Err(sync_error(error)),
+            (_, Err(error)) => Err(file_error(error)),
+            (Step::Sync, Ok(_)) => Ok(Bytes::new()),
+            (Step::Read(mut transfer), Ok(count)) => {
+                transfer.done += count;
+                let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
+                if !at_end_of_file && transfer.done < transfer.buffer.len() {
+                    return Some(Self { file, step: Step::Read(transfer), trial, caller });
+                }
+                transfer.buffer[transfer.done..].fill(0);
+                Ok(Bytes::from_owner(transfer.buffer))
+            }
+            (Step::Write(transfer, _), Ok(0)) if !transfer.buffer.is_empty() => {
+                Err(file_error(ErrorKind::WriteZero.into()))
+            }
+            (Step::Write(mut transfer, syncing), Ok(count)) => {
+                transfer.done += count;
+                if count > 0 {
+                    file.grew_to(transfer.offset + transfer.done as u64);
+                }
+                if transfer.done < transfer.buffer.len() {
+                    return Some(Self { file, step: Step::Write(transfer, syncing), trial, caller });
+                }
+                if syncing == Syncing::Afterwards {
+                    return Some(Self { file, step: Step::Sync, trial, caller });
+                }
+                Ok(Bytes::new())
+            }
+        };
+        let _ = caller.send(outcome);
+        None
+    }
+}
+
+impl Transfer {
+    pub fn new(offset: u64, buffer: Aligned) -> Self {
+        Self { offset, buffer, done: 0 }
+    }
+
+    /// The address, length and file offset of what is still to be moved.
+    fn rest(&mut self) -> (*mut u8, u32, u64) {
+        let rest = &mut self.buffer[self.done..];
+        (rest.as_mut_ptr(), rest.len().min(ENTRY_SIZE_MAX) as u32, self.offset + self.done as u64)
+    }
+}
