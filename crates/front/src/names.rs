@@ -12,6 +12,11 @@ pub fn check_name(name: &str) -> Result<(), Refusal> {
     if good { Ok(()) } else { Err(Refusal::BadName { name: name.chars().take(140).collect() }) }
 }
 
+/// `NAME` or `NAME@SNAP`.
+pub fn check_export_name(export: &str) -> Result<(), Refusal> {
+    export.splitn(2, '@').try_for_each(check_name)
+}
+
 pub fn check_size(size: u64) -> Result<(), Refusal> {
     let good = (1..=DISK_SIZE_MAX).contains(&size) && size.is_multiple_of(SECTOR_SIZE);
     if good { Ok(()) } else { Err(Refusal::BadSize { size }) }

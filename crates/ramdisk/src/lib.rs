@@ -9,11 +9,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_front::{
-    CacheMode, Error, Exports, Extent, IoError, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+    BLOCK_SIZE, CacheMode, Error, Exports, Extent, IoError, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
 };
 use tokio::sync::watch;
 
-const BLOCK: u64 = 4096;
+const EXTENTS_MAX: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
@@ -141,7 +141,7 @@ impl RamDisk {
         let mut blocks = self.blocks.borrow_mut();
         for (block, within) in spans(offset, data.len() as u64) {
             let (now, later) = data.split_at(within.len());
-            blocks.entry(block).or_insert_with(|| vec![0; BLOCK as usize])[within].copy_from_slice(now);
+            blocks.entry(block).or_insert_with(|| vec![0; BLOCK_SIZE as usize])[within].copy_from_slice(now);
             data = later;
         }
     }
@@ -173,9 +173,9 @@ impl RamDisk {
 /// The blocks that a range touches, with the part of each.
 fn spans(offset: u64, length: u64) -> impl Iterator<Item = (u64, Range<usize>)> {
     let end = offset + length;
-    (offset / BLOCK..end.div_ceil(BLOCK)).map(move |block| {
-        let start = block * BLOCK;
-        (block, offset.saturating_sub(start) as usize..(end - start).min(BLOCK) as usize)
+    (offset / BLOCK_SIZE..end.div_ceil(BLOCK_SIZE)).map(move |block| {
+        let start = block * BLOCK_SIZE;
+        (block, offset.saturating_sub(start) as usize..(end - start).min(BLOCK_SIZE) as usize)
     })
 }
 
@@ -214,7 +214,7 @@ impl Volume for RamVolume {
         self.0.admit(Call::Zero { offset, length, fua }, offset, length).await?;
         let mut blocks = self.0.blocks.borrow_mut();
         for (block, within) in spans(offset, length) {
-            if within.len() == BLOCK as usize {
+            if within.len() == BLOCK_SIZE as usize {
                 blocks.remove(&block);
             } else if let Some(stored) = blocks.get_mut(&block) {
                 stored[within].fill(0);
@@ -234,6 +234,6 @@ impl Volume for RamVolume {
             length: within.len() as u64,
             hole: !blocks.contains_key(&block),
         };
-        Ok(spans(offset, length).take(16_384).map(extent).collect())
+        Ok(spans(offset, length).take(EXTENTS_MAX).map(extent).collect())
     }
 }

@@ -1,7 +1,7 @@
 //! What the device says about itself.
 
 use bytes::BufMut;
-use kelpie_front::SECTOR_SIZE;
+use kelpie_front::{BLOCK_SIZE, SECTOR_SIZE};
 use vhost::vhost_user::message::{VhostUserProtocolFeatures as Protocol, VhostUserVirtioFeatures as Vhost};
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
@@ -13,7 +13,7 @@ pub const QUEUE_SIZE_MAX: u16 = 1024;
 pub const ZERO_RANGES_MAX: u32 = 32;
 /// With the header and the status, a request then fits QEMU's default ring of 128.
 const SEGMENTS_MAX: u32 = 126;
-const SECTORS_PER_BLOCK: u32 = 8;
+const SECTORS_PER_BLOCK: u32 = (BLOCK_SIZE / SECTOR_SIZE) as u32;
 const ZERO_SECTORS_MAX: u32 = 1 << 21;
 
 pub const PROTOCOL_FEATURES: Protocol = Protocol::MQ

@@ -15,14 +15,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kelpie_front::{Exports, check_name};
+use kelpie_front::{Exports, check_export_name};
 use rustix::fs::inotify;
 use tokio::io::Interest;
 use tokio::sync::oneshot;
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
 
-use crate::Stop;
+use crate::{Stop, accept};
 
 const SUFFIX: &str = ".sock";
 /// No disk's name starts with a dot.
@@ -103,7 +103,7 @@ impl Folder {
                 let (exports, listener) = (exports.clone(), tokio::net::UnixListener::from_std(listener)?);
                 let stop = stop.clone();
                 tasks.spawn_local(
-                    async move { crate::serve(exports, &export, listener, retired, stop).await },
+                    async move { accept::serve(exports, &export, listener, retired, stop).await },
                 );
             }
             while tasks.try_join_next().is_some() {}
@@ -165,11 +165,7 @@ fn exports_in(folder: &Path) -> io::Result<Vec<String>> {
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
         let export = name.to_str().and_then(|name| name.strip_suffix(SUFFIX));
-        exports.extend(
-            export
-                .filter(|export| export.splitn(2, '@').all(|part| check_name(part).is_ok()))
-                .map(String::from),
-        );
+        exports.extend(export.filter(|export| check_export_name(export).is_ok()).map(String::from));
     }
     Ok(exports)
 }

@@ -27,10 +27,12 @@ use vm_memory::{MmapRegion, VolatileMemory};
 
 use crate::{Hangup, memory};
 
+const WORD_SIZE: usize = size_of::<u64>();
+/// Set in a first word whose lower half holds the used index as it was, and the head being answered.
 const INTENT: u64 = 1 << 32;
 
 fn size_for(shape: &VhostUserInflight) -> u64 {
-    (u64::from(shape.num_queues) * (1 + u64::from(shape.queue_size)) + 1) * 8
+    (u64::from(shape.num_queues) * (1 + u64::from(shape.queue_size)) + 1) * WORD_SIZE as u64
 }
 
 pub fn create(shape: &VhostUserInflight) -> io::Result<(VhostUserInflight, File)> {
@@ -78,7 +80,7 @@ impl Mark {
     }
 
     fn word(&self) -> &AtomicU64 {
-        self.0.get_atomic_ref(self.0.size() - 8).expect("the region's size was checked")
+        self.0.get_atomic_ref(self.0.size() - WORD_SIZE).expect("the region's size was checked")
     }
 }
 
@@ -126,7 +128,7 @@ impl Record {
     }
 
     fn word(&self, index: usize) -> &AtomicU64 {
-        self.region.get_atomic_ref((self.start + index) * 8).expect("the region's size was checked")
+        self.region.get_atomic_ref((self.start + index) * WORD_SIZE).expect("the region's size was checked")
     }
 }
 

@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use bytes::Buf;
-use kelpie_front::{IoError, SECTOR_SIZE, Volume};
+use bytes::{Buf, Bytes};
+use futures::future::try_join_all;
+use kelpie_front::{BLOCK_SIZE, IoError, SECTOR_SIZE, Volume};
 use tracing::debug;
 use virtio_bindings::virtio_blk::*;
 
@@ -16,7 +17,7 @@ use crate::unsaved::Unsaved;
 
 /// Longer reads and writes go a piece at a time, so the guest can't choose how much memory they take.
 pub const PIECE_SIZE_MAX: u64 = 1 << 20;
-const BLOCK_SIZE: u64 = 4096;
+const HEADER_SIZE: usize = 16;
 const ZERO_RANGE_SIZE: u64 = 16;
 
 #[derive(Debug, thiserror::Error)]
@@ -65,58 +66,59 @@ impl<V: Volume> Request<V> {
         if let Some(flaw) = self.chain.flaw {
             return Err(flaw.into());
         }
-        let Chain { readable, writable, .. } = &mut self.chain;
-        let header: [u8; 16] = readable.read_array(&self.memory.borrow())?;
+        let header: [u8; HEADER_SIZE] = self.chain.readable.read_array(&self.memory.borrow())?;
         let (kind, sector) = ((&header[..4]).get_u32_le(), (&header[8..]).get_u64_le());
-        let volume = self.volume.as_deref().ok_or(Failure::Unattached)?;
+        let volume = &*self.volume.take().ok_or(Failure::Unattached)?;
         match kind {
-            VIRTIO_BLK_T_IN if readable.length() == 0 => {
-                for (offset, length) in pieces(locate(volume, sector, writable.length())?, writable.length())
-                {
-                    let parts = volume.read(offset, length).await?;
-                    assert_eq!(
-                        parts.iter().map(|part| part.len()).sum::<usize>(),
-                        length,
-                        "a read has the wrong length"
-                    );
-                    parts.iter().try_for_each(|part| writable.write(&self.memory.borrow(), part))?;
-                }
-            }
-            VIRTIO_BLK_T_OUT if writable.length() == 0 => {
-                for (offset, length) in pieces(locate(volume, sector, readable.length())?, readable.length())
-                {
-                    let data = readable.read_vec(&self.memory.borrow(), length)?;
-                    volume.write(offset, data.into(), self.fua).await?;
-                    self.unsaved.note_change(volume, self.fua);
-                }
-            }
-            VIRTIO_BLK_T_IN | VIRTIO_BLK_T_OUT => return Err(Malformed::BadLength.into()),
-            VIRTIO_BLK_T_FLUSH => self.unsaved.flush(volume).await?,
-            VIRTIO_BLK_T_GET_ID => {
-                let mut id = self.export.as_bytes().to_vec();
-                id.resize(writable.length().min(VIRTIO_BLK_ID_BYTES.into()) as usize, 0);
-                writable.write(&self.memory.borrow(), &id)?;
-            }
-            VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => {
-                let count = readable.length() / ZERO_RANGE_SIZE;
-                if !readable.length().is_multiple_of(ZERO_RANGE_SIZE)
-                    || !(1..=ZERO_RANGES_MAX.into()).contains(&count)
-                {
-                    return Err(Malformed::BadLength.into());
-                }
-                let ranges =
-                    (0..count).map(|_| zero_range(volume, kind, readable.read_array(&self.memory.borrow())?));
-                let ranges = ranges.collect::<Result<Vec<_>, _>>()?;
-                let zeroings = ranges.into_iter().filter(|&(_, length)| length > 0);
-                futures::future::try_join_all(
-                    zeroings.map(|(offset, length)| volume.zero(offset, length, self.fua)),
-                )
-                .await?;
-                self.unsaved.note_change(volume, self.fua);
-            }
-            _ => return Err(Failure::Unsupported),
+            VIRTIO_BLK_T_IN if self.chain.readable.length() == 0 => self.read(volume, sector).await,
+            VIRTIO_BLK_T_OUT if self.chain.writable.length() == 0 => self.write(volume, sector).await,
+            VIRTIO_BLK_T_IN | VIRTIO_BLK_T_OUT => Err(Malformed::BadLength.into()),
+            VIRTIO_BLK_T_FLUSH => Ok(self.unsaved.flush(volume).await?),
+            VIRTIO_BLK_T_GET_ID => self.identify(),
+            VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => self.zero(volume, kind).await,
+            _ => Err(Failure::Unsupported),
+        }
+    }
+
+    async fn read(&mut self, volume: &V, sector: u64) -> Result<(), Failure> {
+        let total = self.chain.writable.length();
+        for (offset, length) in pieces(locate(volume, sector, total)?, total) {
+            let parts = volume.read(offset, length).await?;
+            assert_eq!(parts.iter().map(Bytes::len).sum::<usize>(), length, "a read has the wrong length");
+            parts.iter().try_for_each(|part| self.chain.writable.write(&self.memory.borrow(), part))?;
         }
         Ok(())
+    }
+
+    async fn write(&mut self, volume: &V, sector: u64) -> Result<(), Failure> {
+        let total = self.chain.readable.length();
+        for (offset, length) in pieces(locate(volume, sector, total)?, total) {
+            let data = self.chain.readable.read_vec(&self.memory.borrow(), length)?;
+            volume.write(offset, data.into(), self.fua).await?;
+            self.unsaved.note_change(volume, self.fua);
+        }
+        Ok(())
+    }
+
+    async fn zero(&mut self, volume: &V, kind: u32) -> Result<(), Failure> {
+        let encoded = &mut self.chain.readable;
+        let count = encoded.length() / ZERO_RANGE_SIZE;
+        if !encoded.length().is_multiple_of(ZERO_RANGE_SIZE) || !(1..=ZERO_RANGES_MAX.into()).contains(&count)
+        {
+            return Err(Malformed::BadLength.into());
+        }
+        let ranges = (0..count).map(|_| zero_range(volume, kind, encoded.read_array(&self.memory.borrow())?));
+        let ranges = ranges.collect::<Result<Vec<_>, _>>()?.into_iter().filter(|&(_, length)| length > 0);
+        try_join_all(ranges.map(|(offset, length)| volume.zero(offset, length, self.fua))).await?;
+        self.unsaved.note_change(volume, self.fua);
+        Ok(())
+    }
+
+    /// The guest sees the disk's name as its serial number.
+    fn identify(&mut self) -> Result<(), Failure> {
+        let mut id = self.export.as_bytes().to_vec();
+        id.resize(self.chain.writable.length().min(VIRTIO_BLK_ID_BYTES.into()) as usize, 0);
+        Ok(self.chain.writable.write(&self.memory.borrow(), &id)?)
     }
 }
 
@@ -129,6 +131,7 @@ fn locate(volume: &impl Volume, sector: u64, length: u64) -> Result<u64, Failure
     Ok(sector.checked_mul(SECTOR_SIZE).filter(fits).ok_or(IoError::OutOfRange)?)
 }
 
+/// Its offset and length.
 fn zero_range(
     volume: &impl Volume,
     kind: u32,

@@ -87,6 +87,7 @@ impl Ring {
     }
 
     pub fn set_kick(&mut self, kick: File) -> Result<(), Hangup> {
+        // The old one leaves the event loop first, even if the new one is refused.
         self.kick = None;
         self.kick = Some(watch(kick)?);
         Ok(())
@@ -178,7 +179,9 @@ impl Ring {
     }
 
     fn mark_used_ring(&self, memory: &Memory) {
-        memory.mark_written(GuestAddress(self.queue.used_ring()), 6 + 8 * u64::from(self.queue.size()));
+        // Three 16-bit fields, and two 32-bit ones for each entry.
+        let length = 6 + 8 * u64::from(self.queue.size());
+        memory.mark_written(GuestAddress(self.queue.used_ring()), length);
     }
 
     fn interrupt(&self) {

@@ -1,0 +1,118 @@
+//! What QEMU's commands do to a session. Starting and stopping rings also decides when it has the disk.
+
+use std::fs::File;
+use std::task::Poll;
+
+use futures::future::Fuse;
+use kelpie_front::Exports;
+use tracing::{error, warn};
+use vhost::vhost_user::message::VhostUserVirtioFeatures;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
+use virtio_queue::QueueT;
+
+use super::Session;
+use crate::Hangup;
+use crate::attachment::Attachment;
+use crate::config::QUEUES_MAX;
+use crate::control::{Command, RingCommand};
+use crate::inflight::Records;
+use crate::ring::Ring;
+
+impl<E: Exports> Session<E> {
+    /// Returns the answer for those commands that have one, and otherwise zero.
+    pub(super) async fn obey(&mut self, command: Command) -> Result<u64, Hangup> {
+        match command {
+            Command::Features(features) => {
+                self.features = features;
+                self.memory.borrow_mut().logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+            }
+            Command::MemoryTable(table) => self.memory.borrow_mut().set_table(table)?,
+            Command::Log(log, file) => self.memory.borrow_mut().set_log(log, file)?,
+            Command::Inflight(shape, file) => {
+                self.unsaved.keep_in(self.records.insert(Records::map(shape, file)?).mark());
+            }
+            Command::Notices(socket) => self.size.notify_on(socket),
+            Command::GetSize => return Ok(self.size.tell()),
+            Command::Ring(index, command) => return self.obey_for_ring(index, command).await,
+        }
+        Ok(0)
+    }
+
+    async fn obey_for_ring(&mut self, index: usize, command: RingCommand) -> Result<u64, Hangup> {
+        if index >= QUEUES_MAX.into() {
+            return Err(Hangup::Protocol("there is no such ring"));
+        }
+        self.rings.resize_with(self.rings.len().max(index + 1), Ring::new);
+        let ring = &mut self.rings[index];
+        match command {
+            RingCommand::Size(_) | RingCommand::Base(_) if ring.is_started() => {
+                return Err(Hangup::Protocol("a running ring was changed"));
+            }
+            RingCommand::Size(size) => {
+                let set = u16::try_from(size).ok().and_then(|size| ring.queue.try_set_size(size).ok());
+                set.ok_or(Hangup::Protocol("a ring's size must be a power of two, up to 1024"))?;
+            }
+            RingCommand::Base(base) => ring.queue.set_next_avail(base as u16),
+            RingCommand::Addresses { descriptors, available, used } => {
+                let memory = self.memory.borrow();
+                let aligned = ring.queue.try_set_desc_table_address(memory.translate(descriptors)?).is_ok()
+                    && ring.queue.try_set_avail_ring_address(memory.translate(available)?).is_ok()
+                    && ring.queue.try_set_used_ring_address(memory.translate(used)?).is_ok();
+                aligned.then_some(()).ok_or(Hangup::Protocol("a ring is misaligned"))?;
+            }
+            RingCommand::Call(call) => ring.set_call(call)?,
+            RingCommand::Enable(enabled) => ring.enabled = enabled,
+            RingCommand::Kick(kick) => self.start_ring(index, kick)?,
+            RingCommand::Stop => return self.stop_ring(index).await.map(u64::from),
+        }
+        Ok(0)
+    }
+
+    fn start_ring(&mut self, index: usize, kick: File) -> Result<(), Hangup> {
+        let event_index = self.agreed(VIRTIO_RING_F_EVENT_IDX);
+        let is_first = !self.rings.iter().any(Ring::is_started);
+        let ring = &mut self.rings[index];
+        ring.set_kick(kick)?;
+        if !ring.is_started() {
+            let record = self.records.as_ref().map(|all| all.of_queue(index, ring.queue.size()));
+            ring.start(&self.memory.borrow(), event_index, record.transpose()?)?;
+        }
+        if is_first {
+            self.attach();
+        }
+        Ok(())
+    }
+
+    fn attach(&mut self) {
+        if self.unsaved.inherited() {
+            error!(
+                export = &*self.export,
+                "a guest's unflushed writes may have been lost, so its requests will fail until it reboots"
+            );
+            self.attachment = Attachment::Refused;
+        } else {
+            self.attachment.open(&self.exports, &self.export);
+        }
+    }
+
+    async fn stop_ring(&mut self, index: usize) -> Result<u16, Hangup> {
+        self.rings[index].enabled = false;
+        self.serve_until(|this, _| if this.rings[index].is_idle() { Poll::Ready(()) } else { Poll::Pending })
+            .await?;
+        let base = self.rings[index].stop();
+
+        // Stopping while pages are being logged is a migration's last step. The destination can't start
+        // before this is answered, so there are never two writers. If it fails, the rings start again here.
+        if self.memory.borrow().logging && !self.rings.iter().any(Ring::is_started) {
+            self.saving = Fuse::terminated();
+            if let Some(volume) = self.attachment.volume()
+                && let Err(error) = self.unsaved.flush(&**volume).await
+            {
+                warn!(export = &*self.export, %error, "cannot save a migrating guest's writes; keeping its disk");
+            } else {
+                self.attachment = Attachment::Detached;
+            }
+        }
+        Ok(base)
+    }
+}
