@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use kelpie_api::Server;
-use kelpie_api::pretend::Pretend;
+use kelpie_pretend::Pretend;
 use kelpie_fuzz as _;
 use ring::{digest, hmac};
 

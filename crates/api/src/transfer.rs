@@ -4,6 +4,7 @@
 //! stream, so none can be dropped, repeated or moved. Replies come in the order of the requests.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 use kelpie_types::codec;
@@ -17,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, Wr
 pub(crate) const PROTOCOL: &str = "kelpie-transfer/1";
 /// The most that one request reads or writes.
 pub const CHUNK_SIZE: usize = 1 << 20;
+const LENGTH_SIZE: usize = size_of::<u32>();
 const FRAME_SIZE_MAX: usize = CHUNK_SIZE + (64 << 10);
 
 /// Bytes and their place on the disk.
@@ -42,9 +44,9 @@ pub enum Reply {
     Done,
     Size(u64),
     Data(Run),
-    /// Up to `end`, everything outside these (start, end) ranges is a hole.
+    /// Up to `end`, everything outside these ranges is a hole.
     Extents {
-        data: Vec<(u64, u64)>,
+        data: Vec<Range<u64>>,
         end: u64,
     },
 }
@@ -53,8 +55,16 @@ pub enum Reply {
 pub(crate) type Outcome = Result<Reply, String>;
 
 pub(crate) type Stream = hyper_util::rt::TokioIo<hyper::upgrade::Upgraded>;
-pub(crate) struct Sender<S>(WriteHalf<S>, Cipher);
-pub(crate) struct Receiver<S>(ReadHalf<S>, Cipher);
+
+pub(crate) struct Sender<S> {
+    writer: WriteHalf<S>,
+    cipher: Cipher,
+}
+
+pub(crate) struct Receiver<S> {
+    reader: ReadHalf<S>,
+    cipher: Cipher,
+}
 
 pub(crate) fn split<S: AsyncRead + AsyncWrite>(
     stream: S,
@@ -62,7 +72,7 @@ pub(crate) fn split<S: AsyncRead + AsyncWrite>(
     receive: Tag,
 ) -> (Sender<S>, Receiver<S>) {
     let (reader, writer) = tokio::io::split(stream);
-    (Sender(writer, Cipher::new(send)), Receiver(reader, Cipher::new(receive)))
+    (Sender { writer, cipher: Cipher::new(send) }, Receiver { reader, cipher: Cipher::new(receive) })
 }
 
 struct Cipher {
@@ -88,33 +98,33 @@ impl<S: AsyncWrite> Sender<S> {
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         let plain = codec::encode(message);
         let length = plain.len() + AES_256_GCM.tag_len();
-        let mut frame = Vec::with_capacity(4 + length);
+        let mut frame = Vec::with_capacity(LENGTH_SIZE + length);
         frame.extend(u32::try_from(length).map_err(io::Error::other)?.to_be_bytes());
         frame.extend_from_slice(&plain);
         drop(plain);
-        let nonce = self.1.next_nonce();
-        let tag = self.1.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut frame[4..]);
+        let nonce = self.cipher.next_nonce();
+        let tag = self.cipher.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut frame[LENGTH_SIZE..]);
         frame.extend_from_slice(tag.expect("frames are far below GCM's limit").as_ref());
-        self.0.write_all(&frame).await?;
-        self.0.flush().await
+        self.writer.write_all(&frame).await?;
+        self.writer.flush().await
     }
 
     pub async fn close(&mut self) -> io::Result<()> {
-        self.0.shutdown().await
+        self.writer.shutdown().await
     }
 }
 
 impl<S: AsyncRead> Receiver<S> {
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let invalid = |why: &str| io::Error::new(io::ErrorKind::InvalidData, why);
-        let length = self.0.read_u32().await? as usize;
+        let length = self.reader.read_u32().await? as usize;
         if length > FRAME_SIZE_MAX {
             return Err(invalid("a frame is too long"));
         }
         let mut frame = vec![0; length];
-        self.0.read_exact(&mut frame).await?;
-        let nonce = self.1.next_nonce();
-        let plain = self.1.key.open_in_place(nonce, Aad::empty(), &mut frame);
+        self.reader.read_exact(&mut frame).await?;
+        let nonce = self.cipher.next_nonce();
+        let plain = self.cipher.key.open_in_place(nonce, Aad::empty(), &mut frame);
         codec::decode(plain.map_err(|_| invalid("a frame was altered on the way"))?)
             .map_err(|_| invalid("a frame is malformed"))
     }

@@ -4,9 +4,9 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
-use kelpie_api::pretend::Pretend;
 use kelpie_api::{Client, ClientError, Fault, Key, Reply, Request, Run, Server};
 use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Error, Health, Refusal};
+use kelpie_pretend::Pretend;
 
 const SECRET: &[u8] = b"correct horse battery staple";
 const CREATE: DiskCommand = DiskCommand::Create { size: 1 << 20, cache: CacheMode::Writethrough };
@@ -163,7 +163,7 @@ async fn a_session_moves_data_and_has_left_the_disk_when_it_closes() {
     session.call(Request::Write { runs: vec![run] }).await.unwrap();
     session.call(Request::Zero { offset: 2048, length: 1024 }).await.unwrap();
     let extents = session.call(Request::Extents { offset: 1024, length: 4096 }).await;
-    assert_eq!(extents, Ok(Reply::Extents { data: vec![(1024, 2048)], end: 2048 }));
+    assert_eq!(extents, Ok(Reply::Extents { data: Vec::from_iter(Some(1024..2048)), end: 2048 }));
     let read = session.call(Request::Read { offset: 1536, length: 1024 }).await;
     assert_eq!(read, Ok(Reply::Data(Run { offset: 1536, data: [[7; 512], [0; 512]].concat().into() })));
     assert!(session.call(Request::Read { offset: 1 << 20, length: 512 }).await.is_err());

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use kelpie_api::Server;
-use kelpie_api::pretend::Pretend;
 use kelpie_front::{ClusterCommand, Error, IoError, NodeState, NodeStatus};
+use kelpie_pretend::Pretend;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

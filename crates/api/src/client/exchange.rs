@@ -33,25 +33,26 @@ pub(super) enum Patience {
     WhileAlive,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// It changes nothing, so any failure is a definite no.
+    Query,
+    Change,
+    /// It upgrades the connection to carry a disk's contents.
+    Transfer,
+}
+
 pub(super) struct Call {
     pub method: Method,
     pub target: String,
     pub body: Bytes,
     pub patience: Patience,
-    pub changes: bool,
-    pub upgrade: bool,
+    pub purpose: Purpose,
 }
 
 impl Call {
     pub fn new(method: Method, target: String) -> Self {
-        Self {
-            method,
-            target,
-            body: Bytes::new(),
-            patience: Patience::Limited,
-            changes: false,
-            upgrade: false,
-        }
+        Self { method, target, body: Bytes::new(), patience: Patience::Limited, purpose: Purpose::Query }
     }
 }
 
@@ -69,13 +70,13 @@ impl Client {
         let mut request = (Request::builder().method(call.method).uri(call.target))
             .header(AUTHORIZATION, credential.to_string())
             .header(CONTENT_TYPE, "application/json");
-        if call.upgrade {
+        if call.purpose == Purpose::Transfer {
             request = request.header(CONNECTION, "upgrade").header(UPGRADE, PROTOCOL);
         }
 
         // From here on the server may have the request, and only its signature can say what it did.
-        let unproven =
-            |why: String, otherwise| if call.changes { ClientError::Lost { why } } else { otherwise };
+        let changes = call.purpose == Purpose::Change;
+        let unproven = |why: String, otherwise| if changes { ClientError::Lost { why } } else { otherwise };
         let reply = tokio::select! {
             biased;
             reply = self.send(&mut connection, request, call.body) => reply,
@@ -97,10 +98,8 @@ impl Client {
         if head.status != StatusCode::SWITCHING_PROTOCOLS {
             self.keep(connection);
             if !head.status.is_success() {
-                let why = || format!("{} {}", head.status, String::from_utf8_lossy(&body));
-                let failure = serde_json::from_slice::<Failure>(&body);
-                return Err(match failure.map_or_else(|_| Fault::Malformed { why: why() }, |it| it.error) {
-                    Fault::Unknown if !call.changes => Fault::Unavailable.into(),
+                return Err(match fault_in(&head, &body) {
+                    Fault::Unknown if !changes => Fault::Unavailable.into(),
                     fault => fault.into(),
                 });
             }
@@ -162,5 +161,13 @@ impl Client {
 
     fn unreachable(&self, why: Why) -> ClientError {
         ClientError::Unreachable { address: self.address.clone(), why: why.to_string() }
+    }
+}
+
+/// What a reply that isn't a success says went wrong.
+fn fault_in(head: &Parts, body: &[u8]) -> Fault {
+    match serde_json::from_slice::<Failure>(body) {
+        Ok(failure) => failure.error,
+        Err(_) => Fault::Malformed { why: format!("{} {}", head.status, String::from_utf8_lossy(body)) },
     }
 }

@@ -17,8 +17,9 @@ use serde::de::DeserializeOwned;
 
 pub use session::Session;
 
-use self::exchange::{Call, Connection, Patience};
-use crate::{About, Execute, Fault, Key};
+use self::exchange::{Call, Connection, Patience, Purpose};
+use crate::bodies::Execute;
+use crate::{About, Fault, Key};
 
 /// How often [`Client::change`] starts again when other commands keep getting in first.
 const ATTEMPTS_MAX: u32 = 64;
@@ -157,7 +158,7 @@ impl Client {
         patience: Patience,
     ) -> Result<(), ClientError> {
         let body = Bytes::from(serde_json::to_vec(body).expect("commands have only string keys"));
-        self.exchange(Call { body, patience, changes: true, ..Call::new(Method::POST, target) })
+        self.exchange(Call { body, patience, purpose: Purpose::Change, ..Call::new(Method::POST, target) })
             .await
             .map(drop)
     }

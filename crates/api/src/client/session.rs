@@ -2,13 +2,16 @@
 
 use hyper::{Method, Response};
 use hyper_util::rt::TokioIo;
-use kelpie_front::check_name;
+use kelpie_front::check_export_name;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::exchange::{Call, REPLY_LIMIT};
+use super::exchange::{Call, Purpose, REPLY_LIMIT};
 use super::{Client, ClientError};
 use crate::transfer::{self, Outcome, Receiver, Reply, Request, Sender, Stream};
+
+/// Requests that are sent ahead of their replies.
+const PIPELINE_DEPTH: usize = 16;
 
 /// An open disk or snapshot. It counts as a client of the disk until it is closed or dropped.
 /// After an error it is good only for closing.
@@ -20,9 +23,9 @@ pub struct Session {
 impl Client {
     /// `export` is `NAME` or `NAME@SNAP`.
     pub async fn open(&self, export: &str) -> Result<Session, ClientError> {
-        export.splitn(2, '@').try_for_each(check_name)?;
+        check_export_name(export)?;
         let call = Call::new(Method::POST, format!("/v1/exports/{export}/transfer"));
-        let answer = self.exchange(Call { upgrade: true, ..call }).await?;
+        let answer = self.exchange(Call { purpose: Purpose::Transfer, ..call }).await?;
         let stream = hyper::upgrade::on(Response::from_parts(answer.head, ())).await.map_err(failed)?;
         let key = |sender| self.key.transfer_key(&answer.credential, sender);
         let (sender, receiver) = transfer::split(TokioIo::new(stream), key("client"), key("server"));
@@ -43,7 +46,7 @@ impl Session {
         mut each: impl FnMut(Reply) -> Result<(), E>,
     ) -> Result<(), E> {
         let Self { sender, receiver } = self;
-        let (sent, mut owed) = mpsc::channel(16);
+        let (sent, mut owed) = mpsc::channel(PIPELINE_DEPTH);
         let sending = async move {
             for request in requests {
                 let request = request?;

@@ -18,8 +18,9 @@ use utoipa::{IntoParams, OpenApi};
 use super::guard::{self, Guard, Nonces};
 use super::link::Link;
 use super::{dashboard, metrics, session};
+use crate::bodies::Execute;
 use crate::fault::Failure;
-use crate::{About, Execute, Fault, Key};
+use crate::{About, Fault, Key};
 
 pub(super) type Node<N> = State<Arc<Link<N>>>;
 type Answer<T> = Result<Json<T>, Fault>;

@@ -120,7 +120,7 @@ async fn perform(volume: &impl Volume, request: Request) -> Result<Reply, IoErro
         Request::Extents { offset, length } => {
             let (mut data, mut end) = (Vec::new(), offset);
             for extent in volume.extents(offset, length).await?.into_iter().take(EXTENTS_MAX) {
-                data.extend((!extent.hole).then_some((end, end + extent.length)));
+                data.extend((!extent.hole).then_some(end..end + extent.length));
                 end += extent.length;
             }
             return Ok(Reply::Extents { data, end });

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
@@ -73,16 +74,16 @@ async fn copy(session: &mut Session, path: &Path) -> Result<u64> {
 }
 
 /// Reads that cover `ranges`. A small hole is cheaper to read than to skip.
-fn reads(ranges: Vec<(u64, u64)>) -> impl Iterator<Item = Request> {
+fn reads(ranges: Vec<Range<u64>>) -> impl Iterator<Item = Request> {
     const HOLE_MIN: u64 = 64 << 10;
-    let mut joined: Vec<(u64, u64)> = Vec::new();
-    for (start, end) in ranges {
+    let mut joined: Vec<Range<u64>> = Vec::new();
+    for range in ranges {
         match joined.last_mut() {
-            Some(last) if start < last.1 + HOLE_MIN => last.1 = end,
-            _ => joined.push((start, end)),
+            Some(last) if range.start < last.end + HOLE_MIN => last.end = range.end,
+            _ => joined.push(range),
         }
     }
-    joined.into_iter().flat_map(|(start, end)| {
+    joined.into_iter().flat_map(|Range { start, end }| {
         let read =
             move |offset| Request::Read { offset, length: (end - offset).min(CHUNK_SIZE as u64) as u32 };
         (start..end).step_by(CHUNK_SIZE).map(read)

@@ -15,7 +15,7 @@ use crate::output::{Output, bytes_bar, note};
 use crate::signals::stop_request;
 use crate::units::Size;
 
-const BLOCK_SIZE: usize = 4096;
+const BLOCK_SIZE: usize = kelpie_front::BLOCK_SIZE as usize;
 
 struct Image<'a> {
     path: &'a Path,

@@ -1,11 +1,11 @@
 //! Serves the dashboard over an invented cluster, for work on its looks. None of its figures is real.
 //!
-//! `cargo run -p kelpie-api --example dashboard -- NODES ADDRESS`; the secret is `demo`.
+//! `cargo run -p kelpie-pretend --example dashboard -- NODES ADDRESS`; the secret is `demo`.
 
 use std::time::Duration;
 
-use kelpie_api::pretend::{Pretend, State};
 use kelpie_front::{CacheMode, DiskCommand, DiskLoad, Health, NodeState, NodeStatus};
+use kelpie_pretend::{Pretend, State};
 
 const TICK: Duration = Duration::from_millis(20);
 

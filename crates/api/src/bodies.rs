@@ -1,0 +1,21 @@
+//! The JSON bodies that only the API has. The rest are `kelpie-front`'s own types.
+
+use kelpie_front::{DiskCommand, Ticket};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The second step of a change to a disk.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct Execute {
+    pub command: DiskCommand,
+    pub ticket: Ticket,
+}
+
+/// What the node that was asked says of itself, without asking any other.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct About {
+    pub name: String,
+    pub version: String,
+    /// Until it has joined, a node answers only this call and `status`.
+    pub joined: bool,
+}

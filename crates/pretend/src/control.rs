@@ -1,0 +1,78 @@
+//! The pretend node's answers to management calls.
+
+use kelpie_front::{
+    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Location,
+    NodeMetrics, SECTOR_SIZE, SnapshotInfo, Status, Ticket,
+};
+
+use crate::Pretend;
+
+impl Control for Pretend {
+    async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
+        Ok(Ticket { disk: self.with(disk, |disk| disk.summary.id).ok(), ..Ticket::default() })
+    }
+
+    async fn execute(&self, disk: &str, command: DiskCommand, _: Ticket) -> Result<(), Error> {
+        let mut state = self.state();
+        state.failures.pop().map_or_else(|| Ok(state.apply(disk, command)?), Err)
+    }
+
+    async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
+        self.state().administered.push(command);
+        Ok(())
+    }
+
+    async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {
+        let stale = self.state().stale_listing.take();
+        Ok(stale.unwrap_or_else(|| self.state().disks.values().map(|disk| disk.summary.clone()).collect()))
+    }
+
+    async fn disk(&self, disk: &str) -> Result<DiskDetails, Error> {
+        self.with(disk, |disk| {
+            let DiskSummary { name, id, size, cache, parent, .. } = disk.summary.clone();
+            DiskDetails {
+                name,
+                id,
+                size,
+                cache,
+                parent,
+                allocated: disk.sectors.len() as u64 * SECTOR_SIZE,
+                shared: 0,
+                attached_to: (disk.clients > 0).then(|| "n0".into()),
+                snapshots: disk.snapshots.len() as u64,
+                limits: disk.limits,
+            }
+        })
+    }
+
+    async fn snapshots(&self, disk: &str) -> Result<Vec<SnapshotInfo>, Error> {
+        self.with(disk, |disk| {
+            let size = disk.summary.size;
+            disk.snapshots
+                .iter()
+                .map(|name| SnapshotInfo { name: name.clone(), size, created: 0, clones: 0 })
+                .collect()
+        })
+    }
+
+    async fn locate(&self, disk: &str, _: u64) -> Result<Location, Error> {
+        self.with(disk, |_| Location { holders: vec!["n0".into()], log_keepers: vec!["n0".into()] })
+    }
+
+    async fn status(&self) -> Status {
+        self.state().status.clone()
+    }
+
+    async fn check_disk(&self, disk: &str, _: bool) -> Result<CheckReport, Error> {
+        self.with(disk, |_| ())?;
+        Ok(CheckReport { leaked: 0, ..self.state().report.clone() })
+    }
+
+    async fn check_leaks(&self, _: bool) -> Result<CheckReport, Error> {
+        Ok(CheckReport { leaked: self.state().report.leaked, ..CheckReport::default() })
+    }
+
+    fn metrics(&self) -> NodeMetrics {
+        NodeMetrics { traffic: self.state().status.traffic.clone(), ..NodeMetrics::default() }
+    }
+}
