@@ -87,7 +87,6 @@ impl Ring {
     }
 
     pub fn set_kick(&mut self, kick: File) -> Result<(), Hangup> {
-        // The old one leaves the event loop first, even if the new one is refused.
         self.kick = None;
         self.kick = Some(watch(kick)?);
         Ok(())

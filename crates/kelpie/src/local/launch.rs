@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io;
 use std::net::{TcpListener, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -24,8 +25,10 @@ const POLL: Duration = Duration::from_millis(50);
 const JOINING_MAX: usize = 64;
 /// How long to wait without any sign of progress.
 const PATIENCE: Duration = Duration::from_secs(90);
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(200);
 /// How long a cluster that serves is given to become healthy as well, if it isn't new.
 const HEALING_TIME: Duration = Duration::from_secs(20);
+const LOG_LINES_SHOWN: usize = 5;
 
 pub struct Launch {
     pub manifest: Manifest,
@@ -55,12 +58,10 @@ impl Launch {
         self.manifest.save(&self.dir)?;
 
         let bar = count_bar("Starting", missing.len() as u64);
-        // An old cluster may need any of its nodes before another can join, so those all start at once.
-        let ahead = if self.manifest.founding { JOINING_MAX } else { missing.len() };
         let mut unstarted = missing.iter();
-        for &index in &missing {
-            let room = if self.manifest.founding && index == 0 { 1 } else { ahead };
-            for &next in unstarted.by_ref().take(room + bar.position() as usize - self.children.len()) {
+        for (joined, &index) in missing.iter().enumerate() {
+            let joining = self.children.len() - joined;
+            for &next in unstarted.by_ref().take(self.joining_max(index) - joining) {
                 self.spawn(next)?;
             }
             self.await_joined(index).await?;
@@ -73,6 +74,17 @@ impl Launch {
         problems.iter().for_each(|problem| note(format_args!("Not healthy yet: {problem}")));
         self.manifest.founding = false;
         self.manifest.save(&self.dir)
+    }
+
+    /// How many nodes may be joining while this one is awaited.
+    fn joining_max(&self, awaited: usize) -> usize {
+        match (self.manifest.founding, awaited) {
+            // Until the founder has joined there is no cluster to join.
+            (true, 0) => 1,
+            (true, _) => JOINING_MAX,
+            // An old cluster may need any of its nodes before another can join.
+            (false, _) => usize::MAX,
+        }
     }
 
     fn spawn(&mut self, index: usize) -> Result {
@@ -110,7 +122,7 @@ impl Launch {
     async fn await_serving(&mut self, through: usize) -> Result<Vec<String>> {
         let client = Client::new(&self.manifest.nodes[through].api, self.key.clone());
         let (started, nodes) = (Instant::now(), self.manifest.nodes.len());
-        let patience = PATIENCE + Duration::from_millis(200) * nodes as u32;
+        let patience = PATIENCE + PATIENCE_PER_NODE * nodes as u32;
         loop {
             let status = client.status().await;
             self.check_alive()?;
@@ -183,23 +195,19 @@ impl Launch {
 }
 
 fn check_ports(node: &Entry) -> Result {
-    let tcp = [&node.peer, &node.api, &node.nbd].map(|address| (address, TcpListener::bind(address).err()));
-    match tcp
-        .into_iter()
-        .chain([(&node.peer, UdpSocket::bind(&node.peer).err())])
-        .find(|port| port.1.is_some())
-    {
-        Some((address, Some(error))) => Err(Error::failed(format!(
-            "node {} can't listen on {address}: {error}; free that port, or give a new cluster another --base-port",
-            node.name
-        ))),
-        _ => Ok(()),
+    let taken = |address: &str, error: io::Error| {
+        let advice = "free that port, or give a new cluster another --base-port";
+        Error::failed(format!("node {} can't listen on {address}: {error}; {advice}", node.name))
+    };
+    for address in [&node.peer, &node.api, &node.nbd] {
+        TcpListener::bind(address).map_err(|error| taken(address, error))?;
     }
+    UdpSocket::bind(&node.peer).map(drop).map_err(|error| taken(&node.peer, error))
 }
 
 fn blame(node: &Entry, what: &str) -> Error {
     let log = fs::read_to_string(&node.log).unwrap_or_default();
     let lines: Vec<_> = log.lines().collect();
-    let tail = lines[lines.len().saturating_sub(5)..].join("\n  ");
+    let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n  ");
     Error::failed(format!("node {} {what}. The end of {}:\n  {tail}", node.name, node.log.display()))
 }

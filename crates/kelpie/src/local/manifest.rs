@@ -11,6 +11,8 @@ use crate::output::note;
 
 const NODES_DEFAULT: u16 = 6;
 const BASE_PORT_DEFAULT: u16 = 7400;
+/// For peers, the API and NBD, in that order.
+const PORTS_PER_NODE: usize = 3;
 /// How many members each node is told of.
 const SEEDS_MAX: usize = 8;
 
@@ -74,20 +76,22 @@ impl Manifest {
             note(format_args!("This cluster keeps its {} nodes and base port {base_port}.", old.len()));
         }
         let nodes = asked.max(old.len());
-        if usize::from(base_port) + 3 * nodes > 1 << 16 {
+        if usize::from(base_port) + PORTS_PER_NODE * nodes > 1 << 16 {
             return Err(Error::Usage(format!("{nodes} nodes need ports beyond 65535; lower --base-port")));
         }
 
         let program = std::env::current_exe().doing("find this program")?;
         let secret_file = dir.join("secret");
-        let address =
-            |index: usize, role: usize| format!("127.0.0.1:{}", usize::from(base_port) + 3 * index + role);
-        let join: Vec<_> = (0..nodes.min(SEEDS_MAX)).map(|index| address(index, 0)).collect();
+        let ports = |index: usize| {
+            let first = usize::from(base_port) + PORTS_PER_NODE * index;
+            std::array::from_fn::<_, PORTS_PER_NODE, _>(|offset| format!("127.0.0.1:{}", first + offset))
+        };
+        let join: Vec<_> = (0..nodes.min(SEEDS_MAX)).map(ports).map(|[peer, ..]| peer).collect();
         let vhost = up.vhost || old_flag("--vhost-dir").is_some();
         let entry = |index| {
             let name = format!("n{index}");
             let (data, log) = (dir.join(&name), dir.join(format!("{name}.log")));
-            let [peer, api, nbd] = [0, 1, 2].map(|role| address(index, role));
+            let [peer, api, nbd] = ports(index);
             let flags = [
                 ("--name", Some(name.clone())),
                 ("--data", Some(data.display().to_string())),
@@ -112,7 +116,8 @@ impl Manifest {
 }
 
 impl Entry {
-    pub fn is_empty(&self) -> bool {
+    /// Whether it has no data yet.
+    fn is_empty(&self) -> bool {
         !self.data.read_dir().is_ok_and(|mut files| files.next().is_some())
     }
 }

@@ -51,7 +51,9 @@ fn resolve(pid: u32, path: &str) -> Option<PathBuf> {
 fn birth(pid: u32) -> Option<u64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-    let (state, threads, born) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+    // Numbered as in proc(5). The second field is the name, which may hold spaces and brackets.
+    let field = |number: usize| fields.get(number - 3).copied();
+    let (state, threads, born) = (field(3)?, field(20)?, field(22)?);
     if matches!((state, threads), ("Z" | "X", "0" | "1")) { None } else { born.parse().ok() }
 }
 

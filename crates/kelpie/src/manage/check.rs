@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::StreamExt;
+use indicatif::ProgressBar;
 use kelpie_api::Client;
 use kelpie_front::{CheckReport, Refusal};
 use serde::Serialize;
@@ -44,6 +45,22 @@ impl Summary {
         }
     }
 
+    /// The worst that was found, with what to do about it.
+    fn verdict(&self, repair: bool) -> std::result::Result<(), &'static str> {
+        match (self.total.lost, self.total.degraded, self.total.unchecked) {
+            (0, 0, 0) => Ok(()),
+            (1.., ..) => Err("some data has no good copy; bring back any missing node and check again"),
+            (_, degraded @ 1.., _) if degraded == self.total.awaiting_holders => {
+                Err("some holders don't answer; bring them back, or wait for recovery, and check again")
+            }
+            (_, 1.., _) if !repair => {
+                Err("some data has too few good copies; `kelpie check --repair` mends it")
+            }
+            (_, 1.., _) => Err("some data still has too few good copies; see `kelpie status`"),
+            _ => Err("some disks could not be checked; see `kelpie status`"),
+        }
+    }
+
     fn describe(&self) -> String {
         let CheckReport { objects, bytes_read, degraded, lost, leaked, repaired, findings, .. } = &self.total;
         let (disks, objects) = (count(self.disks, "disk"), count(*objects, "object"));
@@ -55,9 +72,26 @@ impl Summary {
 }
 
 pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
-    let (bar, mut summary, mut seen) = (count_bar("Checking", 0), Summary::default(), BTreeSet::new());
-    // What a disk had when the check began may live on in a clone made since, though the disk, or
-    // its name, is gone by its turn. So the list is read again until none has gone.
+    let (bar, mut summary) = (count_bar("Checking", 0), Summary::default());
+    check_disks(client, repair, &bar, &mut summary).await?;
+    bar.set_message("looking for leaks");
+    // Leaks don't fail the check, so neither does being unable to look for them.
+    match client.check_leaks(repair).await {
+        Ok(report) => summary.add(CheckReport { objects: 0, ..report }),
+        Err(error) => summary.find(format!("Leaks could not be looked for: {error}.")),
+    }
+    drop(bar);
+
+    let verdict = summary.verdict(repair);
+    summary.ok = verdict.is_ok();
+    output.show(&summary, Summary::describe)?;
+    verdict.map_err(Error::failed)
+}
+
+/// What a disk had when the check began may live on in a clone made since, though the disk, or its name,
+/// is gone by its turn. So the list is read again until none has gone.
+async fn check_disks(client: &Client, repair: bool, bar: &ProgressBar, summary: &mut Summary) -> Result {
+    let mut seen = BTreeSet::new();
     let mut disks = client.disks().await?;
     while !disks.is_empty() {
         seen.extend(disks.iter().map(|disk| disk.id));
@@ -86,25 +120,5 @@ pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
         listed.retain(|disk| some_went && !seen.contains(&disk.id));
         disks = listed;
     }
-    bar.set_message("looking for leaks");
-    // Leaks don't fail the check, so neither does being unable to look for them.
-    match client.check_leaks(repair).await {
-        Ok(report) => summary.add(CheckReport { objects: 0, ..report }),
-        Err(error) => summary.find(format!("Leaks could not be looked for: {error}.")),
-    }
-    drop(bar);
-
-    let verdict = match (summary.total.lost, summary.total.degraded, summary.total.unchecked) {
-        (0, 0, 0) => Ok(()),
-        (1.., ..) => Err("some data has no good copy; bring back any missing node and check again"),
-        (_, degraded @ 1.., _) if degraded == summary.total.awaiting_holders => {
-            Err("some holders don't answer; bring them back, or wait for recovery, and check again")
-        }
-        (_, 1.., _) if !repair => Err("some data has too few good copies; `kelpie check --repair` mends it"),
-        (_, 1.., _) => Err("some data still has too few good copies; see `kelpie status`"),
-        _ => Err("some disks could not be checked; see `kelpie status`"),
-    };
-    summary.ok = verdict.is_ok();
-    output.show(&summary, Summary::describe)?;
-    verdict.map_err(Error::failed)
+    Ok(())
 }

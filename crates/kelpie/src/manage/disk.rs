@@ -3,15 +3,13 @@
 use std::path::PathBuf;
 
 use kelpie_api::Client;
-use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Limits, Parent, check_size};
+use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, check_size};
 
 use super::snapshot::SnapshotName;
-use super::{export, import, tree};
+use super::{export, import, limit, tree};
 use crate::error::Result;
 use crate::output::{Output, bytes_bar, headed, table};
 use crate::units::{Size, date};
-
-const BURST_SECONDS_DEFAULT: u32 = 1;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Cache {
@@ -99,24 +97,8 @@ pub enum Command {
     Limit {
         name: String,
         #[command(flatten)]
-        change: LimitChange,
+        change: limit::Change,
     },
-}
-
-#[derive(clap::Args)]
-pub struct LimitChange {
-    /// Requests a second; 0 lifts the cap
-    #[arg(long)]
-    iops: Option<u64>,
-    /// Bytes a second, such as 100M; 0 lifts the cap
-    #[arg(long, value_name = "SIZE", visible_alias = "bandwidth")]
-    bytes_per_second: Option<Size>,
-    /// How much unused allowance can be spent at once, such as 10s
-    #[arg(long, value_name = "DURATION")]
-    burst: Option<humantime::Duration>,
-    /// Lift both caps
-    #[arg(long, conflicts_with_all = ["iops", "bytes_per_second", "burst"])]
-    clear: bool,
 }
 
 impl Command {
@@ -160,30 +142,8 @@ impl Command {
                 import::run(client, &file, &name, cache.into(), output).await
             }
             Self::Export { name, file } => export::run(client, &name, &file, output).await,
-            Self::Limit { name, change } => {
-                let old = client.disk(&name).await?.limits;
-                let limits = change.apply(old);
-                if limits != old {
-                    client.change(&name, DiskCommand::SetLimits { limits }).await?;
-                }
-                output.show(&limits, |limits| format!("Limits on {name}: {}.", describe_limits(limits)))
-            }
+            Self::Limit { name, change } => limit::run(client, &name, change, output).await,
         }
-    }
-}
-
-impl LimitChange {
-    fn apply(&self, old: Limits) -> Limits {
-        let cap = |new: Option<u64>, old: Option<u64>| new.or(old).filter(|&cap| cap > 0 && !self.clear);
-        let burst = self.burst.map(|burst| burst.as_secs().try_into().unwrap_or(u32::MAX));
-        let was_capped = old.iops.or(old.bytes_per_second).is_some();
-        let iops = cap(self.iops, old.iops);
-        let bytes_per_second = cap(self.bytes_per_second.map(|size| size.0), old.bytes_per_second);
-        let burst_seconds = match iops.or(bytes_per_second) {
-            Some(_) if !was_capped => burst.unwrap_or(BURST_SECONDS_DEFAULT),
-            _ => burst.unwrap_or(old.burst_seconds),
-        };
-        Limits { iops, bytes_per_second, burst_seconds }
     }
 }
 
@@ -224,7 +184,7 @@ fn show(disk: &DiskDetails) -> String {
         ("Attached to", disk.attached_to.clone().unwrap_or("-".into())),
         ("Parent", parent(&disk.parent)),
         ("Snapshots", disk.snapshots.to_string()),
-        ("Limits", describe_limits(&disk.limits)),
+        ("Limits", limit::describe(&disk.limits)),
     ];
     table(rows.map(|(label, value)| [label.into(), value]))
 }
@@ -235,13 +195,4 @@ fn mode(cache: CacheMode) -> String {
 
 fn parent(parent: &Option<Parent>) -> String {
     parent.as_ref().map_or("-".into(), |parent| format!("{}@{}", parent.disk, parent.snapshot))
-}
-
-fn describe_limits(limits: &Limits) -> String {
-    let iops = limits.iops.map(|iops| format!("{iops} I/Os a second"));
-    let bytes = limits.bytes_per_second.map(|bytes| format!("{}/s", Size(bytes)));
-    match iops.into_iter().chain(bytes).collect::<Vec<_>>().join(" and ") {
-        caps if caps.is_empty() => "none".into(),
-        caps => format!("{caps}, with bursts of {}s", limits.burst_seconds),
-    }
 }

@@ -2,9 +2,11 @@
 
 mod background;
 mod check;
+mod cluster;
 mod disk;
 mod export;
 mod import;
+mod limit;
 mod member;
 mod snapshot;
 mod status;
@@ -46,7 +48,7 @@ pub enum Command {
     Scrub(background::Command),
     /// Last resorts
     #[command(subcommand)]
-    Cluster(member::LastResort),
+    Cluster(cluster::Command),
 }
 
 impl Command {

@@ -31,32 +31,17 @@ struct Snapshot {
     clones: Vec<Disk>,
 }
 
+/// Each disk's clones, by its id.
 type Children<'a> = BTreeMap<u64, Vec<(&'a Parent, &'a DiskSummary)>>;
 
 pub async fn run(client: &Client, name: Option<String>, output: Output) -> Result {
     let disks = client.disks().await?;
-    let ids: BTreeSet<_> = disks.iter().map(|disk| disk.id).collect();
-    let mut children = Children::new();
-    let mut roots = Vec::new();
-    for disk in &disks {
-        let parent = disk.parent.as_ref().filter(|parent| ids.contains(&parent.id));
-        if let Some(parent) = parent {
-            children.entry(parent.id).or_default().push((parent, disk));
-        }
-        if name.as_ref().map_or(parent.is_none(), |name| *name == disk.name) {
-            roots.push(disk);
-        }
-    }
+    let (roots, children) = relate(&disks, name.as_deref());
     if name.is_some() && roots.is_empty() {
         return Err(Refusal::NoSuchDisk.into());
     }
 
-    let mut wanted = roots.clone();
-    let mut next = 0;
-    while let Some(disk) = wanted.get(next) {
-        wanted.extend(children.get(&disk.id).into_iter().flatten().map(|(_, clone)| *clone));
-        next += 1;
-    }
+    let wanted = with_descendants(&roots, &children);
     let bar = count_bar("Reading", wanted.len() as u64);
     let mut details = stream::iter(wanted)
         .map(|disk| async { fetch(client, &disk.name).await.map(|found| (disk.id, found)) })
@@ -65,14 +50,34 @@ pub async fn run(client: &Client, name: Option<String>, output: Output) -> Resul
         .try_collect()
         .await?;
     let forest: Vec<_> = roots.iter().filter_map(|root| grow(root.id, &children, &mut details)).collect();
-    output.show(&forest, |forest| {
-        let mut rows = Vec::new();
-        for disk in forest {
-            let origin = disk.parent.as_ref().map(|from| format!(" (from {}@{})", from.disk, from.snapshot));
-            draw(disk, format!("{}{}", disk.name, origin.unwrap_or_default()), "", &mut rows);
+    output.show(&forest, |forest| describe(forest))
+}
+
+/// The disks to start from, which are the one named or else all that have no living parent, and their clones.
+fn relate<'a>(disks: &'a [DiskSummary], name: Option<&str>) -> (Vec<&'a DiskSummary>, Children<'a>) {
+    let ids: BTreeSet<_> = disks.iter().map(|disk| disk.id).collect();
+    let mut children = Children::new();
+    let mut roots = Vec::new();
+    for disk in disks {
+        let parent = disk.parent.as_ref().filter(|parent| ids.contains(&parent.id));
+        if let Some(parent) = parent {
+            children.entry(parent.id).or_default().push((parent, disk));
         }
-        headed(["NAME", "SIZE", "OWN", "SHARED"], rows)
-    })
+        if name.map_or(parent.is_none(), |name| name == disk.name) {
+            roots.push(disk);
+        }
+    }
+    (roots, children)
+}
+
+fn with_descendants<'a>(roots: &[&'a DiskSummary], children: &Children<'a>) -> Vec<&'a DiskSummary> {
+    let mut wanted = roots.to_vec();
+    let mut next = 0;
+    while let Some(disk) = wanted.get(next) {
+        wanted.extend(children.get(&disk.id).into_iter().flatten().map(|(_, clone)| *clone));
+        next += 1;
+    }
+    wanted
 }
 
 /// One disk without its clones, unless it has just been deleted.
@@ -93,6 +98,7 @@ async fn fetch(client: &Client, name: &str) -> std::result::Result<Option<Disk>,
     }))
 }
 
+/// Puts a disk and all its descendants together.
 fn grow(id: u64, children: &Children, details: &mut BTreeMap<u64, Option<Disk>>) -> Option<Disk> {
     let mut disk = details.remove(&id)??;
     for (parent, clone) in children.get(&id).into_iter().flatten() {
@@ -103,6 +109,15 @@ fn grow(id: u64, children: &Children, details: &mut BTreeMap<u64, Option<Disk>>)
         disk.snapshots[index].clones.extend(grow(clone.id, children, details));
     }
     Some(disk)
+}
+
+fn describe(forest: &[Disk]) -> String {
+    let mut rows = Vec::new();
+    for disk in forest {
+        let origin = disk.parent.as_ref().map(|from| format!(" (from {}@{})", from.disk, from.snapshot));
+        draw(disk, format!("{}{}", disk.name, origin.unwrap_or_default()), "", &mut rows);
+    }
+    headed(["NAME", "SIZE", "OWN", "SHARED"], rows)
 }
 
 fn draw(disk: &Disk, label: String, indent: &str, rows: &mut Vec<[String; 4]>) {

@@ -90,7 +90,6 @@ pub async fn run<E: Exports>(
         size: DiskSize::new(info.size),
         chores,
         unsaved: Rc::default(),
-        /// The flush that a chore started, if one is under way.
         saving: Fuse::terminated(),
     };
     let serving = async {
