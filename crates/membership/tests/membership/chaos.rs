@@ -8,6 +8,7 @@ use kelpie_membership::Request;
 use kelpie_types::NodeId;
 
 use crate::cluster::{Cluster, secs};
+use crate::witness::{Cuts, Witness};
 
 fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("MEMBERSHIP_SEEDS") else { return 0..100 };
@@ -30,6 +31,8 @@ struct Storm {
     weather: Weather,
     victims: Vec<usize>,
     copies: Vec<DriveImage>,
+    cuts: Cuts,
+    witness: Witness,
 }
 
 impl Storm {
@@ -60,7 +63,7 @@ impl Storm {
         }
     }
 
-    fn partition(&self) {
+    fn partition(&mut self) {
         let (cluster, count) = (&self.cluster, self.cluster.hosts.len());
         // Nodes on side 2 are bridges, which reach both of the others.
         let (kinds, one_way) = (2 + self.below(2), self.below(3) == 0);
@@ -73,8 +76,14 @@ impl Storm {
         for (from, to) in (0..count).flat_map(|from| (0..count).map(move |to| (from, to))) {
             if (sides[from], sides[to]) == (0, 1) || (!one_way && (sides[from], sides[to]) == (1, 0)) {
                 cluster.world.cut_one_way(cluster.machine(from), cluster.machine(to));
+                self.cuts.insert((from, to));
             }
         }
+    }
+
+    fn heal(&mut self) {
+        self.cluster.world.heal();
+        self.cuts.clear();
     }
 
     fn strike(&mut self) {
@@ -100,7 +109,7 @@ impl Storm {
             }
             9 => self.copies[silent] = self.cluster.machine(silent).drive().copy(),
             10 => self.partition(),
-            11 => self.cluster.world.heal(),
+            11 => self.heal(),
             _ => self.cluster.machine(anybody).set_drift(self.below(100_000) as i64 - 50_000),
         }
     }
@@ -114,9 +123,9 @@ impl Storm {
         }
     }
 
-    /// The one halt that is by design: two of three voters have lost their folders.
-    /// Gives how long it waited for the cluster to settle by itself.
-    fn call_the_operator_if_due(&self, limit: Duration) -> Duration {
+    /// The one halt that is by design: two of three voters have lost their folders, and there were
+    /// only three because no other host was to be had. Gives how long it waited for the cluster to settle by itself.
+    fn call_the_operator_if_due(&self, seed: u64, limit: Duration) -> Duration {
         let (cluster, began) = (&self.cluster, self.cluster.world.elapsed());
         let waited =
             cluster.until(limit + secs(1), |it| it.is_settled() || it.world.elapsed() - began >= limit);
@@ -126,6 +135,8 @@ impl Storm {
         let is_lost = |voter: &NodeId| cluster.running().iter().all(|&index| cluster.id(index) != *voter);
         let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
         if (voters.len(), lost.len()) == (3, 2) {
+            let excuse = self.witness.excuse_empty_seats(cluster, &cluster.view(newest));
+            assert_eq!(excuse, Ok(()), "seed {seed}: there should have been more than three voters");
             assert_eq!(cluster.request(newest, Request::AcceptLoss { lost }), Ok(()));
         }
         waited
@@ -144,7 +155,8 @@ fn weather_out(seed: u64, weather: Weather) {
             .drive()
             .set_latency(Duration::ZERO..=Duration::from_millis([1, 20, 200][seed as usize % 3]));
     }
-    let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new() };
+    let (cuts, witness) = Default::default();
+    let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new(), cuts, witness };
     for _ in 0..3 {
         storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
         let victims = if count < 4 && weather != Weather::Silence { 1 } else { 2 };
@@ -153,13 +165,14 @@ fn weather_out(seed: u64, weather: Weather) {
         for _ in 0..40 {
             storm.give_an_order();
             let longest = [20, 200, 2000, 6000][storm.below(4)];
-            storm.cluster.run_for(Duration::from_millis(storm.below(longest) as u64));
+            let spell = Duration::from_millis(storm.below(longest) as u64);
+            storm.witness.watch(&storm.cluster, &storm.cuts, spell);
             storm.strike();
         }
-        storm.cluster.world.heal();
+        storm.heal();
         storm.cluster.world.set_conditions(Conditions::default());
         storm.revive();
-        let waited = storm.call_the_operator_if_due(secs(20));
+        let waited = storm.call_the_operator_if_due(seed, secs(20));
         storm.cluster.settle(secs(45) - waited);
         storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());
         assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");

@@ -10,7 +10,7 @@ use kelpie_env::{Local, Service};
 use kelpie_epoch::{State, View};
 use kelpie_fake::{Machine, World};
 use kelpie_membership::{Config, Membership, Request, RequestError, StartError};
-use kelpie_types::{ClusterId, NodeId, codec};
+use kelpie_types::{ClusterId, Life, NodeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const fn secs(seconds: u64) -> Duration {
@@ -150,6 +150,12 @@ impl Cluster {
 
     pub fn id(&self, index: usize) -> NodeId {
         self.membership(index).identity().node
+    }
+
+    /// Who the node's latest start is, once that has opened its folder.
+    pub fn incarnation(&self, index: usize) -> Option<(NodeId, Life)> {
+        let start = self.hosts[index].start.borrow();
+        start.membership.as_ref().map(|it| (it.identity().node, it.identity().life))
     }
 
     /// The highest epoch that any node has had.

@@ -7,3 +7,4 @@ mod joining;
 mod operator;
 mod scale;
 mod voters;
+mod witness;
