@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_front::Control;
 use nemesis::Nemesis;
+pub use plan::Extras;
 use plan::Plan;
 use stage::Stage;
 pub use stage::Work;

@@ -229,9 +229,22 @@ impl Nemesis {
     fn may_harm(&mut self, index: usize) -> bool {
         let mut all = &self.harmed | &self.rotten;
         all.insert(index);
-        let allowed = all.len() <= if self.hosts.len() >= 5 { 2 } else { 1 };
+        let allowed = all.len() <= if self.hosts.len() >= 5 { 2 } else { 1 }
+            && (!self.unaware || self.leaves_room_for_cut(index));
         self.harmed.extend(allowed.then_some(index));
         allowed
+    }
+
+    /// Whether this node may be harmed while one is rolled back unawares. To a takeover from either end of
+    /// the lasting cut, the other end is then one more silent node, and three hosts can't bear a second.
+    fn leaves_room_for_cut(&self, index: usize) -> bool {
+        let Some((one, other, _)) = self.stage.plan.lasting_cut else { return true };
+        let with = |end| &(&self.harmed | &self.rotten) | &BTreeSet::from([index, end]);
+        self.has_four_hosts() && with(one).len() <= 2 && with(other).len() <= 2
+    }
+
+    fn has_four_hosts(&self) -> bool {
+        self.hosts.len() > 3 && self.hosts_without(None).len() > 3
     }
 
     async fn strike(&mut self, fault: Fault, is_first: bool) {
@@ -247,9 +260,7 @@ impl Nemesis {
         let index = victim(&stage);
         let machine = cluster.machine(index);
         let is_allowed = match fault {
-            // To a takeover, the far end of a cut is one more silent node.
-            OlderVolume if stage.plan.lasting_cut.is_some() => false,
-            OlderVolume => is_first || self.unaware,
+            OlderVolume => (is_first || self.unaware) && self.leaves_room_for_cut(index),
             _ if !self.unaware => true,
             Restart | Blackout | Destroy | OlderCopy | Rot => true,
             Kill | Terminate | Pause | Isolate => self.may_harm(index),
@@ -419,6 +430,7 @@ impl Nemesis {
             self.cluster.machine(index).kill();
             self.cluster.machine(index).drive().restore(&backup, unaware);
             self.unaware |= unaware;
+            self.stage.work.borrow_mut().unaware_rollbacks += u64::from(unaware);
             self.start(index);
         }
     }
@@ -443,8 +455,7 @@ impl Nemesis {
 
     /// Three hosts can't bear a loss as well: the two that are left must hear each other to be a majority.
     fn keep_cut(&self) {
-        let is_bearable = (self.hosts.len() > 3 && self.hosts_without(None).len() > 3)
-            || (self.harmed.is_empty() && self.rotten.is_empty());
+        let is_bearable = self.has_four_hosts() || (self.harmed.is_empty() && self.rotten.is_empty());
         if let Some((one, other, one_way)) = self.stage.plan.lasting_cut.filter(|_| is_bearable) {
             let (world, one, other) =
                 (&self.cluster.world, self.cluster.machine(one), self.cluster.machine(other));

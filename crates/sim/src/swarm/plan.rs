@@ -59,6 +59,23 @@ fn lasting_cut(seed: u64, nodes: usize) -> Option<(usize, usize, bool)> {
     random.chance(0.15).then(|| (one, other, random.chance(0.5)))
 }
 
+/// What a seed has that takes pressure off elsewhere: lulls keep faults away from busy disks, and a
+/// lasting cut uses up part of the budget for rollbacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extras {
+    pub lulls: bool,
+    pub lasting_cut: bool,
+}
+
+impl Extras {
+    pub const NONE: Self = Self { lulls: false, lasting_cut: false };
+
+    pub fn of(seed: u64) -> Self {
+        let plan = Plan::draw(seed);
+        Self { lulls: plan.lull_share > 0.0, lasting_cut: plan.lasting_cut.is_some() }
+    }
+}
+
 impl Plan {
     pub fn draw(seed: u64) -> Self {
         let random = Random::new(!seed);

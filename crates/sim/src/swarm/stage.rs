@@ -23,6 +23,8 @@ pub struct Work {
     /// Requests on handles whose disk had been taken over.
     pub fenced_probes: u64,
     pub faults: u64,
+    /// Folders that went back to a copy with no way to tell.
+    pub unaware_rollbacks: u64,
     /// Attempts to attach beside a healthy client, which were duly refused.
     pub refusals: u64,
     pub at_rest: AtRest,

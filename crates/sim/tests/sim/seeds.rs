@@ -1,6 +1,6 @@
 //! A sample of seeds. `kelpie-sim --seeds` runs thousands.
 
-use kelpie_sim::run_seed;
+use kelpie_sim::{Extras, run_seed};
 
 #[test]
 fn a_seed_replays_exactly() {
@@ -14,13 +14,32 @@ fn a_seed_replays_exactly() {
 #[test]
 fn seeds_keep_the_promises_and_probe_fenced_handles() {
     // About one seed in twenty fences a handle that is in use, and which ones do changes with the code.
-    // So this runs twenty seeds at least, and goes on until three have.
-    let (mut seed, mut probing) = (4, 0);
-    while seed < 24 || probing < 3 {
+    // So this runs twenty seeds without extras at least, and those between, and goes on until three have.
+    let (mut seed, mut plain, mut probing) = (4, 0, 0);
+    while plain < 20 || probing < 3 {
         assert!(seed < 204, "only {probing} of 200 seeds probed a fenced handle");
         probing += u32::from(run_seed(seed).work.fenced_probes > 0);
+        plain += u32::from(Extras::of(seed) == Extras::NONE);
         seed += 1;
     }
+}
+
+#[test]
+fn the_sweep_has_64_seeds_without_extras_for_each_core() {
+    let script = include_str!("../../../../scripts/test");
+    let per_core = script.lines().find_map(|line| line.strip_prefix("SEEDS_PER_CORE=")?.parse().ok());
+    let (per_core, mut plain): (u64, u64) = (per_core.expect("the script sets it"), 0);
+    for cores in 1..=64 {
+        let seeds = (cores - 1) * per_core..cores * per_core;
+        plain += seeds.filter(|&seed| Extras::of(seed) == Extras::NONE).count() as u64;
+        assert!(plain >= 64 * cores, "only {plain} on {cores} cores");
+    }
+}
+
+#[test]
+fn folders_are_rolled_back_unawares_under_a_lasting_cut() {
+    let mut cut = (0..2000).filter(|&seed| Extras::of(seed).lasting_cut);
+    assert!(cut.any(|seed| run_seed(seed).work.unaware_rollbacks > 0));
 }
 
 #[test]
