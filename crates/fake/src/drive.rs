@@ -13,6 +13,10 @@ use crate::contents::{Contents, Edit, Inode, PAGE};
 use crate::executor::{Executor, Group};
 use crate::folder::Mount;
 
+const CAPACITY: u64 = 1 << 40;
+const LATENCY: RangeInclusive<Duration> = Duration::from_micros(20)..=Duration::from_micros(300);
+const BYTES_PER_SECOND: u64 = 2 << 30;
+
 pub(crate) type SharedInode = Rc<RefCell<Inode>>;
 type Names = BTreeMap<String, SharedInode>;
 
@@ -130,9 +134,9 @@ impl Drive {
             bad_sectors: RefCell::default(),
             failing_writes: Cell::default(),
             failing_syncs: Cell::default(),
-            capacity: Cell::new(1 << 40),
-            latency: RefCell::new(Duration::from_micros(20)..=Duration::from_micros(300)),
-            bytes_per_second: Cell::new(2 << 30),
+            capacity: Cell::new(CAPACITY),
+            latency: RefCell::new(LATENCY),
+            bytes_per_second: Cell::new(BYTES_PER_SECOND),
             busy_until: Cell::default(),
             under_way: RefCell::default(),
         }))
@@ -297,6 +301,15 @@ impl Drive {
     /// Makes each sync fail with this chance, tearing what it should have saved.
     pub fn fail_syncs(&self, chance: f64) {
         self.0.failing_syncs.set(chance);
+    }
+
+    /// Gives back the room and the latency that it started with, and ends all failures but bad sectors.
+    pub fn mend(&self) {
+        self.set_latency(LATENCY);
+        self.set_capacity(CAPACITY);
+        self.fail_syncs(0.0);
+        self.fail_writes(0.0);
+        self.mend_reads();
     }
 
     pub fn counters(&self) -> DriveCounters {

@@ -1,6 +1,7 @@
 //! The harness: machines that run real nodes, and ways to call them.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -180,6 +181,11 @@ impl Cluster {
         self.members.borrow().len()
     }
 
+    /// The index of every node, running or not.
+    pub fn nodes(&self) -> Range<usize> {
+        0..self.size()
+    }
+
     pub fn member(&self, index: usize) -> Rc<Member> {
         self.members.borrow()[index].clone()
     }
@@ -263,7 +269,7 @@ impl Cluster {
     /// Some node that is running and not paused, as soon as there is one.
     pub async fn any_server(&self) -> Server {
         loop {
-            let servers = (0..self.size()).filter_map(|index| self.try_server(index));
+            let servers = self.nodes().filter_map(|index| self.try_server(index));
             let servers: Vec<_> = servers.filter(|server| !server.process.is_paused()).collect();
             if !servers.is_empty() {
                 return self.random().pick(&servers).clone();
@@ -282,8 +288,7 @@ impl Cluster {
             let asked = self.rt().deadline(deadline, self.any_server()).await.expect("no node has started");
             if let Some(status) = asked.status().await {
                 let reporting = status.nodes.iter().filter(|node| node.reporting).count();
-                let running =
-                    (0..self.size()).filter(|&index| self.machine(index).process().is_some()).count();
+                let running = self.nodes().filter(|&index| self.machine(index).process().is_some()).count();
                 if status.health == Health::Ok && reporting == running {
                     return status;
                 }

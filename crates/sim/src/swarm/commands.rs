@@ -70,8 +70,7 @@ impl Commands {
         let attempt = server.process.clone().spawn(async move {
             server.call(async move |node| node.execute(&name, command, ticket).await).await
         });
-        stage.last_node.set(index);
-        stage.commanded.notify();
+        stage.announce_command(index);
         let outcome = stage.cluster.rt().timeout(self.patience(), attempt).await.ok().flatten().flatten();
         tracing::info!("{}: {outcome:?}", self.name);
         outcome

@@ -16,8 +16,8 @@ use kelpie_front::Control;
 use nemesis::Nemesis;
 pub use plan::Extras;
 use plan::Plan;
-use stage::Stage;
 pub use stage::Work;
+use stage::{Phase, Stage};
 use tenant::Tenant;
 
 use crate::Cluster;
@@ -46,9 +46,9 @@ pub fn run_seed(seed: u64) -> Summary {
         let mut tenants: Vec<_> = (0..stage.plan.tenants).map(|number| Tenant::new(&stage, number)).collect();
         let trouble = async {
             let rotted = Nemesis::new(&stage).run().await;
-            stage.catching_up.set(true);
+            stage.phase.set(Phase::CatchingUp);
             until_enough_work(&stage).await;
-            stage.closing.set(true);
+            stage.phase.set(Phase::Closing);
             rotted
         };
         let watcher = cluster.rt().task(watch_status(stage.clone()));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kelpie_fake::{Conditions, Random};
 use kelpie_node::StagingPolicy;
+use strum::VariantArray;
 
 use super::nemesis::Fault;
 use super::tenant::Deed;
@@ -34,12 +35,29 @@ pub struct Plan {
     pub deeds: Vec<Deed>,
     pub faults: Vec<Fault>,
     pub episodes: u64,
-    /// One link that breaks in the first episode and is never mended: its ends, and whether only one way.
-    pub lasting_cut: Option<(usize, usize, bool)>,
+    pub lasting_cut: Option<LastingCut>,
     /// How the network is between faults.
     pub weather: Conditions,
     /// In parts per million, either way.
     pub drift_max: u64,
+}
+
+/// One link that breaks in the first episode, and stays broken for as long as the cluster can bear it.
+#[derive(Clone, Copy, Debug)]
+pub struct LastingCut {
+    pub from: usize,
+    pub to: usize,
+    pub one_way: bool,
+}
+
+impl LastingCut {
+    /// Drawn apart, so that it leaves the rest of a seed's plan as it is.
+    fn draw(seed: u64, nodes: usize) -> Option<Self> {
+        let random = Random::new(seed.rotate_left(32) ^ 1);
+        let from = random.below(nodes as u64) as usize;
+        let to = (from + 1 + random.below(nodes as u64 - 1) as usize) % nodes;
+        random.chance(0.15).then(|| Self { from, to, one_way: random.chance(0.5) })
+    }
 }
 
 /// Leaves each item out with the chance `rarity`, and has the rest up to three times.
@@ -49,14 +67,6 @@ fn some_of<T: Copy>(random: &Random, all: &[T], rarity: f64) -> Vec<T> {
         chosen.extend(std::iter::repeat_n(item, *random.pick(&[1, 1, 3])));
     }
     chosen
-}
-
-/// Drawn apart, so that it leaves the rest of a seed's plan as it is.
-fn lasting_cut(seed: u64, nodes: usize) -> Option<(usize, usize, bool)> {
-    let random = Random::new(seed.rotate_left(32) ^ 1);
-    let one = random.below(nodes as u64) as usize;
-    let other = (one + 1 + random.below(nodes as u64 - 1) as usize) % nodes;
-    random.chance(0.15).then(|| (one, other, random.chance(0.5)))
 }
 
 /// What a seed has that takes pressure off elsewhere: lulls keep faults away from busy disks, and a
@@ -72,11 +82,15 @@ impl Extras {
 
     pub fn of(seed: u64) -> Self {
         let plan = Plan::draw(seed);
-        Self { lulls: plan.lull_share > 0.0, lasting_cut: plan.lasting_cut.is_some() }
+        Self { lulls: plan.has_lulls(), lasting_cut: plan.lasting_cut.is_some() }
     }
 }
 
 impl Plan {
+    pub fn has_lulls(&self) -> bool {
+        self.lull_share > 0.0
+    }
+
     pub fn draw(seed: u64) -> Self {
         let random = Random::new(!seed);
         let nodes: usize = *random.pick(&[3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9]);
@@ -85,7 +99,7 @@ impl Plan {
             hosts: if random.chance(0.2) { 3 + random.below(nodes as u64 - 2) as usize } else { nodes },
             racks: *random.pick(&[1, 1, 2, 3]),
             cache_size: *random.pick(&[1 << 20, 1 << 20, 4 << 20]),
-            // Drawn apart, so that the rest of a seed's plan stays as it was before staging existed.
+            // Drawn apart, so that it leaves the rest of a seed's plan as it is.
             staging: StagingPolicy {
                 bytes_min: *Random::new(seed).pick(&[4096, 8192, 1 << 20]),
                 logged_rate: 0,
@@ -112,9 +126,9 @@ impl Plan {
             lull_share: *Random::new(seed.rotate_left(32) ^ 1).pick(&[0.0, 0.0, 0.2, 0.7]),
             writeback_share: *random.pick(&[0.0, 0.5, 1.0]),
             flush_share: *random.pick(&[0.01, 0.1, 0.2]),
-            deeds: [&Deed::USUAL[..], &some_of(&random, &Deed::ALL, 0.5)].concat(),
-            faults: some_of(&random, &Fault::ALL, rarity),
-            lasting_cut: lasting_cut(seed, nodes),
+            deeds: [&Deed::USUAL[..], &some_of(&random, Deed::VARIANTS, 0.5)].concat(),
+            faults: some_of(&random, Fault::VARIANTS, rarity),
+            lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),
             drift_max: *random.pick(&[0, 100, 30_000]),

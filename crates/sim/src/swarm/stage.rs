@@ -41,6 +41,15 @@ pub struct AtRest {
     pub refusals: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Trouble,
+    /// The faults are over, and so are the lulls, so that enough work gets done.
+    CatchingUp,
+    /// The tenants are to stop.
+    Closing,
+}
+
 pub struct Stage {
     pub cluster: Rc<Cluster>,
     pub plan: Plan,
@@ -58,9 +67,7 @@ pub struct Stage {
     pub saved: Signal,
     pub commanded: Signal,
     pub last_node: Cell<usize>,
-    /// The faults are over, and so are the lulls, so that enough work gets done.
-    pub catching_up: Cell<bool>,
-    pub closing: Cell<bool>,
+    pub phase: Cell<Phase>,
 }
 
 impl Stage {
@@ -78,8 +85,7 @@ impl Stage {
             saved: Signal::default(),
             commanded: Signal::default(),
             last_node: Cell::new(0),
-            catching_up: Cell::new(false),
-            closing: Cell::new(false),
+            phase: Cell::new(Phase::Trouble),
         }
     }
 
@@ -97,7 +103,9 @@ impl Stage {
     }
 
     pub fn is_lull_due(&self) -> bool {
-        self.plan.lull_share > 0.0 && !self.catching_up.get() && self.random().chance(self.plan.lull_share)
+        self.plan.has_lulls()
+            && self.phase.get() == Phase::Trouble
+            && self.random().chance(self.plan.lull_share)
     }
 
     /// The gateway of some disk that is resting.
@@ -111,6 +119,21 @@ impl Stage {
         let mut work = self.work.borrow_mut();
         work.faults += 1;
         work.at_rest.faults += u64::from(self.resting_gateway().is_some());
+    }
+
+    pub fn count_pause(&self) {
+        self.pauses.update(|pauses| pauses + 1);
+    }
+
+    /// A command or an attachment is beginning through this node, which is a good moment for a fault.
+    pub fn announce_command(&self, node: usize) {
+        self.last_node.set(node);
+        self.commanded.notify();
+    }
+
+    /// The snapshots, of any tenant, that anybody still has in mind.
+    pub fn known_snapshots(&self) -> Vec<Rc<Snapshot>> {
+        self.snapshots.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Waits until `is_resting`, for no longer than that takes when all is well.

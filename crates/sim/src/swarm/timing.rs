@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Signal;
+use strum::VariantArray;
 
 use super::stage::Stage;
 
@@ -36,6 +37,14 @@ pub fn victim(stage: &Stage) -> usize {
     }
 }
 
+#[derive(Clone, Copy, Debug, VariantArray)]
+enum Blow {
+    Kill,
+    PowerCut,
+    Pause,
+    Isolate,
+}
+
 /// Strikes running nodes, and brings each back, until it is dropped.
 pub async fn churn(stage: Rc<Stage>) {
     let cluster = &stage.cluster;
@@ -44,25 +53,25 @@ pub async fn churn(stage: Rc<Stage>) {
         let index = victim(&stage);
         let machine = cluster.machine(index);
         let Some(process) = machine.process() else { continue };
-        let kind = stage.random().below(4);
-        tracing::info!("churn {kind}, n{index}");
+        let blow = *stage.random().pick(Blow::VARIANTS);
+        tracing::info!("churn: {blow:?}, n{index}");
         stage.count_fault();
-        match kind {
-            0 | 1 => {
-                if kind == 0 {
-                    machine.kill()
-                } else {
-                    machine.power_cut()
-                }
+        match blow {
+            Blow::Kill => {
+                machine.kill();
                 cluster.start(index);
             }
-            2 => {
-                stage.pauses.update(|pauses| pauses + 1);
+            Blow::PowerCut => {
+                machine.power_cut();
+                cluster.start(index);
+            }
+            Blow::Pause => {
+                stage.count_pause();
                 process.pause();
                 stage.dally(Duration::from_secs(10)).await;
                 process.resume();
             }
-            _ => {
+            Blow::Isolate => {
                 machine.set_isolated(true);
                 stage.dally(Duration::from_secs(10)).await;
                 machine.set_isolated(false);

@@ -1,0 +1,232 @@
+//! Faults, right up to the limits of `docs/promises.md` and never past them.
+//!
+//! An **episode** is a few faults that overlap, a wait, and their undoing. Health is awaited after only
+//! some episodes, so the next often strikes a cluster that is still recovering.
+
+mod budget;
+mod faults;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use budget::Budget;
+pub use faults::Fault;
+use kelpie_env::Task;
+use kelpie_fake::{Conditions, DriveImage, Process};
+use kelpie_front::{ClusterCommand, Control, NodeState};
+
+use super::RECOVERY;
+use super::stage::Stage;
+use super::timing::{after, ambush, victim};
+use crate::Cluster;
+use crate::judge::NEVER;
+
+/// How long an episode's faults stay after the last has struck. The longest outlasts a request's patience.
+const LINGER_MILLIS: [u64; 8] = [0, 500, 3000, 6000, 6000, 12_000, 12_000, 32_000];
+/// How often the operator looks for stranded logs while health is awaited.
+const OPERATOR_SECONDS: u64 = 30;
+
+pub struct Nemesis {
+    stage: Rc<Stage>,
+    cluster: Rc<Cluster>,
+    budget: Budget,
+    has_rotted: bool,
+    /// Nodes whose drives give them a reason to exit.
+    ailing: BTreeSet<usize>,
+    backups: BTreeMap<usize, DriveImage>,
+    /// Told to stop. What hasn't exited by the end of the episode is killed.
+    terminated: Vec<Process>,
+    /// Faults that go on until the end of the episode.
+    tasks: Vec<Task>,
+}
+
+impl Nemesis {
+    pub fn new(stage: &Rc<Stage>) -> Self {
+        Self {
+            stage: stage.clone(),
+            cluster: stage.cluster.clone(),
+            budget: Budget::new(stage.cluster.clone(), stage.plan.lasting_cut),
+            has_rotted: false,
+            ailing: BTreeSet::new(),
+            backups: BTreeMap::new(),
+            terminated: Vec::new(),
+            tasks: Vec::new(),
+        }
+    }
+
+    /// Returns with the cluster healthy, and says whether any bits were flipped.
+    pub async fn run(mut self) -> bool {
+        let (stage, cluster) = (self.stage.clone(), self.cluster.clone());
+        let (plan, random) = (&stage.plan, cluster.random());
+        for index in cluster.nodes() {
+            let drift = random.below(2 * plan.drift_max + 1) as i64 - plan.drift_max as i64;
+            cluster.machine(index).set_drift(drift);
+        }
+        self.begin_calm();
+        cluster.sleep(random.duration(&(Duration::ZERO..=Duration::from_secs(4)))).await;
+        for _ in 0..plan.episodes {
+            self.episode().await;
+            if random.chance(0.5) {
+                self.until_healthy().await;
+                self.begin_calm();
+            }
+            if random.chance(0.6) {
+                stage.dally(Duration::from_secs(12)).await;
+            }
+        }
+        self.until_healthy().await;
+        // What was held up on the network arrives, and what has given up on it tries again.
+        cluster.sleep(plan.weather.straggle_max).await;
+        self.has_rotted
+    }
+
+    async fn episode(&mut self) {
+        let stage = self.stage.clone();
+        let random = stage.random();
+        if stage.plan.has_lulls() {
+            stage.until_resting(|| stage.resting_gateway().is_some()).await;
+            stage.dally(Duration::from_secs(8)).await;
+        }
+        stage.calm_since.set(NEVER);
+        self.keep_cut();
+        for nth in 0..=random.below(4) {
+            self.back_up();
+            self.strike(*random.pick(&stage.plan.faults), nth == 0).await;
+            stage.dally(Duration::from_secs(6)).await;
+        }
+        stage.cluster.sleep(Duration::from_millis(*random.pick(&LINGER_MILLIS))).await;
+        self.undo();
+    }
+
+    async fn strike(&mut self, fault: Fault, opens_episode: bool) {
+        let stage = self.stage.clone();
+        match fault {
+            // Without delay, since health may have been ok this very instant.
+            Fault::Destroy if stage.random().chance(0.4) => {}
+            Fault::Destroy | Fault::Blackout if stage.random().chance(0.7) => {
+                after(&stage, &stage.saved).await
+            }
+            _ => ambush(&stage).await,
+        }
+        let index = victim(&stage);
+        if self.budget.admits(fault, index, opens_episode) {
+            tracing::info!("{fault:?}, n{index}");
+            stage.count_fault();
+            self.inflict(fault, index).await;
+        }
+    }
+
+    fn undo(&mut self) {
+        tracing::info!("the faults are undone");
+        self.tasks.clear();
+        self.terminated.drain(..).for_each(|process| process.kill());
+        self.cluster.world.heal();
+        self.keep_cut();
+        self.cluster.world.set_conditions(self.stage.plan.weather.clone());
+        for machine in self.cluster.nodes().map(|index| self.cluster.machine(index)) {
+            machine.set_extra_latency(Duration::ZERO);
+            machine.drive().mend();
+            machine.process().inspect(|process| process.resume());
+        }
+        self.restart_the_dead();
+    }
+
+    fn keep_cut(&self) {
+        if let Some(cut) = self.budget.bearable_cut() {
+            let (from, to) = (self.cluster.machine(cut.from), self.cluster.machine(cut.to));
+            let world = &self.cluster.world;
+            if cut.one_way { world.cut_one_way(&from, &to) } else { world.cut(&from, &to) }
+        }
+    }
+
+    async fn until_healthy(&mut self) {
+        let cluster = self.cluster.clone();
+        cluster.world.set_conditions(Conditions::default());
+        let operator = async {
+            for second in 1.. {
+                cluster.sleep(Duration::from_secs(1)).await;
+                self.restart_the_dead();
+                if second % OPERATOR_SECONDS == 0 && self.budget.is_spent() {
+                    accept_loss_if_stranded(&cluster).await;
+                }
+            }
+            unreachable!("health comes first, or the time limit")
+        };
+        let status = kelpie_env::race(cluster.until_healthy(RECOVERY), operator).await;
+        tracing::info!("healthy in epoch {}", status.epoch);
+        self.budget.renew();
+    }
+
+    /// Brings back the seed's usual weather. Unless that loses messages, no error has an excuse from now on.
+    fn begin_calm(&self) {
+        let weather = &self.stage.plan.weather;
+        self.cluster.world.set_conditions(weather.clone());
+        self.stage.calm_since.set(if weather.loss == 0.0 { self.stage.tick() } else { NEVER });
+    }
+
+    fn any_node(&self) -> usize {
+        self.cluster.random().below(self.cluster.size() as u64) as usize
+    }
+
+    /// A victim, and one of these shares of the others.
+    fn some_nodes(&self, shares: &[f64]) -> Vec<usize> {
+        self.victim_and_share(*self.cluster.random().pick(shares))
+    }
+
+    fn victim_and_share(&self, share: f64) -> Vec<usize> {
+        let victim = victim(&self.stage);
+        self.cluster.nodes().filter(|&index| index == victim || self.cluster.random().chance(share)).collect()
+    }
+
+    fn back_up(&mut self) {
+        for index in self.victim_and_share(0.3) {
+            if !self.budget.is_rotten(index) {
+                self.backups.insert(index, self.cluster.machine(index).drive().copy());
+            }
+        }
+    }
+
+    /// A node may have exited by itself only because of its drive.
+    fn start(&mut self, index: usize) {
+        if self.budget.is_gone(index) {
+            return;
+        }
+        if let Some(reason) = self.cluster.member(index).exit_reason() {
+            tracing::info!("n{index} had exited: {reason}");
+            if self.budget.is_rotten(index) && reason.contains("empty the folder") {
+                self.empty_folder(index);
+            } else {
+                assert!(self.ailing.contains(&index), "needless exit: n{index}: {reason}");
+            }
+        }
+        self.cluster.start(index);
+    }
+
+    fn restart_the_dead(&mut self) {
+        for index in self.cluster.nodes() {
+            if self.cluster.machine(index).process().is_none() {
+                self.start(index);
+            }
+        }
+    }
+
+    fn empty_folder(&mut self, index: usize) {
+        self.cluster.destroy(index);
+        self.backups.remove(&index);
+        self.budget.note_emptied(index);
+    }
+}
+
+/// A log that had fewer than five keepers loses its majority with two of them, and waits for the operator.
+/// No saved write may be lost by that, so the checks stay as strict as ever.
+async fn accept_loss_if_stranded(cluster: &Cluster) {
+    let server = cluster.any_server().await;
+    if let Some(status) = server.status().await.filter(|status| !status.stranded.is_empty()) {
+        let silent = status.nodes.into_iter().filter(|node| !node.reporting && node.state != NodeState::Out);
+        let lost = silent.map(|node| node.name).collect();
+        let command = ClusterCommand::AcceptLoss { lost };
+        let outcome = server.call(async |node| node.administer(command).await).await;
+        tracing::info!("accepting the loss: {outcome:?}");
+    }
+}

@@ -1,0 +1,137 @@
+//! A tenant's clients coming and going, and what is owed to each attempt to attach.
+
+use std::rc::Rc;
+
+use kelpie_env::Task;
+use kelpie_front::{CacheMode, Error, Exports, Refusal, Volume};
+use kelpie_node::Handle;
+
+use super::Tenant;
+use crate::Server;
+use crate::judge::{Era, Write};
+use crate::swarm::client::{Client, Request};
+
+const OLD_CLIENTS_MAX: usize = 2;
+
+/// A client, and the task that keeps it busy.
+pub struct Busy {
+    pub client: Rc<Client>,
+    _task: Task,
+}
+
+impl Busy {
+    pub fn is_well(&self) -> bool {
+        self.client.server.process.is_alive() && !self.client.troubled.get()
+    }
+
+    pub fn into_idle(self) -> Rc<Client> {
+        self.client
+    }
+}
+
+/// What a client left behind when it hung up.
+pub struct Departure {
+    pub server: Server,
+    era: Era,
+    /// Cached writes that no flush had covered.
+    unsaved: Vec<Rc<Write>>,
+}
+
+impl Tenant {
+    /// Hangs up, with whatever requests are under way.
+    pub(super) fn leave(&mut self) {
+        if let Some(Busy { client, _task }) = self.client.take() {
+            tracing::info!("{}: leaving n{}", self.name, client.server.index);
+            self.departed =
+                Some(Departure { server: client.server.clone(), era: client.era, unsaved: client.unsaved() });
+        }
+    }
+
+    /// The disk has been taken from its client, if it has one. That must not happen to a healthy one.
+    pub(super) fn supersede(&mut self) {
+        if let Some(busy) = self.client.take() {
+            assert!(!busy.client.is_healthy(), "wrong answer: {} was taken from a healthy client", self.name);
+            busy.client.superseded.set(true);
+            self.old_clients.push_front(busy);
+            self.old_clients.truncate(OLD_CLIENTS_MAX);
+        }
+    }
+
+    pub(super) async fn attach_anywhere(&mut self) {
+        let server = self.stage.cluster.any_server().await;
+        self.attach(server).await;
+    }
+
+    pub(super) async fn attach(&mut self, server: Server) {
+        let stage = self.stage.clone();
+        if self.client.as_ref().is_some_and(|busy| busy.client.server.is(&server)) {
+            self.leave();
+        }
+        tracing::info!("{}: attaching through n{}", self.name, server.index);
+        stage.announce_command(server.index);
+        let rival = self.client.as_ref().map(|busy| &busy.client);
+        let was_healthy = rival.is_some_and(|rival| rival.is_healthy());
+        let at_rest = u64::from(rival.is_some_and(|rival| rival.is_resting()));
+        stage.work.borrow_mut().at_rest.attaches += at_rest;
+        let began = stage.tick();
+        match self.connect(&server).await {
+            Ok(handles) => {
+                stage.work.borrow_mut().at_rest.takeovers += at_rest;
+                self.begin_era(server, handles).await;
+            }
+            Err(failure) => {
+                if was_healthy && stage.is_calm_since(began) {
+                    let is_refused = matches!(failure, Some(Error::Refused(_)));
+                    assert!(is_refused, "needless error: {}: a second attach gave {failure:?}", self.name);
+                    stage.work.borrow_mut().refusals += 1;
+                    stage.work.borrow_mut().at_rest.refusals += at_rest;
+                }
+                let is_free =
+                    self.departed.as_ref().is_some_and(|departure| stage.is_calm_since(departure.era));
+                assert!(!is_free, "needless error: {}: attaching gave {failure:?}", self.name);
+                tracing::info!("{}: {failure:?}", self.name);
+            }
+        }
+    }
+
+    /// Opens one connection or two. There is no error if the node died or took too long.
+    async fn connect(&self, server: &Server) -> Result<Vec<Handle>, Option<Error>> {
+        let (name, connections) = (self.name.clone(), 1 + self.stage.random().below(2));
+        let opening = server.call(async move |node| {
+            let mut handles = Vec::new();
+            for _ in 0..connections {
+                handles.push(node.open(&name).await?);
+            }
+            Ok(handles)
+        });
+        match self.stage.cluster.rt().timeout(self.commands.patience(), opening).await {
+            Ok(Some(Err(Error::Refused(refusal)))) if !matches!(refusal, Refusal::InUse { .. }) => {
+                panic!("wrong answer: {}: attaching gave {refusal:?}", self.name)
+            }
+            Ok(Some(opened)) => opened.map_err(Some),
+            Ok(None) | Err(_) => Err(None),
+        }
+    }
+
+    async fn begin_era(&mut self, server: Server, handles: Vec<Handle>) {
+        let (stage, size) = (self.stage.clone(), self.disk().size);
+        assert_eq!(handles[0].info().size, size, "wrong answer: the size of {}", self.name);
+        self.supersede();
+        let (history, writeback) = (self.disk().history.clone(), self.disk().cache == CacheMode::Writeback);
+        let client = Client::new(&stage, &self.name, server, handles, history, writeback);
+        tracing::info!("{}: era {} begins", self.name, client.era);
+        if let Some(last) = &self.departed {
+            // On the same node this may be the same attachment, so the old era must be brought to an end.
+            if last.server.is(&client.server) && !client.send(Request::Flush).await {
+                return;
+            }
+            if stage.is_calm_since(last.era) {
+                last.unsaved.iter().for_each(|write| write.saved.set(client.era));
+            }
+        }
+        self.departed = None;
+        stage.work.borrow_mut().attachments += 1;
+        self.client =
+            Some(Busy { client: client.clone(), _task: stage.cluster.rt().task(client.keep_busy()) });
+    }
+}

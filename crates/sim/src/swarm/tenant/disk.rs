@@ -1,0 +1,127 @@
+//! The life of a tenant's disk: making it, rolling it back and deleting it, and what it should be meanwhile.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kelpie_front::{CacheMode, Control, DiskCommand, Exports, Refusal};
+use kelpie_node::Node;
+
+use super::{Snapshot, Tenant};
+use crate::judge::{History, Image};
+use crate::swarm::commands::Outcome;
+use crate::swarm::plan::FIRST_SIZE;
+
+pub struct Disk {
+    pub size: u64,
+    pub cache: CacheMode,
+    pub history: Rc<RefCell<History>>,
+    pub snapshots: Vec<Rc<Snapshot>>,
+}
+
+impl Disk {
+    fn new(size: u64, cache: CacheMode, image: Rc<Image>) -> Self {
+        Self { size, cache, history: Rc::new(RefCell::new(History::new(image))), snapshots: Vec::new() }
+    }
+
+    fn clone_of(parent: &Snapshot, cache: CacheMode) -> Self {
+        Self::new(parent.size, cache, parent.image.clone())
+    }
+}
+
+impl Tenant {
+    /// Usually as a clone of any tenant's snapshot. An attempt to clone may come to nothing.
+    pub(super) async fn make_disk(&mut self) {
+        let random = self.stage.random();
+        let writeback = random.chance(self.stage.plan.writeback_share);
+        let cache = if writeback { CacheMode::Writeback } else { CacheMode::Writethrough };
+        let mut parents = self.stage.known_snapshots();
+        parents.retain(|snapshot| !snapshot.doomed.get());
+        self.disk = if !parents.is_empty() && random.chance(0.8) {
+            let parent: &Rc<Snapshot> = random.pick(&parents);
+            self.clone_disk(parent, cache).await
+        } else {
+            Some(self.create_disk(cache, None).await)
+        };
+    }
+
+    async fn clone_disk(&self, parent: &Snapshot, cache: CacheMode) -> Option<Disk> {
+        let snapshot = parent.name.clone();
+        let command = DiskCommand::Clone { parent: parent.disk.clone(), snapshot, cache: Some(cache) };
+        match self.commands.run(command).await {
+            Outcome::Done => Some(Disk::clone_of(parent, cache)),
+            Outcome::Unavailable => None,
+            Outcome::Refused(Refusal::NoSuchSnapshot | Refusal::NoSuchDisk) if parent.doomed.get() => None,
+            // The earlier attempt may have got its hold in time. Taking the name settles that.
+            Outcome::RefusedOnRepeat(_) if parent.doomed.get() => {
+                Some(self.create_disk(cache, Some(parent)).await)
+            }
+            refused => panic!("wrong answer: {}: cloning gave {refused:?}", self.name),
+        }
+    }
+
+    /// If the name turns out to be taken, the disk is the clone of `maybe_cloned` that was in doubt.
+    async fn create_disk(&self, cache: CacheMode, maybe_cloned: Option<&Snapshot>) -> Disk {
+        loop {
+            match (self.commands.run(DiskCommand::Create { size: FIRST_SIZE, cache }).await, maybe_cloned) {
+                (Outcome::Done, _) => {
+                    return Disk::new(
+                        FIRST_SIZE,
+                        cache,
+                        Rc::new(Image::blank(self.stage.plan.area.sectors())),
+                    );
+                }
+                (Outcome::Unavailable, _) => {}
+                (
+                    Outcome::Refused(Refusal::NameTaken) | Outcome::RefusedOnRepeat(Refusal::NameTaken),
+                    Some(parent),
+                ) => return Disk::clone_of(parent, cache),
+                (refused, _) => panic!("wrong answer: {}: creating it gave {refused:?}", self.name),
+            }
+        }
+    }
+
+    /// Runs a command that needs the disk to have no client, usually after leaving. Says whether it was done.
+    async fn vacate_for(&mut self, command: DiskCommand) -> bool {
+        if self.stage.random().chance(0.8) {
+            self.leave();
+        }
+        let deletes = matches!(command, DiskCommand::Delete { .. });
+        match self.commands.run(command.clone()).await {
+            Outcome::Done => {}
+            Outcome::RefusedOnRepeat(Refusal::NoSuchDisk) if deletes => {}
+            // It is superseded if a copy of it was refused while the client was still there.
+            Outcome::Refused(Refusal::InUse { .. } | Refusal::Superseded)
+            | Outcome::RefusedOnRepeat(Refusal::InUse { .. } | Refusal::Superseded)
+            | Outcome::Unavailable => return false,
+            refused => panic!("wrong answer: {}: {command:?} gave {refused:?}", self.name),
+        }
+        self.supersede();
+        self.departed = None;
+        true
+    }
+
+    pub(super) async fn roll_back(&mut self, snapshot: Rc<Snapshot>) {
+        if self.vacate_for(DiskCommand::Rollback { snapshot: snapshot.name.clone() }).await {
+            self.disk().history = Rc::new(RefCell::new(History::new(snapshot.image.clone())));
+            self.disk().size = snapshot.size;
+        }
+    }
+
+    pub(super) async fn delete(&mut self) {
+        self.disk().snapshots.iter().for_each(|snapshot| snapshot.doomed.set(true));
+        if self.vacate_for(DiskCommand::Delete { with_snapshots: true }).await {
+            self.disk = None;
+        }
+    }
+
+    pub(super) async fn describe(&mut self) {
+        let found = self.commands.query(async |node: Rc<Node>, name| {
+            let snapshots = node.snapshots(&name).await?.into_iter().map(|it| (it.name, it.size)).collect();
+            Ok((node.disk(&name).await?.size, node.describe(&name).await?.size, snapshots))
+        });
+        let (found, disk) = (found.await, self.disk());
+        let snapshots: Vec<_> = disk.snapshots.iter().map(|it| (it.name.clone(), it.size)).collect();
+        let expected = Ok((disk.size, disk.size, snapshots));
+        assert_eq!(found, expected, "wrong answer: the description of {}", self.name);
+    }
+}
