@@ -73,7 +73,12 @@ impl Node {
                 (epoch, patience) = (ledger.number, Patience::default());
             }
             let proposal = |strong| self.agenda.borrow_mut().propose(&ledger, rt.now(), strong).0;
-            match Round::new(&self).run(&mut patience, proposal).await {
+            // A round may wait seconds for calls that were lost, while the next epoch's wishes come here.
+            let overtaken = async {
+                self.changed.until(|| (self.ledger().number > ledger.number).then_some(())).await;
+                Err(Setback::Beaten)
+            };
+            match kelpie_env::race(Round::new(&self).run(&mut patience, proposal), overtaken).await {
                 Ok(delta) => {
                     log_decision(&ledger, &delta);
                     let is_idle =

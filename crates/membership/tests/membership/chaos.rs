@@ -203,6 +203,12 @@ fn seeds_that_once_halted_agreement() {
     [584, 674].into_iter().for_each(|seed| weather_out(seed, Weather::Forgetting));
 }
 
+/// A node stayed down for four seconds, since the first three voters were all in rounds of a past epoch.
+#[test]
+fn a_seed_that_once_was_slow_to_mark_a_node_up() {
+    weather_out(14660, Weather::Silence);
+}
+
 /// Three voters decide an epoch, two of them forget it, and the third is slow to be heard.
 #[test]
 fn rolled_back_voters_wait_for_the_one_that_remembers() {
