@@ -38,9 +38,12 @@ pub(crate) enum Way {
 }
 
 pub(crate) struct Detours {
+    /// The nodes that a watch is running for.
     watched: RefCell<Map<NodeId, Watch>>,
+    /// Only those that aren't [`Way::Listed`].
     ways: RefCell<Map<NodeId, Way>>,
     searches: Semaphore,
+    /// A probe or a watch has ended.
     probed: Signal,
 }
 
@@ -56,6 +59,24 @@ impl Detours {
     pub fn new() -> Self {
         let (watched, ways, probed) = Default::default();
         Self { watched, ways, probed, searches: Semaphore::new(SEARCHES_AT_ONCE) }
+    }
+
+    /// Takes note of the way that a probe has `found`, in place of the one in use `before`.
+    fn record(&self, node: NodeId, before: &Way, found: Option<Way>) {
+        let in_vain = found.is_none();
+        match found {
+            None | Some(Way::Listed) => self.ways.borrow_mut().remove(&node),
+            Some(detour) => self.ways.borrow_mut().insert(node, detour),
+        };
+        // If a detour has failed, the node is worth another try even though nobody is calling it.
+        self.watched.borrow_mut().insert(node, Watch { missed: in_vain && *before != Way::Listed, in_vain });
+        self.probed.notify();
+    }
+
+    fn end_watch(&self, node: NodeId) {
+        self.ways.borrow_mut().remove(&node);
+        self.watched.borrow_mut().remove(&node);
+        self.probed.notify();
     }
 }
 
@@ -101,6 +122,7 @@ impl Peers {
         self.view().is_up(node) || self.0.membership.moved_to(node).is_some()
     }
 
+    /// Probes the node again and again, for as long as it needs a detour or calls to it fail.
     async fn watch(self, node: NodeId) {
         let detours = &self.0.detours;
         let mut pause = PAUSE;
@@ -116,27 +138,15 @@ impl Peers {
             if way != before {
                 tracing::info!(node = self.view().name_of(node), ?way, "the way to a node has changed");
             }
-            let has_detour = way != Way::Listed;
-            match has_detour {
-                true => detours.ways.borrow_mut().insert(node, way),
-                false => detours.ways.borrow_mut().remove(&node),
-            };
-            // If a relay has failed, the node is worth another try even though nobody is calling it.
             let in_vain = found.is_none();
-            detours
-                .watched
-                .borrow_mut()
-                .insert(node, Watch { missed: in_vain && before != Way::Listed, in_vain });
-            detours.probed.notify();
-            self.rt().sleep(self.rt().jitter(if found.is_some() { PAUSE } else { pause })).await;
-            pause = if found.is_some() { PAUSE } else { (pause * 2).min(PAUSE_MAX) };
-            if !has_detour && !detours.watched.borrow()[&node].missed {
+            detours.record(node, &before, found);
+            self.rt().sleep(self.rt().jitter(if in_vain { pause } else { PAUSE })).await;
+            pause = if in_vain { (pause * 2).min(PAUSE_MAX) } else { PAUSE };
+            if way == Way::Listed && !detours.watched.borrow()[&node].missed {
                 break;
             }
         }
-        detours.ways.borrow_mut().remove(&node);
-        detours.watched.borrow_mut().remove(&node);
-        detours.probed.notify();
+        detours.end_watch(node);
     }
 
     /// The best way by which the node answers.

@@ -62,7 +62,8 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+/// A node answers this at once, however long its other work takes.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Ping;
 
 impl Call for Ping {

@@ -13,6 +13,9 @@ use crate::Kind;
 
 /// A node that isn't being called gets another chance: its estimate halves this often.
 const HALF_LIFE: Duration = Duration::from_secs(2);
+const HALVINGS_MAX: u64 = 16;
+/// An answer moves the average by one part in this many.
+const SMOOTHING: u32 = 8;
 /// What a failed call counts as.
 const FAILURE_COST: Duration = Duration::from_millis(200);
 /// Silence is forgotten when nobody has been waiting for this long.
@@ -27,6 +30,7 @@ struct Inner {
     estimates: RefCell<Map<(NodeId, Kind), Estimate>>,
 }
 
+/// Whether a node answers at all.
 #[derive(Default)]
 struct Node {
     /// Calls that are waiting, of the kinds that a living node answers at once.
@@ -37,6 +41,7 @@ struct Node {
     last_given_up: Instant,
 }
 
+/// How long a node takes over one kind of call.
 #[derive(Default)]
 struct Estimate {
     average: Duration,
@@ -49,7 +54,28 @@ struct Estimate {
 impl Estimate {
     fn decayed(&self, now: Instant) -> Duration {
         let halvings = (now - self.as_of).as_secs() / HALF_LIFE.as_secs();
-        self.average / (1 << halvings.min(16))
+        self.average / (1 << halvings.min(HALVINGS_MAX))
+    }
+
+    fn begin_call(&mut self, now: Instant) {
+        if self.waiting == 0 {
+            self.stalled_since = now;
+        }
+        self.waiting += 1;
+    }
+
+    fn end_call(&mut self, call: &Timing, now: Instant) {
+        let (old, waited) = (self.decayed(now), now - call.began);
+        self.waiting -= 1;
+        self.as_of = now;
+        self.average = match call.ending {
+            Ending::Answered => {
+                self.stalled_since = now;
+                if old.is_zero() { waited } else { (old * (SMOOTHING - 1) + waited) / SMOOTHING }
+            }
+            Ending::Failed => old.max(waited).max(FAILURE_COST),
+            Ending::Dropped => old.max(waited),
+        };
     }
 }
 
@@ -57,6 +83,30 @@ impl Node {
     fn silence(&self, now: Instant) -> Option<Duration> {
         let current = self.waiting > 0 || now - self.last_given_up < SILENCE_MEMORY;
         self.silent_since.filter(|_| current).map(|since| now - since)
+    }
+
+    fn begin_instant_call(&mut self, now: Instant) {
+        if self.silence(now).is_none() {
+            self.silent_since = Some(now);
+        }
+        self.waiting += 1;
+    }
+
+    fn end_call(&mut self, call: &Timing, now: Instant) {
+        let already_since = self.silence(now).and(self.silent_since);
+        self.waiting -= u32::from(is_instant(call.kind));
+        match call.ending {
+            Ending::Answered => {
+                self.last_answer = now;
+                self.silent_since = (self.waiting > 0).then_some(now);
+            }
+            Ending::Failed => {
+                let since = call.began.max(self.last_answer);
+                self.silent_since = Some(already_since.map_or(since, |old| old.min(since)));
+                self.last_given_up = now;
+            }
+            Ending::Dropped => {}
+        }
     }
 }
 
@@ -69,9 +119,18 @@ fn is_instant(kind: Kind) -> bool {
 /// One call under way. Dropping it unfinished counts the wait so far against the node.
 pub(crate) struct Timing {
     promptness: Promptness,
-    key: (NodeId, Kind),
+    node: NodeId,
+    kind: Kind,
     began: Instant,
-    answered: Option<bool>,
+    ending: Ending,
+}
+
+#[derive(Clone, Copy)]
+enum Ending {
+    Answered,
+    Failed,
+    /// The caller stopped waiting, perhaps because another node answered.
+    Dropped,
 }
 
 impl Promptness {
@@ -82,20 +141,10 @@ impl Promptness {
     pub fn begin(&self, node: NodeId, kind: Kind) -> Timing {
         let now = self.0.rt.now();
         if is_instant(kind) {
-            let mut nodes = self.0.nodes.borrow_mut();
-            let state = nodes.entry(node).or_default();
-            if state.silence(now).is_none() {
-                state.silent_since = Some(now);
-            }
-            state.waiting += 1;
+            self.0.nodes.borrow_mut().entry(node).or_default().begin_instant_call(now);
         }
-        let mut estimates = self.0.estimates.borrow_mut();
-        let estimate = estimates.entry((node, kind)).or_default();
-        if estimate.waiting == 0 {
-            estimate.stalled_since = now;
-        }
-        estimate.waiting += 1;
-        Timing { promptness: self.clone(), key: (node, kind), began: now, answered: None }
+        self.0.estimates.borrow_mut().entry((node, kind)).or_default().begin_call(now);
+        Timing { promptness: self.clone(), node, kind, began: now, ending: Ending::Dropped }
     }
 
     pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
@@ -126,7 +175,7 @@ impl Promptness {
 
 impl Timing {
     pub fn end(mut self, answered: bool) {
-        self.answered = Some(answered);
+        self.ending = if answered { Ending::Answered } else { Ending::Failed };
     }
 }
 
@@ -134,33 +183,9 @@ impl Drop for Timing {
     fn drop(&mut self) {
         let inner = &self.promptness.0;
         let now = inner.rt.now();
-        let waited = now - self.began;
-        let mut nodes = inner.nodes.borrow_mut();
-        let node = nodes.entry(self.key.0).or_default();
-        let silence = node.silence(now);
-        node.waiting -= u32::from(is_instant(self.key.1));
-        match self.answered {
-            Some(true) => (node.last_answer, node.silent_since) = (now, (node.waiting > 0).then_some(now)),
-            Some(false) => {
-                let since = self.began.max(node.last_answer);
-                node.silent_since =
-                    Some(node.silent_since.filter(|_| silence.is_some()).map_or(since, |old| old.min(since)));
-                node.last_given_up = now;
-            }
-            None => {}
-        }
-        if let Some(estimate) = inner.estimates.borrow_mut().get_mut(&self.key) {
-            estimate.waiting -= 1;
-            let old = estimate.decayed(now);
-            estimate.as_of = now;
-            estimate.average = match self.answered {
-                Some(true) => {
-                    estimate.stalled_since = now;
-                    if old.is_zero() { waited } else { (old * 7 + waited) / 8 }
-                }
-                Some(false) => old.max(waited).max(FAILURE_COST),
-                None => old.max(waited),
-            };
+        inner.nodes.borrow_mut().entry(self.node).or_default().end_call(self, now);
+        if let Some(estimate) = inner.estimates.borrow_mut().get_mut(&(self.node, self.kind)) {
+            estimate.end_call(self, now);
         }
     }
 }

@@ -1,0 +1,84 @@
+//! The caller's end: putting a request on its way, and opening the reply.
+
+use bytes::Bytes;
+use kelpie_env::{Address, Lane, Local, Message, NetError};
+use kelpie_types::{NodeId, codec};
+
+use crate::calls::Outcome;
+use crate::detours::Way;
+use crate::envelope::{Header, Rejection};
+use crate::{Call, CallError, Kind, Peers};
+
+type Transmission = Local<'static, Result<Bytes, NetError>>;
+
+impl Peers {
+    /// Sends `request` now. The wait for the reply has no limit.
+    pub(crate) fn send<C: Call>(
+        &self,
+        way: Way,
+        to: NodeId,
+        request: &C,
+    ) -> impl Future<Output = Outcome<C>> + use<C> {
+        self.count_call(C::KIND);
+        let (lane, message) = (request.lane(), (self.header(C::KIND, to), request));
+        // That a relay is gone says nothing about the node.
+        let absent = if way == Way::Listed { CallError::NoSuchNode } else { NetError::Unreachable.into() };
+        let (address, parts) = match way {
+            Way::Listed => (self.listed_address(to), codec::encode_in_parts(&message)),
+            Way::Moved(address) => (Some(address), codec::encode_in_parts(&message)),
+            Way::Relay(via) => {
+                (self.address(via), codec::encode_in_parts(&(self.header(Kind::Relay, via), lane, message)))
+            }
+        };
+        let call = address.map(|address| self.transmit(&address, lane, Message(parts)));
+        let this = self.clone();
+        async move {
+            let bytes = call.ok_or(absent)?.await?;
+            match codec::decode_shared::<Result<(u64, C::Reply), Rejection>>(&bytes) {
+                Ok(Ok((epoch, reply))) => {
+                    this.notice_epoch(epoch, to);
+                    Ok(reply)
+                }
+                Ok(Err(Rejection::WrongNode)) => Err(absent),
+                Ok(Err(Rejection::NoWay)) => Err(NetError::Unreachable.into()),
+                Ok(Err(Rejection::Unreadable)) | Err(_) => Err(CallError::Rejected),
+            }
+        }
+    }
+
+    fn header(&self, kind: Kind, to: NodeId) -> Header {
+        let view = self.0.views.borrow();
+        Header { kind: kind as u8, cluster: view.cluster, epoch: view.number, from: self.me(), to }
+    }
+
+    fn listed_address(&self, node: NodeId) -> Option<Address> {
+        self.0.views.borrow().member(node).map(|member| member.address.clone())
+    }
+
+    /// Where to reach the node without a relay.
+    pub(crate) fn address(&self, node: NodeId) -> Option<Address> {
+        match self.way_to(node) {
+            Way::Moved(address) => Some(address),
+            Way::Listed | Way::Relay(_) => self.listed_address(node),
+        }
+    }
+
+    pub(crate) fn transmit(&self, to: &Address, lane: Lane, message: Message) -> Transmission {
+        self.count_bytes(message.size());
+        self.0.network.call(to, lane, message)
+    }
+
+    /// Has the membership fetch the epoch that `from` has, if it is newer.
+    pub(crate) fn notice_epoch(&self, number: u64, from: NodeId) {
+        let view = self.view();
+        if number > view.number {
+            // A relay has heard of the epoch too, and can be asked for it.
+            let from = if let Way::Relay(via) = self.way_to(from) { via } else { from };
+            // A sender that joined after our epoch has no address that we know.
+            let source = self.address(from).or_else(|| view.voters.iter().find_map(|&id| self.address(id)));
+            if let Some(source) = source {
+                self.0.membership.heard_of(number, &source);
+            }
+        }
+    }
+}

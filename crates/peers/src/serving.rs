@@ -1,0 +1,134 @@
+//! The answering end: handing requests to their handlers, and relaying those that are for others.
+
+use std::any::Any;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use kelpie_env::{Lane, Local, race};
+use kelpie_types::{Map, NodeId, codec};
+use tokio::sync::oneshot;
+
+use crate::calls::Outcome;
+use crate::envelope::{self, Header, Rejection};
+use crate::{Call, CallError, Kind, Peers};
+
+/// How long a relay waits for the node that it passes a call to. The slowest calls are given a minute.
+const RELAY_PATIENCE: Duration = Duration::from_secs(60);
+/// A relay gives up sooner if that node answers nothing at all, so that requests don't pile up in it.
+const RELAY_SILENCE: Duration = Duration::from_secs(3);
+
+type TypedHandler<C> = Rc<dyn Fn(NodeId, C) -> Local<'static, <C as Call>::Reply>>;
+type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Bytes>>;
+
+struct Handler {
+    /// A [`TypedHandler`], for this node's own calls, which are never encoded.
+    typed: Box<dyn Any>,
+    /// The same, wrapped in the codec.
+    wire: WireHandler,
+}
+
+/// By the byte of their [`Kind`].
+#[derive(Default)]
+pub(crate) struct Handlers(RefCell<Map<u8, Handler>>);
+
+impl Handlers {
+    fn typed<C: Call>(&self) -> Option<TypedHandler<C>> {
+        self.0.borrow().get(&(C::KIND as u8))?.typed.downcast_ref().cloned()
+    }
+
+    fn wire(&self, kind: u8) -> Option<WireHandler> {
+        self.0.borrow().get(&kind).map(|handler| handler.wire.clone())
+    }
+}
+
+impl Peers {
+    /// Answers calls of type `C` for as long as `server` lives. The handler is told who calls.
+    pub fn serve<C: Call, S: 'static, F: Future<Output = C::Reply> + 'static>(
+        &self,
+        server: &Rc<S>,
+        handler: impl Fn(Rc<S>, NodeId, C) -> F + 'static,
+    ) {
+        let server = Rc::downgrade(server);
+        let typed: TypedHandler<C> = Rc::new(move |from, request| match server.upgrade() {
+            Some(server) => Box::pin(handler(server, from, request)),
+            None => Box::pin(std::future::pending()),
+        });
+        let (inner, views) = (typed.clone(), self.views());
+        let wire: WireHandler = Rc::new(move |from, body| {
+            let Ok(request) = codec::decode_shared(&body) else {
+                return envelope::reject(Rejection::Unreadable);
+            };
+            let views = views.clone();
+            Box::pin(inner(from, request).map(move |reply| envelope::reply(views.borrow().number, &reply)))
+        });
+        self.0.handlers.0.borrow_mut().insert(C::KIND as u8, Handler { typed: Box::new(typed), wire });
+    }
+
+    /// Answers a request from the network.
+    pub fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+        let Ok((header, body)) = codec::decode_prefix::<Header>(&request) else {
+            return envelope::reject(Rejection::Unreadable);
+        };
+        let view = self.view();
+        if header.cluster != view.cluster || header.to != self.me() {
+            return envelope::reject(Rejection::WrongNode);
+        }
+        self.notice_epoch(header.epoch, header.from);
+        self.notice_kind(header.kind);
+        if header.kind == Kind::Relay as u8 {
+            return self.relay(request.slice_ref(body));
+        }
+        let Some(handler) = self.0.handlers.wire(header.kind) else {
+            return envelope::reject(Rejection::Unreadable);
+        };
+        let this = self.clone();
+        Box::pin(
+            handler(header.from, request.slice_ref(body)).inspect(move |reply| this.count_bytes(reply.len())),
+        )
+    }
+
+    /// Passes a request on, always directly, so that none can go round in circles.
+    fn relay(&self, message: Bytes) -> Local<'static, Bytes> {
+        let Ok((lane, request)) = codec::decode_prefix::<Lane>(&message) else {
+            return envelope::reject(Rejection::Unreadable);
+        };
+        let Ok((header, _)) = codec::decode_prefix::<Header>(request) else {
+            return envelope::reject(Rejection::Unreadable);
+        };
+        let Some(address) = self.address(header.to) else { return envelope::reject(Rejection::NoWay) };
+        let call = self.transmit(&address, lane, message.slice_ref(request).into());
+        let this = self.clone();
+        Box::pin(async move {
+            // A ping that goes unanswered is no reason to send more of them.
+            let is_ping = header.kind == Kind::Ping as u8;
+            let given_up = async {
+                this.rt().sleep(RELAY_SILENCE).await;
+                if !is_ping {
+                    let silent = this.until_silent(header.to, RELAY_SILENCE);
+                    let _ = this.rt().timeout(RELAY_PATIENCE, silent).await;
+                }
+                None
+            };
+            match race(call.map(Result::ok), given_up).await {
+                Some(reply) => {
+                    this.count_bytes(reply.len());
+                    reply
+                }
+                None => envelope::reject(Rejection::NoWay).await,
+            }
+        })
+    }
+
+    pub(crate) fn call_myself<C: Call>(&self, request: C) -> impl Future<Output = Outcome<C>> + use<C> {
+        let (sender, receiver) = oneshot::channel();
+        if let Some(handler) = self.0.handlers.typed::<C>() {
+            // In a task of its own, so that it runs to its end like a call from outside.
+            let me = self.me();
+            self.rt().spawn(async move { drop(sender.send(handler(me, request).await)) });
+        }
+        receiver.map(|reply| reply.map_err(|_| CallError::Rejected))
+    }
+}
