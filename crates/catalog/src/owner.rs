@@ -6,57 +6,80 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Signal, race};
-use kelpie_log::{Payload, Writer};
+use kelpie_log::{Deposed, Payload, Replay, Writer};
 use kelpie_types::{LogId, NodeId, Position, codec};
 
-use crate::shard::{Answer, Chore, Query, Shard};
-use crate::{Catalog, Request, SHARDS};
+use crate::messages::{Answer, Change, Query, Request};
+use crate::shard::{Chore, Shard};
+use crate::{Catalog, SHARDS};
 
 /// A shard's whole state is in each checkpoint, so they are spaced out.
 const CHECKPOINT_AFTER: Duration = Duration::from_secs(2);
+/// How long a request may wait for the lease and the commit.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A shard that can't commit in this time has its chores left for the next look.
+const CHORES_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A shard whose log this node writes.
 pub(crate) struct Owned {
     writer: Writer,
     /// As of the newest change, committed or not. Nothing is answered from it until that commits.
     shard: RefCell<Shard>,
+    /// The position of that change.
     newest: Cell<Position>,
     changed: Signal,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Claim {
+    Takeover,
+    Salvage,
+}
+
+impl Owned {
+    async fn answer(&self, query: &Query) -> Result<Answer, Deposed> {
+        self.writer.lease().await?;
+        let answer = self.shard.borrow_mut().answer(query);
+        if let Query::Change(change) = query {
+            self.newest.set(self.writer.append(Payload { head: codec::encode(change), body: Bytes::new() }));
+            self.changed.notify();
+        }
+        self.commit().await?;
+        Ok(answer)
+    }
+
+    /// Waits until all that `shard` shows now is committed.
+    async fn commit(&self) -> Result<(), Deposed> {
+        self.writer.commit(self.newest.get()).await
+    }
+}
+
+fn replay(Replay { state, records, .. }: Replay) -> Shard {
+    let mut shard: Shard = codec::decode(&state).expect("a committed checkpoint decodes");
+    for (_, payload) in records {
+        shard.apply(&codec::decode::<Change>(&payload.head).expect("a committed record decodes"));
+    }
+    shard
+}
+
 impl Catalog {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Answer> {
-        let owned = self.own(request.shard).await?;
-        let work = async {
-            owned.writer.lease().await.ok()?;
-            let answer = owned.shard.borrow_mut().answer(&request.query);
-            if let Query::Change(change) = &request.query {
-                owned
-                    .newest
-                    .set(owned.writer.append(Payload { head: codec::encode(change), body: Bytes::new() }));
-                owned.changed.notify();
-            }
-            owned.writer.commit(owned.newest.get()).await.ok()?;
-            Some(answer)
-        };
-        self.peers.rt().timeout(PATIENCE, work).await.ok()?
+        let owned = self.own(request.shard, Claim::Takeover).await?;
+        self.peers.rt().timeout(PATIENCE, owned.answer(&request.query)).await.ok()?.ok()
     }
 
     /// Becomes the shard's owner if it has none.
     pub async fn adopt(self: &Rc<Self>, shard: LogId) {
-        self.own(shard).await;
+        self.own(shard, Claim::Takeover).await;
     }
 
     /// Takes over a shard that has lost most of its keepers for good.
     pub async fn salvage(self: &Rc<Self>, shard: LogId) -> bool {
-        self.take(shard, true).await.is_some()
+        self.own(shard, Claim::Salvage).await.is_some()
     }
 
-    async fn own(self: &Rc<Self>, log: LogId) -> Option<Rc<Owned>> {
-        self.take(log, false).await
-    }
-
-    async fn take(self: &Rc<Self>, log: LogId, salvage: bool) -> Option<Rc<Owned>> {
+    /// The shard, if this node owns it or can with one attempt.
+    async fn own(self: &Rc<Self>, log: LogId, claim: Claim) -> Option<Rc<Owned>> {
         let current = || self.owned.borrow().get(&log).filter(|owned| !owned.writer.is_deposed()).cloned();
         if log.0 >= SHARDS || current().is_some() {
             return current();
@@ -67,13 +90,16 @@ impl Catalog {
             drop(turn.lock().await);
             return current();
         };
-        let taken = if salvage { self.logs.salvage(log).await } else { self.logs.take_over(log).await };
-        let (writer, replay) = taken.ok()?;
-        let mut shard: Shard = codec::decode(&replay.state).expect("a committed checkpoint decodes");
-        for (_, payload) in replay.records {
-            shard.apply(&codec::decode(&payload.head).expect("a committed record decodes"));
-        }
-        if salvage {
+        self.take(log, claim).await
+    }
+
+    async fn take(self: &Rc<Self>, log: LogId, claim: Claim) -> Option<Rc<Owned>> {
+        let (writer, contents) = match claim {
+            Claim::Takeover => self.logs.take_over(log).await.ok()?,
+            Claim::Salvage => self.logs.salvage(log).await.ok()?,
+        };
+        let mut shard = replay(contents);
+        if claim == Claim::Salvage {
             shard.skip_ids();
             writer.checkpoint(writer.last(), codec::encode(&shard), true).await.ok()?;
         }
@@ -118,9 +144,9 @@ impl Catalog {
         let shards: Vec<_> = self.owned.borrow().values().cloned().collect();
         for owned in shards {
             let chores: Vec<_> = owned.shard.borrow().chores().collect();
-            let committed =
-                self.peers.rt().timeout(CHECKPOINT_AFTER, owned.writer.commit(owned.newest.get()));
-            if !chores.is_empty() && committed.await == Ok(Ok(())) {
+            if !chores.is_empty()
+                && self.peers.rt().timeout(CHORES_PATIENCE, owned.commit()).await == Ok(Ok(()))
+            {
                 all.extend(chores);
             }
         }

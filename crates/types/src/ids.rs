@@ -38,7 +38,7 @@ id!(
     Life(u64), "{:016x}"
 );
 id!(
-    /// A disk. Its catalog shard hands out each id once, and never one below 256.
+    /// A disk. Its catalog shard hands out each id once, and never one below [`DiskId::FIRST`].
     DiskId(u64), "d{:x}"
 );
 id!(
@@ -90,6 +90,11 @@ impl Slot {
     }
 }
 
+impl DiskId {
+    /// The logs with lower numbers are the catalog's.
+    pub const FIRST: Self = Self(256);
+}
+
 impl From<DiskId> for LogId {
     fn from(disk: DiskId) -> Self {
         Self(disk.0)
@@ -99,7 +104,7 @@ impl From<DiskId> for LogId {
 impl LogId {
     /// The disk that this log belongs to, unless it is a catalog shard's.
     pub fn disk(self) -> Option<DiskId> {
-        (self.0 >= 256).then_some(DiskId(self.0))
+        (self.0 >= DiskId::FIRST.0).then_some(DiskId(self.0))
     }
 
     pub fn partition(self) -> Partition {

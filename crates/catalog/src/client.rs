@@ -1,0 +1,138 @@
+//! Asking the shards, wherever their owners are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_front::{DiskSummary, Error, Ticket};
+use kelpie_log::Unanswered;
+use kelpie_types::{DiskId, LogId, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::messages::{Answer, Change, Query, Request};
+use crate::shard::{ID_STRIDE, Shard};
+use crate::{Catalog, Fate, Listing, SHARDS};
+
+const RETRY: Duration = Duration::from_millis(200);
+/// A shard's owner answered with something that doesn't go with the question.
+const MISMATCH: Unanswered = Unanswered { maybe_done: true };
+
+fn shard_of_name(name: &str) -> LogId {
+    LogId(xxh3_64(name.as_bytes()) % SHARDS)
+}
+
+fn shard_of_disk(disk: DiskId) -> LogId {
+    LogId(disk.0 % ID_STRIDE)
+}
+
+impl Catalog {
+    async fn ask(&self, shard: LogId, query: Query, deadline: Instant) -> Result<Answer, Unanswered> {
+        let (request, rt) = (Request { shard, query }, self.peers.rt());
+        let mut maybe_done = false;
+        loop {
+            // A shard always exists, so not finding it is only a reason to look again.
+            match self.logs.call_owner(shard, &request, deadline).await {
+                Ok(answer) => return Ok(answer),
+                Err(unanswered) => maybe_done |= unanswered.maybe_done,
+            }
+            if rt.now() >= deadline {
+                return Err(Unanswered { maybe_done });
+            }
+            rt.sleep(RETRY).await;
+        }
+    }
+
+    async fn change(&self, disk: DiskId, change: Change, deadline: Instant) -> Result<(), Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+            Answer::Changed => Ok(()),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// What the name stands for, and the count to put in a ticket.
+    pub async fn look_up(
+        &self,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<(Option<DiskSummary>, u64), Unanswered> {
+        match self.ask(shard_of_name(name), Query::LookUp(name.into()), deadline).await? {
+            Answer::Found { disk, seen } => Ok((disk, seen)),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    pub async fn list(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        let shards =
+            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), Query::List, deadline).await? {
+                Answer::List(disks) => Ok(disks),
+                _ => Err(MISMATCH),
+            });
+        let mut disks: Vec<_> = futures::future::try_join_all(shards).await?.into_iter().flatten().collect();
+        disks.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(disks)
+    }
+
+    /// Such names of these disks as some keeper's checkpoint gives in time. It needs no majority.
+    pub async fn recall_names(&self, disks: &[DiskId], deadline: Instant) -> BTreeMap<DiskId, String> {
+        let shards: BTreeSet<_> = disks.iter().map(|&disk| shard_of_disk(disk)).collect();
+        let names = shards.into_iter().map(async |log| {
+            let mark = self.peers.rt().deadline(deadline, self.logs.read_mark(log)).await.ok()?.ok()?;
+            let shard: Shard = codec::decode(&mark.state).ok()?;
+            let named = disks.iter().filter_map(|&disk| Some((disk, shard.name_of(disk)?.to_owned())));
+            Some(named.collect::<Vec<_>>())
+        });
+        futures::future::join_all(names).await.into_iter().flatten().flatten().collect()
+    }
+
+    pub async fn fate(&self, disk: DiskId, deadline: Instant) -> Result<Fate, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Fate(disk), deadline).await? {
+            Answer::Fate(fate) => Ok(fate),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// Draws a new id for a disk that is being made. It has no claim on the name until it is published.
+    pub async fn reserve(&self, draft: DiskSummary, deadline: Instant) -> Result<DiskId, Unanswered> {
+        let shard = shard_of_name(&draft.name);
+        match self.ask(shard, Query::Change(Change::Reserve(draft)), deadline).await? {
+            Answer::Reserved(disk) => Ok(disk),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// Gives a reserved disk its name, if that is free. `false` means that the reservation has lapsed.
+    pub async fn publish(
+        &self,
+        disk: DiskId,
+        name: &str,
+        ticket: Ticket,
+        deadline: Instant,
+    ) -> Result<Result<bool, Error>, Unanswered> {
+        let change =
+            Change::Publish { disk, name: name.into(), ticket: ticket.id, seen: ticket.catalog_seen };
+        match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+            Answer::Published(outcome) => Ok(outcome),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// Gives up a reservation, unless it has been published.
+    pub async fn abandon(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Abandon(disk), deadline).await
+    }
+
+    /// Passes on a change that the disk's log has committed.
+    pub async fn update(&self, disk: DiskId, listing: Listing, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Update(disk, listing), deadline).await
+    }
+
+    /// Sets the tombstone of a disk whose log says that nothing of it is needed.
+    pub async fn bury(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Bury(disk), deadline).await
+    }
+
+    /// Forgets a dead clone, whose parent has lifted its hold.
+    pub async fn forget(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Forget(disk), deadline).await
+    }
+}

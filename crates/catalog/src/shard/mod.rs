@@ -1,0 +1,219 @@
+//! One shard's state machine.
+//!
+//! A disk goes `Creating` → `Listed` → `Hidden` → `Buried`, or from `Creating` straight to `Buried`.
+//! Ids are handed out in order, so an id that was handed out and has no entry is dead too: tombstones
+//! take no space.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use kelpie_front::{DiskSummary, Error, Refusal};
+use kelpie_types::{DiskId, LogId, Novelty, Recent};
+use serde::{Deserialize, Serialize};
+
+use crate::messages::{Answer, Change, Fate, Listing, Query};
+
+/// The step from one of a shard's ids to its next, so that the remainder of an id names its shard.
+pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
+/// How many ids a salvage skips: more than lost records can have handed out.
+const IDS_SKIPPED: u64 = 1 << 24;
+
+/// Work that a shard's owner must see to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    /// Abandon it if its maker doesn't finish.
+    Creating(DiskId),
+    /// Lift the dead clone's hold, then forget it.
+    Release { clone: DiskId, parent: DiskId },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    Creating,
+    Listed,
+    /// Deleted, but clones need its snapshots.
+    Hidden,
+    Buried,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    phase: Phase,
+    summary: DiskSummary,
+    listing: Listing,
+    /// The command that published it.
+    ticket: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shard {
+    /// The id to hand out next.
+    next: DiskId,
+    entries: BTreeMap<DiskId, Entry>,
+    /// Of exactly the entries that are listed.
+    names: BTreeMap<String, DiskId>,
+    /// Names that were given up, so that a late create can't bring a deleted disk back.
+    removals: Recent,
+    /// Ids that records lost in a salvage may have handed out. Nothing is freed on their account.
+    in_doubt: Vec<Range<DiskId>>,
+}
+
+impl Entry {
+    fn summary(&self) -> DiskSummary {
+        let parent = self.summary.parent.clone().filter(|_| !self.listing.flat);
+        DiskSummary { parent, ..self.summary.clone() }
+    }
+}
+
+impl Shard {
+    pub fn new(log: LogId) -> Self {
+        Self {
+            next: DiskId(DiskId::FIRST.0 + log.0),
+            entries: BTreeMap::new(),
+            names: BTreeMap::new(),
+            removals: Recent::default(),
+            in_doubt: Vec::new(),
+        }
+    }
+
+    pub fn answer(&mut self, query: &Query) -> Answer {
+        let summary = |disk| self.entries[disk].summary();
+        match query {
+            Query::LookUp(name) => {
+                Answer::Found { disk: self.names.get(name).map(summary), seen: self.removals.count() }
+            }
+            Query::List => Answer::List(self.names.values().map(summary).collect()),
+            Query::Fate(disk) => Answer::Fate(self.fate(*disk)),
+            Query::Change(change) => self.apply(change),
+        }
+    }
+
+    fn phase(&self, disk: DiskId) -> Option<Phase> {
+        self.entries.get(&disk).map(|entry| entry.phase)
+    }
+
+    fn fate(&self, disk: DiskId) -> Fate {
+        match self.phase(disk) {
+            Some(Phase::Listed | Phase::Hidden) => Fate::Alive,
+            Some(Phase::Buried) => Fate::Dead,
+            None if disk < self.next && !self.in_doubt.iter().any(|ids| ids.contains(&disk)) => Fate::Dead,
+            Some(Phase::Creating) | None => Fate::Creating,
+        }
+    }
+
+    /// Any change may be repeated, or come late.
+    pub fn apply(&mut self, change: &Change) -> Answer {
+        match *change {
+            Change::Reserve(ref draft) => return Answer::Reserved(self.reserve(draft)),
+            Change::Publish { disk, ref name, ticket, seen } => {
+                return Answer::Published(self.publish(disk, name, ticket, seen));
+            }
+            Change::Abandon(disk) => self.abandon(disk),
+            Change::Update(disk, listing) => self.update(disk, listing),
+            Change::Bury(disk) => self.bury(disk),
+            Change::Forget(disk) => self.forget(disk),
+        }
+        Answer::Changed
+    }
+
+    fn reserve(&mut self, draft: &DiskSummary) -> DiskId {
+        let disk = self.next;
+        self.next.0 += ID_STRIDE;
+        let summary = DiskSummary { id: disk.0, ..draft.clone() };
+        let entry = Entry { phase: Phase::Creating, summary, listing: Listing::default(), ticket: None };
+        self.entries.insert(disk, entry);
+        disk
+    }
+
+    /// The outcome rests on the name, not on the reservation, which a copy of this message may have ended.
+    fn publish(&mut self, disk: DiskId, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
+        let is_ours = |disk| self.entries.get(disk).is_some_and(|entry: &Entry| entry.ticket == Some(ticket));
+        let novelty = self.removals.judge(ticket, seen, name);
+        let outcome = match self.names.get(name) {
+            _ if is_ours(&disk) => Ok(true),
+            // Another try of this very command got there first.
+            Some(other) if is_ours(other) => Ok(true),
+            // And its disk has been deleted since, or may have been.
+            _ if novelty == Novelty::Repeat => Ok(true),
+            _ if novelty == Novelty::Forgotten => Err(Error::Unknown),
+            Some(_) => Err(Refusal::NameTaken.into()),
+            None if novelty == Novelty::Superseded => Err(Refusal::Superseded.into()),
+            None => match self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Creating) {
+                Some(entry) => {
+                    (entry.phase, entry.ticket) = (Phase::Listed, Some(ticket));
+                    self.names.insert(name.into(), disk);
+                    Ok(true)
+                }
+                None => Ok(false),
+            },
+        };
+        self.abandon(disk);
+        outcome
+    }
+
+    /// Ends a reservation that hasn't been published.
+    fn abandon(&mut self, disk: DiskId) {
+        if self.phase(disk) == Some(Phase::Creating) {
+            self.bury(disk);
+        }
+    }
+
+    fn update(&mut self, disk: DiskId, listing: Listing) {
+        let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.listing.as_of < listing.as_of)
+        else {
+            return;
+        };
+        (entry.listing, entry.summary.size) = (listing, listing.size);
+        if listing.deleted {
+            self.unlist(disk);
+        }
+    }
+
+    fn unlist(&mut self, disk: DiskId) {
+        if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Listed) {
+            entry.phase = Phase::Hidden;
+            self.names.remove(&entry.summary.name);
+            self.removals.record(entry.ticket.unwrap_or_default(), &entry.summary.name);
+        }
+    }
+
+    /// A clone keeps its entry until its hold on its parent has been lifted.
+    fn bury(&mut self, disk: DiskId) {
+        self.unlist(disk);
+        match self.entries.get_mut(&disk) {
+            Some(entry) if entry.summary.parent.is_some() => entry.phase = Phase::Buried,
+            _ => drop(self.entries.remove(&disk)),
+        }
+    }
+
+    fn forget(&mut self, disk: DiskId) {
+        if self.phase(disk) == Some(Phase::Buried) {
+            self.entries.remove(&disk);
+        }
+    }
+
+    /// Moves on past any id that lost records may have handed out.
+    pub fn skip_ids(&mut self) {
+        let skipped = self.next..DiskId(self.next.0 + IDS_SKIPPED * ID_STRIDE);
+        self.next = skipped.end;
+        self.in_doubt.push(skipped);
+        // A lost record may have published any of these, so they mustn't be abandoned and freed.
+        let reserved = self.entries.extract_if(.., |_, entry| entry.phase == Phase::Creating);
+        self.in_doubt.extend(reserved.map(|(disk, _)| disk..DiskId(disk.0 + 1)));
+    }
+
+    pub fn name_of(&self, disk: DiskId) -> Option<&str> {
+        self.entries.get(&disk).map(|entry| entry.summary.name.as_str())
+    }
+
+    pub fn chores(&self) -> impl Iterator<Item = Chore> {
+        self.entries.iter().filter_map(|(&disk, entry)| match (entry.phase, &entry.summary.parent) {
+            (Phase::Creating, _) => Some(Chore::Creating(disk)),
+            (Phase::Buried, Some(parent)) => Some(Chore::Release { clone: disk, parent: DiskId(parent.id) }),
+            _ => None,
+        })
+    }
+}

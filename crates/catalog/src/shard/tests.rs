@@ -1,0 +1,92 @@
+//! A shard under changes that are repeated, late or out of order.
+
+use kelpie_front::{CacheMode, Parent};
+use kelpie_types::Position;
+use proptest::prelude::*;
+
+use super::*;
+
+fn reserve(name: &str, is_clone: bool) -> Change {
+    let parent = is_clone.then(|| Parent { id: 257, disk: "image".into(), snapshot: "s".into() });
+    let cache = CacheMode::Writethrough;
+    Change::Reserve(DiskSummary { name: name.into(), id: 0, size: 512, cache, parent, created: 0 })
+}
+
+fn change() -> impl Strategy<Value = Change> {
+    let disk = || (1..7u64).prop_map(|number| DiskId(number * ID_STRIDE));
+    let listing = |(as_of, deleted)| Listing { as_of: Position(as_of), size: 512, flat: false, deleted };
+    prop_oneof![
+        3 => ("[ab]", any::<bool>()).prop_map(|(name, is_clone)| reserve(&name, is_clone)),
+        6 => (disk(), "[ab]", 1..4u64, 0..3u64)
+            .prop_map(|(disk, name, ticket, seen)| Change::Publish { disk, name, ticket, seen }),
+        1 => disk().prop_map(Change::Abandon),
+        2 => (disk(), (1..5u64, any::<bool>()).prop_map(listing)).prop_map(|(d, l)| Change::Update(d, l)),
+        1 => disk().prop_map(Change::Bury),
+        1 => disk().prop_map(Change::Forget),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn only_its_own_log_ends_a_published_disk_and_the_dead_stay_dead(
+        changes in prop::collection::vec(change(), 0..60)
+    ) {
+        let mut shard = Shard::new(LogId(0));
+        let disks: Vec<_> = (1..7).map(|number| DiskId(number * ID_STRIDE)).collect();
+        for mut change in changes {
+            // A maker publishes the name that it reserved.
+            if let Change::Publish { disk, name, .. } = &mut change
+                && let Some(entry) = shard.entries.get(disk)
+            {
+                name.clone_from(&entry.summary.name);
+            }
+            let before: Vec<_> = disks.iter().map(|&disk| shard.fate(disk)).collect();
+            shard.apply(&change);
+            for (&disk, before) in disks.iter().zip(before) {
+                let after = shard.fate(disk);
+                match before {
+                    Fate::Creating => {}
+                    Fate::Alive if matches!(change, Change::Bury(buried) if buried == disk) => {
+                        prop_assert_eq!(after, Fate::Dead)
+                    }
+                    Fate::Alive | Fate::Dead => prop_assert_eq!(after, before),
+                }
+            }
+            let listed = shard.entries.iter().filter(|(_, entry)| entry.phase == Phase::Listed);
+            let mut listed: Vec<_> = listed.map(|(disk, entry)| (&entry.summary.name, disk)).collect();
+            listed.sort();
+            prop_assert_eq!(listed, shard.names.iter().collect::<Vec<_>>());
+        }
+    }
+}
+
+#[test]
+fn a_late_create_cannot_bring_a_deleted_name_back() {
+    let mut shard = Shard::new(LogId(0));
+    let (late, repeat) = (DiskId(256), DiskId(512));
+    shard.apply(&reserve("a", false));
+    shard.apply(&reserve("a", false));
+    assert_eq!(shard.publish(repeat, "a", 2, 0), Ok(true));
+    shard.apply(&Change::Bury(repeat));
+    assert_eq!(shard.publish(late, "a", 1, 0), Err(Refusal::Superseded.into()));
+    assert_eq!(shard.fate(late), Fate::Dead);
+}
+
+#[test]
+fn a_create_that_took_effect_is_never_refused_nor_done_again() {
+    let mut shard = Shard::new(LogId(0));
+    let make_and_delete = |shard: &mut Shard, name, ticket, seen| {
+        let disk = shard.next;
+        shard.apply(&reserve(name, false));
+        let outcome = shard.publish(disk, name, ticket, seen);
+        let is_listed = shard.names.contains_key(name);
+        shard.apply(&Change::Bury(disk));
+        (outcome, is_listed)
+    };
+    assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Ok(true), true));
+    assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Ok(true), false));
+    for seen in 1..300 {
+        assert_eq!(make_and_delete(&mut shard, "b", 1 + seen, seen), (Ok(true), true));
+    }
+    assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Err(Error::Unknown), false));
+}
