@@ -5,13 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kelpie_types::{COPIES, LogId};
+use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::messages::{Authority, Brief, Dismiss, Install};
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Stamp};
 use crate::{Logs, PATIENCE, Unavailable};
 
+/// Longer than usual, because there can be no second try.
+const CREATE_PATIENCE: Duration = PATIENCE.saturating_mul(3);
 /// Once three keepers have answered, how much longer the other two are waited for.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 
@@ -24,7 +26,7 @@ impl Logs {
         let (peers, generation) = (self.peers(), self.next_generation());
         let nodes = peers.view().keepers(log.partition());
         let installs = nodes.iter().map(|&node| {
-            peers.call(node, Install { log, stamp: Stamp { generation, serial: 0 } }, 3 * PATIENCE)
+            peers.call(node, Install { log, stamp: Stamp { generation, serial: 0 } }, CREATE_PATIENCE)
         });
         let mut seats = self.gather(installs).await?;
         seats.sort();
@@ -35,7 +37,7 @@ impl Logs {
             peers.call(
                 seat.node,
                 Brief { authority, roster: roster.clone(), mark: Some(mark.clone()) },
-                3 * PATIENCE,
+                CREATE_PATIENCE,
             )
         });
         self.gather(briefs).await.map(drop)
@@ -61,7 +63,7 @@ impl Logs {
     /// Tells the likely keepers that the catalog has a tombstone for the log. Any that miss this
     /// find it out for themselves.
     pub async fn destroy(&self, log: LogId) {
-        let mut nodes = self.0.keeper_hints.borrow_mut().remove(&log).unwrap_or_default();
+        let mut nodes = self.0.keeper_hints.take(log).unwrap_or_default();
         nodes.extend(self.peers().view().keepers(log.partition()));
         nodes.sort();
         nodes.dedup();
@@ -69,11 +71,7 @@ impl Logs {
     }
 
     /// Sends now; the future waits a short while for the answers.
-    pub(crate) fn dismiss(
-        &self,
-        nodes: &[kelpie_types::NodeId],
-        dismiss: Dismiss,
-    ) -> impl Future<Output = ()> + use<> {
+    pub(crate) fn dismiss(&self, nodes: &[NodeId], dismiss: Dismiss) -> impl Future<Output = ()> + use<> {
         let calls: Vec<_> =
             nodes.iter().map(|&node| self.peers().call(node, dismiss.clone(), PATIENCE)).collect();
         let (all, rt) = (futures::future::join_all(calls), self.rt().clone());

@@ -3,13 +3,15 @@
 //! [`Keeper`] is the acceptor on every node. [`Logs`] finds, creates and takes over logs, and a
 //! takeover yields the one [`Writer`].
 
+mod answers;
 mod create;
+mod hints;
 mod keeper;
-mod leases;
 mod messages;
 mod owner;
 mod poll;
 mod record;
+mod renewals;
 mod roster;
 mod takeover;
 #[cfg(test)]
@@ -20,14 +22,18 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use hints::Hints;
 pub use keeper::{Keeper, KeeperReport};
-use kelpie_env::{Instant, Rt};
+use kelpie_env::Rt;
 use kelpie_epoch::Nodes;
 use kelpie_peers::Peers;
-use kelpie_types::{Life, LogId, Map, NodeId, Position};
+use kelpie_types::{Life, NodeId};
 pub use owner::Unanswered;
+use poll::Silences;
 use record::Generation;
 pub use record::{Mark, Payload};
+use renewals::Renewals;
+use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};
 pub use writer::{Deposed, Writer};
 
@@ -35,8 +41,6 @@ pub use writer::{Deposed, Writer};
 pub const LEASE: Duration = Duration::from_millis(2500);
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Hints are only a short cut, so when there are too many they are simply dropped.
-const HINTS_MAX: usize = 4096;
 
 /// Too few keepers answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,26 +56,24 @@ struct Inner {
     life: Life,
     /// The highest round seen in any log, so that this life never uses a generation twice.
     round: Cell<u64>,
-    keeper_hints: RefCell<Map<LogId, Nodes>>,
-    owner_hints: RefCell<Map<LogId, NodeId>>,
-    /// When each node was first and last found silent by polls that others did answer.
-    silences: RefCell<Map<NodeId, (Instant, Instant)>>,
-    /// Generations of this life that gave up on their records after a position.
-    abandoned: RefCell<Map<LogId, (Generation, Position)>>,
-    leases: Rc<leases::Leases>,
+    keeper_hints: Hints<Nodes>,
+    owner_hints: Hints<NodeId>,
+    silences: RefCell<Silences>,
+    abandoned: Hints<Abandonment>,
+    renewals: Rc<Renewals>,
 }
 
 impl Logs {
     pub fn new(peers: Peers, life: Life) -> Self {
         Self(Rc::new(Inner {
-            leases: leases::Leases::start(peers.clone()),
+            renewals: Renewals::start(peers.clone()),
             peers,
             life,
             round: Cell::new(0),
-            keeper_hints: RefCell::default(),
-            owner_hints: RefCell::default(),
+            keeper_hints: Hints::new(),
+            owner_hints: Hints::new(),
             silences: RefCell::default(),
-            abandoned: RefCell::default(),
+            abandoned: Hints::new(),
         }))
     }
 
@@ -91,12 +93,4 @@ impl Logs {
         self.0.round.update(|round| round + 1);
         Generation { round: self.0.round.get(), life: self.0.life }
     }
-}
-
-fn remember<T>(hints: &RefCell<Map<LogId, T>>, log: LogId, hint: T) {
-    let mut hints = hints.borrow_mut();
-    if hints.len() >= HINTS_MAX {
-        hints.clear();
-    }
-    hints.insert(log, hint);
 }

@@ -36,6 +36,7 @@ pub(crate) struct Standing {
     pub roster: Option<Roster>,
     /// Absent on an ex-keeper.
     pub seat: Option<Seat>,
+    /// The earlier lives that its folder remembers. Left empty if the roster seats its present one.
     pub lineage: Vec<Life>,
     pub lease: Lease,
     /// A writer that let its lease lapse for want of work, and is probably still there.
@@ -114,10 +115,17 @@ impl Call for Brief {
 pub(crate) struct Append {
     pub authority: Authority,
     pub records: Vec<Record>,
-    /// These are committed already, and are only being copied.
-    pub background: bool,
+    pub errand: Errand,
     /// It extends the lease too.
     pub renews: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// Somebody is waiting for the records.
+    Commit,
+    /// They are committed already, and only short of copies.
+    Copy,
 }
 
 impl Call for Append {
@@ -125,7 +133,10 @@ impl Call for Append {
     type Reply = Result<(), Refusal>;
 
     fn lane(&self) -> Lane {
-        if self.background { Lane::Bulk } else { Lane::Guest }
+        match self.errand {
+            Errand::Commit => Lane::Guest,
+            Errand::Copy => Lane::Bulk,
+        }
     }
 }
 

@@ -7,13 +7,17 @@ use kelpie_epoch::Nodes;
 use kelpie_peers::Call;
 use kelpie_types::{LogId, NodeId};
 
+use crate::answers::{Trust, Verdict};
 use crate::messages::ReadMark;
-use crate::poll::{Purpose, Trust, Verdict};
+use crate::poll::Purpose;
 use crate::record::Mark;
-use crate::{Logs, PATIENCE, Unavailable, remember};
+use crate::{Logs, PATIENCE, Unavailable};
 
 /// An owner that answers nothing for this long may be dead, and the keepers are asked again.
 const OWNER_SILENCE: Duration = Duration::from_millis(500);
+/// Between looks for an owner. It doubles each time.
+const PAUSE_MIN: Duration = Duration::from_millis(4);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 /// No owner gave an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,9 +55,9 @@ impl Logs {
     ) -> Result<T, Unanswered> {
         let mut unanswered = Unanswered { maybe_done: false };
         let mut trust_resting = true;
-        let mut pause = Duration::from_millis(4);
+        let mut pause = PAUSE_MIN;
         while self.rt().now() < deadline {
-            let hint = self.0.owner_hints.borrow().get(&log).copied();
+            let hint = self.0.owner_hints.get(log);
             let owner = match hint {
                 Some(node) => node,
                 // A resting writer may have died unnoticed, so it gets only the first try.
@@ -65,15 +69,15 @@ impl Logs {
             let patience = deadline - self.rt().now();
             let call = self.peers().call_while_alive(owner, request.clone(), patience, OWNER_SILENCE);
             if let Ok(Some(reply)) = call.await {
-                remember(&self.0.owner_hints, log, owner);
+                self.0.owner_hints.remember(log, owner);
                 return Ok(reply);
             }
             // An owner that is deposed halfway says "not me" too.
             unanswered.maybe_done = true;
-            self.0.owner_hints.borrow_mut().remove(&log);
+            self.0.owner_hints.take(log);
             if hint.is_none() {
                 self.rt().sleep(self.rt().jitter(pause)).await;
-                pause = (pause * 2).min(Duration::from_millis(100));
+                pause = (pause * 2).min(PAUSE_MAX);
             }
         }
         Err(unanswered)

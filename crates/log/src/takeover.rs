@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use kelpie_env::Instant;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::Nodes;
 use kelpie_peers::Kind;
 use kelpie_types::{LogId, NodeId, Position};
 
+use crate::answers::{Answers, Trust, Verdict};
 use crate::messages::{Dismiss, Held, ReadMark, Recall};
-use crate::poll::{Answers, Purpose, Trust, Verdict};
+use crate::poll::Purpose;
 use crate::record::{Generation, Mark, Payload, Record};
 use crate::roster::{Roster, Seat, Stamp};
 use crate::writer::{Inheritance, Writer};
@@ -19,6 +21,7 @@ use crate::{Logs, PATIENCE};
 
 const RECALL_BYTES: u32 = 1 << 20;
 const RECALLS_AT_ONCE: usize = 8;
+const RECALL_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TakeoverError {
@@ -36,6 +39,39 @@ pub struct Replay {
     pub records: Vec<(Position, Payload)>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Takeover,
+    /// Goes on even with too few keepers.
+    Salvage,
+}
+
+/// The outcome of step 2.
+struct Fence {
+    generation: Generation,
+    sent: Instant,
+    answers: Answers,
+}
+
+/// A generation of this life gave up on its records after a position.
+#[derive(Clone, Copy)]
+pub(crate) struct Abandonment {
+    pub by: Generation,
+    pub after: Position,
+}
+
+impl Abandonment {
+    /// Leaves those records out, unless another writer came in between. That one may have shown them,
+    /// and would have accepted them again.
+    fn apply(self, answers: &Answers, prefix: &mut Vec<Wanted>) {
+        if answers.roster.as_ref().is_some_and(|roster| roster.stamp.generation == self.by)
+            && prefix.iter().all(|wanted| wanted.held.accepted <= self.by)
+        {
+            prefix.retain(|wanted| wanted.held.position <= self.after);
+        }
+    }
+}
+
 /// A record of the inherited prefix, and who can supply it.
 struct Wanted {
     held: Held,
@@ -45,57 +81,63 @@ struct Wanted {
 impl Logs {
     /// Makes one attempt. This node must have no other writer for the log.
     pub async fn take_over(&self, log: LogId) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, false).await
+        self.attempt(log, Mode::Takeover).await
     }
 
     /// Takes a log over from whichever keepers are left, however few. Committed records may be lost.
     pub async fn salvage(&self, log: LogId) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, true).await
+        self.attempt(log, Mode::Salvage).await
     }
 
-    async fn attempt(&self, log: LogId, salvage: bool) -> Result<(Writer, Replay), TakeoverError> {
-        let judge = |answers: &Answers| match (self.verdict(answers), answers.lease_holder()) {
+    async fn attempt(&self, log: LogId, mode: Mode) -> Result<(Writer, Replay), TakeoverError> {
+        self.judge(log, &self.poll(log, Purpose::Probe).await, mode)?;
+
+        let (generation, sent) = (self.next_generation(), self.rt().now());
+        let fence = Fence { generation, sent, answers: self.poll(log, Purpose::Fence(generation)).await };
+        let result = self.succeed(log, &fence, mode).await;
+        if let (Err(_), Some(roster)) = (&result, &fence.answers.roster) {
+            // Else the next to try would have to wait out the leases that the fence gave.
+            drop(self.dismiss(&roster.nodes(), Dismiss::Release(log, generation)));
+        }
+        result
+    }
+
+    /// Step 3.
+    fn judge(&self, log: LogId, answers: &Answers, mode: Mode) -> Result<Verdict, TakeoverError> {
+        match (self.verdict(answers), answers.lease_holder()) {
             (Verdict::TooFew, Some((holder, _))) => Err(TakeoverError::Leased(holder)),
-            (Verdict::TooFew, None) if !salvage => {
+            (Verdict::TooFew, None) if mode == Mode::Takeover => {
                 let trust = |set: &[Seat]| set.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>();
                 let sets: Vec<_> = answers.roster.iter().flat_map(Roster::sets).map(trust).collect();
                 tracing::debug!(%log, ?sets, "too few keepers for a takeover");
                 Err(TakeoverError::Unavailable)
             }
             (verdict, _) => Ok(verdict),
-        };
-        judge(&self.poll(log, Purpose::Probe).await)?;
-
-        let (generation, fenced_at) = (self.next_generation(), self.rt().now());
-        let answers = self.poll(log, Purpose::Fence(generation)).await;
-        let result = async {
-            let verdict = judge(&answers)?;
-            let (roster, must_store) =
-                restamp(&answers, generation, verdict).ok_or(TakeoverError::Unavailable)?;
-            let promised = answers.by_node.values().filter(|standing| standing.holdings.is_some());
-            let leases = promised.filter_map(|standing| standing.seat).collect();
-            // The writer exists from here on, so that its lease is kept up while the tail is fetched.
-            let writer = Writer::new(self, log, generation, roster, leases, fenced_at);
-            let mark = self.fetch_mark(log, &answers).await?;
-            let mut prefix = prefix(&answers, &mark);
-            if let Some((abandoner, committed)) = self.0.abandoned.borrow_mut().remove(&log) {
-                // A writer that came in between, and may have shown them, would have accepted them again.
-                let is_untouched =
-                    answers.roster.as_ref().is_some_and(|roster| roster.stamp.generation == abandoner)
-                        && prefix.iter().all(|wanted| wanted.held.accepted <= abandoner);
-                prefix.retain(|wanted| !is_untouched || wanted.held.position <= committed);
-            }
-            let records = self.fetch_records(log, prefix).await?;
-            let inherit = writer.inherit(Inheritance { mark, records, must_store });
-            let replay = inherit.await.map_err(|_| TakeoverError::Unavailable)?;
-            Ok((writer, replay))
-        };
-        let result = result.await;
-        if let (Err(_), Some(roster)) = (&result, &answers.roster) {
-            // Else the next to try would have to wait out the leases that the fence gave.
-            drop(self.dismiss(&roster.nodes(), Dismiss::Release(log, generation)));
         }
-        result
+    }
+
+    /// Steps 3 to 6.
+    async fn succeed(
+        &self,
+        log: LogId,
+        fence: &Fence,
+        mode: Mode,
+    ) -> Result<(Writer, Replay), TakeoverError> {
+        let &Fence { generation, sent, ref answers } = fence;
+        let verdict = self.judge(log, answers, mode)?;
+        let (roster, must_store) = restamp(answers, generation, verdict).ok_or(TakeoverError::Unavailable)?;
+        let promised = answers.by_node.values().filter(|standing| standing.holdings.is_some());
+        let promised = promised.filter_map(|standing| standing.seat).collect();
+        // The writer exists from here on, so that its lease is kept up while the tail is fetched.
+        let writer = Writer::new(self, log, generation, roster, promised, sent);
+        let mark = self.fetch_mark(log, answers).await?;
+        let mut prefix = prefix(answers, &mark);
+        if let Some(abandonment) = self.0.abandoned.take(log) {
+            abandonment.apply(answers, &mut prefix);
+        }
+        let records = self.fetch_records(log, prefix).await?;
+        let replay = writer.inherit(Inheritance { mark, records, must_store }).await;
+        Ok((writer, replay.map_err(|_| TakeoverError::Unavailable)?))
     }
 
     async fn fetch_mark(&self, log: LogId, answers: &Answers) -> Result<Mark, TakeoverError> {
@@ -115,7 +157,9 @@ impl Logs {
         let mut weight = 0;
         let chunks = prefix.chunk_by(|_, next| {
             weight += next.held.weight;
-            weight < RECALL_BYTES || std::mem::take(&mut weight) == 0
+            let fits = weight < RECALL_BYTES;
+            weight = if fits { weight } else { 0 };
+            fits
         });
         let chunks: Vec<_> = chunks.collect();
         stream::iter(chunks)
@@ -125,6 +169,7 @@ impl Logs {
             .await
     }
 
+    /// Asks the fastest source of the first missing record for all that it has, until none is missing.
     async fn fetch_chunk(&self, log: LogId, chunk: &[Wanted]) -> Result<Vec<Record>, TakeoverError> {
         let mut found = BTreeMap::new();
         let mut tried = Nodes::new();
@@ -136,8 +181,7 @@ impl Logs {
             let missing =
                 chunk.iter().filter(|w| w.sources.contains(&source) && !found.contains_key(&w.held.position));
             let recall = Recall { log, positions: missing.map(|wanted| wanted.held.position).collect() };
-            let reply =
-                self.peers().call_while_alive(source, recall, Duration::from_secs(10), PATIENCE).await;
+            let reply = self.peers().call_while_alive(source, recall, RECALL_PATIENCE, PATIENCE).await;
             for record in reply.unwrap_or_default() {
                 // An author proposes one record for a position, so this identifies it.
                 let index = chunk.binary_search_by_key(&record.position, |wanted| wanted.held.position);

@@ -1,4 +1,4 @@
-//! How a keeper answers writers.
+//! How a keeper answers the messages that change what it holds.
 //!
 //! Each handler decides and changes memory without waiting, and only then waits for the file. So
 //! requests take effect in one order, and no answer outruns its fsync.
@@ -6,14 +6,15 @@
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_types::{Life, LogId, NodeId, Position};
-use kelpie_wal::{Key, ReadError, Room};
+use kelpie_types::{LogId, NodeId};
+use kelpie_wal::Room;
 
 use super::Keeper;
-use super::kept::{Grant, Kept, MARK};
-use crate::LEASE;
-use crate::messages::*;
-use crate::record::{Generation, Mark, Payload, Record};
+use super::kept::Kept;
+use crate::messages::{
+    Append, Ask, Authority, Brief, Dismiss, Held, Holdings, Install, Lease, Refusal, Standing, Wish,
+};
+use crate::record::Record;
 use crate::roster::{Roster, Seat};
 
 impl Keeper {
@@ -34,7 +35,7 @@ impl Keeper {
         });
         let holdings = fence.map(|generation| {
             kept.promise(&self.wal, generation);
-            self.grant(kept, generation, from, false);
+            self.grant(kept, generation, from, Wish::Extend);
             let records = kept.records.iter().map(|(&position, stub)| Held {
                 position,
                 author: stub.author,
@@ -54,24 +55,6 @@ impl Keeper {
             lease,
             resting: kept.grant.filter(|grant| grant.resting).map(|grant| grant.holder),
             holdings,
-        }
-    }
-
-    /// Whose lease stands in the way of the process `asker`.
-    pub(super) fn lease(&self, kept: &Kept, asker: Option<Life>) -> Lease {
-        let now = self.peers.rt().now();
-        match kept.grant {
-            Some(grant) if now < grant.until && Some(grant.generation.life) != asker => {
-                Lease::HeldBy(grant.holder)
-            }
-            _ if kept.inherited && now < self.started + LEASE => Lease::Unknown,
-            _ => Lease::Free,
-        }
-    }
-
-    fn grant(&self, kept: &mut Kept, generation: Generation, holder: NodeId, resting: bool) {
-        if generation > kept.released && kept.grant.is_none_or(|grant| generation >= grant.generation) {
-            kept.grant = Some(Grant { generation, holder, until: self.peers.rt().now() + LEASE, resting });
         }
     }
 
@@ -97,7 +80,11 @@ impl Keeper {
     }
 
     /// Runs `action` on the log, if the speaker has the right to.
-    fn obey<T>(&self, authority: Authority, action: impl FnOnce(&mut Kept) -> T) -> Result<T, Refusal> {
+    pub(super) fn obey<T>(
+        &self,
+        authority: Authority,
+        action: impl FnOnce(&mut Kept) -> T,
+    ) -> Result<T, Refusal> {
         let mut logs = self.logs.borrow_mut();
         let kept = logs.get_mut(&authority.log).ok_or(Refusal::WrongSeat)?;
         if authority.generation < kept.duty.promised && !broken(Rule::IgnoreFence) {
@@ -138,15 +125,8 @@ impl Keeper {
         if renews {
             self.renew_one(from, authority, Wish::Extend)?;
         }
-        // What a takeover inherited must fit, or a full drive would keep the disk from being deleted.
-        let has_guest_data =
-            || records.iter().any(|record| record.author == authority.generation && record.carries_bulk());
-        let is_new =
-            |record: &&Record| !self.logs.borrow().get(&authority.log).is_some_and(|kept| kept.holds(record));
-        match self.wal.room(records.iter().filter(is_new).map(Record::weight).sum()) {
-            Room::Plenty => {}
-            Room::ReserveOnly if !has_guest_data() => {}
-            Room::ReserveOnly | Room::None => return Err(Refusal::NoRoom),
+        if !self.has_room_for(authority, &records) {
+            return Err(Refusal::NoRoom);
         }
         let was_empty = self.obey(authority, |kept| {
             let was_empty = kept.records.is_empty();
@@ -162,84 +142,22 @@ impl Keeper {
         Ok(())
     }
 
-    pub(super) async fn renew(self: Rc<Self>, from: NodeId, renew: Renew) -> Vec<Result<(), Refusal>> {
-        renew.0.into_iter().map(|(authority, wish)| self.renew_one(from, authority, wish)).collect()
-    }
-
-    fn renew_one(&self, from: NodeId, authority: Authority, wish: Wish) -> Result<(), Refusal> {
-        let latest = self.obey(authority, |kept| {
-            if wish != Wish::Hear {
-                self.grant(kept, authority.generation, from, wish == Wish::Rest);
-            }
-            kept.grant.map_or(authority.generation, |grant| grant.generation)
-        })?;
-        match latest > authority.generation && !broken(Rule::IgnoreFence) {
-            true => Err(Refusal::Fenced(latest)),
-            false => Ok(()),
+    fn has_room_for(&self, authority: Authority, records: &[Record]) -> bool {
+        let logs = self.logs.borrow();
+        let kept = logs.get(&authority.log);
+        let new = records.iter().filter(|record| !kept.is_some_and(|kept| kept.holds(record)));
+        // What a takeover inherited must fit, or a full drive would keep the disk from being deleted.
+        let is_guest_data = |record: &Record| record.author == authority.generation && record.carries_bulk();
+        match self.wal.room(new.map(Record::weight).sum()) {
+            Room::Plenty => true,
+            Room::ReserveOnly => !records.iter().any(is_guest_data),
+            Room::None => false,
         }
-    }
-
-    pub(super) async fn recall(self: Rc<Self>, _: NodeId, recall: Recall) -> Vec<Record> {
-        let log = recall.log;
-        let stub_at = |position| self.logs.borrow().get(&log)?.records.get(&position).cloned();
-        let reads = recall.positions.iter().map(async |&position| {
-            let stub = stub_at(position)?;
-            let body = self.read(Key { log, position }).await?;
-            // The body may be of a record that replaced this one during the read.
-            let payload = Payload { head: stub.head, body };
-            (stub_at(position)?.accepted == stub.accepted).then_some(Record {
-                position,
-                author: stub.author,
-                kind: stub.kind,
-                payload,
-            })
-        });
-        futures::future::join_all(reads).await.into_iter().flatten().collect()
-    }
-
-    pub(super) async fn read_mark(self: Rc<Self>, _: NodeId, ReadMark(log): ReadMark) -> Option<Mark> {
-        let head_now = || self.logs.borrow().get(&log)?.mark;
-        loop {
-            let head = head_now()?;
-            let state = self.read(Key { log, position: MARK }).await?;
-            if head_now()?.through == head.through {
-                return Some(Mark { head, state });
-            }
-        }
-    }
-
-    async fn read(&self, key: Key) -> Option<bytes::Bytes> {
-        let damage = match self.wal.read(key).await {
-            Ok(body) => return body,
-            Err(damage) => damage,
-        };
-        tracing::warn!(log = %key.log, position = %key.position, "a kept record is unreadable: {damage}");
-        // The same may be happening on every keeper that has it, so only what is surely ruined is dropped.
-        if damage == ReadError::Damaged {
-            self.lose(key.log, key.position);
-        }
-        None
-    }
-
-    fn lose(&self, log: LogId, position: Position) {
-        if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
-            kept.lose(&self.wal, position, self.peers.rt().random());
-        }
-        self.touch(log);
     }
 
     pub(super) async fn dismiss(self: Rc<Self>, _: NodeId, dismiss: Dismiss) {
         match dismiss {
-            Dismiss::Release(log, generation) => {
-                // A taker whose fence was refused releases too. That must not end the leases of the
-                // earlier generation, which is still the writer and counts on them.
-                let mut logs = self.logs.borrow_mut();
-                if let Some(kept) = logs.get_mut(&log).filter(|kept| generation <= kept.duty.promised) {
-                    kept.released = kept.released.max(generation);
-                    kept.appended_at.take_if(|_| generation == kept.duty.promised);
-                    kept.grant.take_if(|grant| grant.generation == generation);
-                }
-            }
+            Dismiss::Release(log, generation) => self.release(log, generation),
             Dismiss::Retire(log, roster) => self.retire(log, roster),
             Dismiss::Destroy(log) => self.destroy(log),
         }

@@ -4,20 +4,22 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kelpie_env::Instant;
-use kelpie_types::{LogId, NodeId, Position, codec};
+use kelpie_types::{LogId, Position, codec};
 use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
+use super::grants::Grant;
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp};
 
 /// Where the duty and the mark are filed: no record can have these positions.
 const DUTY: Position = Position::ZERO;
 pub(super) const MARK: Position = Position(u64::MAX);
+const LAST_RECORD: Position = Position(u64::MAX - 1);
 /// Keeps the duty small. Beyond this, records are written again after all.
 const REACCEPTED_MAX: usize = 256;
-const LAST_RECORD: Position = Position(u64::MAX - 1);
 
+/// What a keeper has undertaken for a log. It is stored whole at every change.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Duty {
     /// Absent once retired.
@@ -48,15 +50,6 @@ pub(super) struct Stub {
     pub kind: RecordKind,
     pub head: Bytes,
     pub weight: u32,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Grant {
-    pub generation: Generation,
-    pub holder: NodeId,
-    pub until: Instant,
-    /// The holder has said that it won't renew until it has work again.
-    pub resting: bool,
 }
 
 pub(super) struct Kept {
@@ -94,7 +87,7 @@ impl Kept {
         }
     }
 
-    pub fn key(&self, position: Position) -> Key {
+    fn key(&self, position: Position) -> Key {
         Key { log: self.log, position }
     }
 
@@ -180,13 +173,7 @@ impl Kept {
             wal.remove(self.log, DUTY.next()..=head.through);
         }
         // What an older author left beyond the mark can never join the log.
-        self.records.retain(|&position, stub| {
-            let dead = stub.author < head.author;
-            if dead {
-                wal.remove(self.log, position..=position);
-            }
-            !dead
-        });
+        self.drop_records(wal, |_, stub| stub.author < head.author);
     }
 
     pub fn retire(&mut self, wal: &Wal, roster: Roster) {
@@ -211,6 +198,33 @@ impl Kept {
         self.records.remove(&position);
         wal.remove(self.log, position..=position);
     }
+
+    /// After a start: the stubs in the file say only what their records were first accepted under.
+    fn apply_reacceptances(&mut self) {
+        for stretch in self.duty.reaccepted.iter().filter(|stretch| stretch.from <= stretch.to) {
+            let stubs = self.records.range_mut(stretch.from..=stretch.to).map(|(_, stub)| stub);
+            for stub in stubs.filter(|stub| stub.author == stretch.author) {
+                stub.accepted = stub.accepted.max(stretch.accepted);
+            }
+        }
+    }
+
+    /// A crash can come between storing a mark or a retirement and dropping what it makes needless.
+    fn drop_leftovers(&mut self, wal: &Wal) {
+        if let (None, Some(roster)) = (self.duty.tenure, self.duty.roster.clone()) {
+            if self.mark.is_some() || !self.records.is_empty() {
+                self.retire(wal, roster);
+            }
+        } else if let Some(mark) = self.mark {
+            self.drop_records(wal, |position, stub| position <= mark.through || stub.author < mark.author);
+        }
+    }
+
+    fn drop_records(&mut self, wal: &Wal, is_needless: impl Fn(Position, &Stub) -> bool) {
+        for (position, _) in self.records.extract_if(.., |&position, stub| is_needless(position, stub)) {
+            wal.remove(self.log, position..=position);
+        }
+    }
 }
 
 /// Rebuilds the logs from the file's entries. Also says whether they all made sense.
@@ -226,25 +240,9 @@ pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Ke
         };
         intact &= loaded.is_ok();
     }
-    // A crash can come between storing a mark or a retirement and dropping what it makes needless.
     for kept in logs.values_mut() {
-        for stretch in kept.duty.reaccepted.iter().filter(|stretch| stretch.from <= stretch.to) {
-            let stubs = kept.records.range_mut(stretch.from..=stretch.to).map(|(_, stub)| stub);
-            for stub in stubs.filter(|stub| stub.author == stretch.author) {
-                stub.accepted = stub.accepted.max(stretch.accepted);
-            }
-        }
-        if let (None, Some(roster)) = (kept.duty.tenure, kept.duty.roster.clone()) {
-            if kept.mark.is_some() || !kept.records.is_empty() {
-                kept.retire(wal, roster);
-            }
-        } else if let Some(mark) = kept.mark {
-            let needless =
-                |position: &Position, stub: &mut Stub| *position <= mark.through || stub.author < mark.author;
-            for (position, _) in kept.records.extract_if(.., needless) {
-                wal.remove(kept.log, position..=position);
-            }
-        }
+        kept.apply_reacceptances();
+        kept.drop_leftovers(wal);
     }
     (logs, intact)
 }

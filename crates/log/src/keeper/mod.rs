@@ -1,8 +1,11 @@
 //! The acceptor: one node's share of all the logs that it keeps.
 
 mod acceptor;
+mod grants;
 mod kept;
 mod orphans;
+mod recall;
+mod report;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,11 +18,12 @@ use kelpie_peers::Peers;
 use kelpie_types::{LogId, Position};
 use kelpie_wal::{Recovered, Wal};
 use kept::Kept;
-pub use orphans::KeeperReport;
+pub use report::KeeperReport;
 
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Seat, Stamp};
 
+/// Answers writers for as long as it lives.
 pub struct Keeper {
     peers: Peers,
     identity: Identity,
@@ -86,6 +90,7 @@ impl Keeper {
         Seat { node: self.identity.node, life: self.identity.life, tenure }
     }
 
+    /// Says that the log has changed in a way that may call for a writer.
     fn touch(&self, log: LogId) {
         self.to_examine.borrow_mut().insert(log);
     }

@@ -3,39 +3,27 @@
 use std::time::Duration;
 
 use kelpie_epoch::View;
-use kelpie_types::{COPIES, LogId, NodeId};
-use serde::{Deserialize, Serialize};
+use kelpie_types::{COPIES, LogId};
 
 use super::Keeper;
-use super::kept::{Grant, Kept};
-use crate::messages::Lease;
+use super::grants::Grant;
+use super::kept::Kept;
+use crate::Logs;
 use crate::poll::Purpose;
-use crate::{LEASE, Logs};
 
 /// After a writer vanishes, its client gets this long to reconnect before a keeper steps in.
 const GRACE: Duration = Duration::from_secs(3);
 /// Each keeper waits this much longer than the one before it, so that they don't all step in.
 const STAGGER: Duration = Duration::from_millis(1500);
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct KeeperReport {
-    pub logs: u64,
-    pub bytes: u64,
-    /// Logs whose keepers aren't the right ones or aren't all trusted, or whose tail has no writer.
-    pub unsettled: u64,
-    /// Some of the logs that lack a majority of their keepers.
-    pub stranded: Vec<LogId>,
-    /// The catalog's logs that are kept here.
-    pub shards: Vec<LogId>,
-}
-
 #[derive(PartialEq)]
-enum Need {
+pub(super) enum Need {
     None,
     /// In order, as long as it has a writer.
     Writer,
     /// Safe, but its state calls for work.
     Chores,
+    /// Its keepers aren't the right ones, or this one isn't properly seated.
     Move,
 }
 
@@ -60,7 +48,7 @@ impl Keeper {
     }
 
     /// Calls `visit` for each log that has a need, and forgets about the others until they change.
-    fn examine(&self, view: &View, mut visit: impl FnMut(&mut Kept, Need)) {
+    pub(super) fn examine(&self, view: &View, mut visit: impl FnMut(&mut Kept, Need)) {
         let (mut logs, mut to_examine) = (self.logs.borrow_mut(), self.to_examine.borrow_mut());
         if self.examined_epoch.replace(view.number) != view.number {
             to_examine.extend(logs.keys());
@@ -83,7 +71,7 @@ impl Keeper {
         let (view, now) = (self.peers.view(), self.peers.rt().now());
         let mut orphans = Vec::new();
         self.examine(&view, |kept, _| {
-            if matches!(self.lease(kept, None), Lease::HeldBy(_)) {
+            if self.is_leased(kept) {
                 kept.orphaned_since = None;
                 return;
             }
@@ -102,10 +90,10 @@ impl Keeper {
 
     /// Whether a log that [`orphans`](Self::orphans) gave still is one.
     pub fn is_orphan(&self, log: LogId) -> bool {
-        self.logs.borrow().get(&log).is_some_and(|kept| {
-            self.need(kept, &self.peers.view()) != Need::None
-                && !matches!(self.lease(kept, None), Lease::HeldBy(_))
-        })
+        self.logs
+            .borrow()
+            .get(&log)
+            .is_some_and(|kept| self.need(kept, &self.peers.view()) != Need::None && !self.is_leased(kept))
     }
 
     /// The next disk's log in a circle. It goes downwards, so that new disks can't keep it from coming round.
@@ -134,42 +122,5 @@ impl Keeper {
             }
         }
         is_retired()
-    }
-
-    /// Nodes in `absent` are taken to be down.
-    pub fn report(&self, absent: &[NodeId]) -> KeeperReport {
-        let view = self.peers.view();
-        let mut report = KeeperReport { bytes: self.wal.live_bytes(), ..KeeperReport::default() };
-        self.examine(&view, |kept, need| {
-            let has_writer = matches!(self.lease(kept, None), Lease::HeldBy(_))
-                || kept.appended_at.is_some_and(|at| self.peers.rt().now() - at < LEASE);
-            report.unsettled += u64::from(need == Need::Move || (need == Need::Writer && !has_writer));
-        });
-        report.logs = self.logs.borrow().values().filter(|kept| kept.duty.tenure.is_some()).count() as u64;
-        let logs = self.logs.borrow();
-        let shards = logs.values().take_while(|kept| kept.log.disk().is_none());
-        report.shards = shards.filter(|kept| kept.duty.tenure.is_some()).map(|kept| kept.log).collect();
-        report.stranded = self.stranded(absent);
-        report.stranded.truncate(1000);
-        report
-    }
-
-    /// The logs kept here that no takeover can reach a majority of.
-    pub fn stranded(&self, absent: &[NodeId]) -> Vec<LogId> {
-        self.stranded_since(self.peers.view().number, absent)
-    }
-
-    /// The same, counting logs that were found hopeless under this epoch or any later one.
-    pub fn stranded_since(&self, epoch: u64, absent: &[NodeId]) -> Vec<LogId> {
-        let view = self.peers.view();
-        let is_stranded = |kept: &&Kept| {
-            let roster = kept.duty.roster.as_ref().filter(|_| kept.duty.tenure.is_some());
-            roster.is_some_and(|roster| {
-                kept.hopeless_under
-                    .is_some_and(|(found_in, stamp)| found_in >= epoch && stamp >= roster.stamp)
-                    || !roster.has_majority(|seat| view.is_up(seat.node) && !absent.contains(&seat.node))
-            })
-        };
-        self.logs.borrow().values().filter(is_stranded).map(|kept| kept.log).collect()
     }
 }

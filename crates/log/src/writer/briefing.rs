@@ -3,29 +3,27 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::Shared;
+use super::{Shared, State};
 use crate::messages::{Brief, Refusal};
 use crate::roster::Seat;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(250);
+const RETRY_WHEN_DOWN: Duration = Duration::from_secs(1);
+
+impl State {
+    fn seats_to_brief(&self) -> Vec<Seat> {
+        self.members.seats(|member| {
+            !self.deposed && !member.gone && !member.being_briefed && !self.is_current(member)
+        })
+    }
+}
 
 impl Shared {
     pub(super) async fn keep_seats_briefed(self: Rc<Self>) {
         loop {
             let changed = self.seating.notified();
-            let due: Vec<_> = {
-                let state = self.state.borrow();
-                let needs = |member: &super::members::Member| {
-                    !member.gone && !member.being_briefed && !state.is_current(member)
-                };
-                state
-                    .members
-                    .iter()
-                    .filter(|(_, member)| needs(member) && !state.deposed)
-                    .map(|(_, m)| m.seat)
-                    .collect()
-            };
+            let due = self.state.borrow().seats_to_brief();
             due.into_iter().for_each(|seat| self.brief(seat));
             changed.await;
         }
@@ -40,8 +38,9 @@ impl Shared {
         let brief = Brief { authority: self.authority(seat), roster: state.roster.clone(), mark };
         let (call, rt, this) =
             (self.logs.peers().call(seat.node, brief, PATIENCE), self.rt().clone(), Rc::downgrade(self));
-        let retry = if member.down { 4 * RETRY } else { RETRY };
+        let retry = if member.down { RETRY_WHEN_DOWN } else { RETRY };
         self.rt().spawn(async move {
+            // Silence, like a lack of room, may pass: the seat is tried again after a pause.
             let reply = call.await.unwrap_or(Err(Refusal::NoRoom));
             if reply == Err(Refusal::NoRoom) {
                 rt.sleep(retry).await;

@@ -1,15 +1,15 @@
-//! The writer's side of its lease.
+//! The writer's side of its lease. `renewals` sends the messages, for all of a node's writers together.
 
 use std::time::Duration;
 
 use kelpie_env::Instant;
 use kelpie_env::sabotage::{Rule, broken};
 
-use super::members::Member;
-use super::{Shared, State};
+use super::members::{Bits, Member};
+use super::{Deposed, Shared, State, Writer};
 use crate::LEASE;
-use crate::leases::URGENT_INTERVAL;
 use crate::messages::{Authority, Refusal, Wish};
+use crate::renewals::URGENT_INTERVAL;
 use crate::roster::Seat;
 
 /// What the writer counts on, which allows the keepers' clocks to run 10% faster than its own.
@@ -25,40 +25,87 @@ const FRESH: Duration = Duration::from_millis(350);
 /// After this many rounds with no lease and no word from a majority, only a fresh takeover can help.
 /// Keepers that are merely slow would find one harder still.
 const ROUNDS_UNHEARD_MAX: u32 = 3;
-/// After this many rounds in which nothing needed the lease, a writer that may rest lets it lapse.
-const ROUNDS_UNUSED_MAX: u32 = 3;
-/// By this long after a writer's last renewal, anybody who was waiting for the log has taken it.
-const LAPSED_AFTER: Duration = LEASE.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Lease {
     /// When the newest renewal that a majority granted was sent.
-    pub granted_at: Option<Instant>,
+    granted_at: Option<Instant>,
     /// Somebody waits for a renewal sent no earlier than this.
-    pub wanted_since: Option<Instant>,
+    wanted_since: Option<Instant>,
     /// The members whose answers have come since a majority's last did.
-    answering: super::members::Bits,
+    answering: Bits,
     rounds_unheard: u32,
-    rounds_unused: u32,
-    pub may_rest: bool,
-    pub resting_since: Option<Instant>,
-    /// When a rest ended that had long outlasted the lease.
-    woke_at: Option<Instant>,
+}
+
+/// One member's part in the lease.
+#[derive(Default)]
+pub(super) struct Contact {
+    renewals_under_way: u32,
+    /// When it was last sent a renewal.
+    renewed_at: Instant,
+    /// When it was last sent either that or an append that renews.
+    asked_at: Instant,
+    /// When the newest renewal that it answered was sent.
+    heard_at: Option<Instant>,
+    /// The same, of those that extended the lease.
+    leased_at: Option<Instant>,
+}
+
+/// Why renewals are being sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// The regular round, in which all of a node's writers take part.
+    Round,
+    /// The lease is short, and can't wait for one.
+    Urgency,
+}
+
+impl Writer {
+    /// Whether, at this instant, no other writer can have begun.
+    pub fn has_lease(&self) -> bool {
+        self.shared.has_lease(&self.shared.state.borrow())
+    }
+
+    /// Waits until [`has_lease`](Self::has_lease) is true.
+    pub async fn lease(&self) -> Result<(), Deposed> {
+        let shared = &self.shared;
+        let woke = shared.use_lease(&mut shared.state.borrow_mut());
+        let has_lease = self.has_lease();
+        if woke || !has_lease {
+            shared.renew_now();
+        }
+        if has_lease {
+            return Ok(());
+        }
+        shared.until(&shared.progress, |state| shared.has_lease(state)).await
+    }
+
+    /// Waits for a lease asked for after this call, which shows that the keepers can still be reached.
+    pub async fn fresh_lease(&self) -> Result<(), Deposed> {
+        let (shared, since) = (&self.shared, Some(self.shared.rt().now()));
+        shared.state.borrow_mut().lease.wanted_since = since;
+        shared.renew_now();
+        shared
+            .until(&shared.progress, |state| state.lease.granted_at >= since && shared.has_lease(state))
+            .await
+    }
 }
 
 impl State {
-    pub(super) fn heard(&mut self, seat: Seat, sent: Instant, extended: bool) {
+    /// Takes in that `seat` has granted a `wish` that was `sent` then.
+    pub(super) fn heard(&mut self, seat: Seat, sent: Instant, wish: Wish) {
         if let Some((bit, member)) = self.members.find(seat) {
-            member.heard_at = member.heard_at.max(Some(sent));
-            if extended {
-                member.leased_at = member.leased_at.max(Some(sent));
+            member.contact.heard_at = member.contact.heard_at.max(Some(sent));
+            if wish != Wish::Hear {
+                member.contact.leased_at = member.contact.leased_at.max(Some(sent));
             }
             self.lease.answering |= bit;
         }
         if self.quorum.has_majority(self.lease.answering) {
             (self.lease.answering, self.lease.rounds_unheard) = (0, 0);
         }
-        self.lease.granted_at = self.lease.granted_at.max(self.majority_since(|member| member.leased_at));
+        self.lease.granted_at =
+            self.lease.granted_at.max(self.majority_since(|member| member.contact.leased_at));
     }
 
     /// The latest time that a majority has reached.
@@ -71,25 +118,30 @@ impl State {
     /// Whether the lease that is counted on was granted by a majority of the present roster,
     /// and not only of the one before.
     pub(super) fn lease_rests_on_every_set(&self) -> bool {
-        self.majority_since(|member| member.leased_at) >= self.lease.granted_at
+        self.majority_since(|member| member.contact.leased_at) >= self.lease.granted_at
     }
 
     /// A writer that can send but not hear must lose the log in time. One that has just woken has had
     /// no chance to hear, and can't rest again until it has.
     fn may_extend(&self, now: Instant) -> bool {
-        let contact = self.majority_since(|member| member.heard_at).max(self.lease.woke_at);
+        let contact = self.majority_since(|member| member.contact.heard_at).max(self.rest.woke_at);
         contact.is_some_and(|at| now - at < HEARD_WITHIN)
     }
 
     /// Whether an append to `seat` should renew the lease as well.
     pub(super) fn append_renews(&mut self, seat: Seat, now: Instant) -> bool {
-        let due = self.members.find(seat).filter(|(_, member)| now - member.asked_at >= APPEND_RENEWS_AFTER);
-        due.map(|(_, member)| member.asked_at = now).is_some() && self.may_extend(now)
+        match self.members.find(seat) {
+            Some((_, member)) if now - member.contact.asked_at >= APPEND_RENEWS_AFTER => {
+                member.contact.asked_at = now
+            }
+            _ => return false,
+        }
+        self.may_extend(now)
     }
 }
 
 impl Shared {
-    pub(super) fn has_lease(&self, state: &State) -> bool {
+    fn has_lease(&self, state: &State) -> bool {
         let running = state.lease.granted_at.is_some_and(|at| self.rt().now() < at + USABLE);
         !state.deposed && (running || broken(Rule::IgnoreLease))
     }
@@ -98,54 +150,32 @@ impl Shared {
         let state = self.state.borrow();
         let short = || state.lease.granted_at.is_none_or(|at| self.rt().now() + SHORT >= at + USABLE);
         !state.deposed
-            && state.lease.resting_since.is_none()
+            && !state.rest.is_resting()
             && (short()
                 || state.lease.granted_at < state.lease.wanted_since
                 || !state.lease_rests_on_every_set())
     }
 
-    /// Notes that the lease is needed, and says whether that ended a rest.
-    pub(super) fn use_lease(&self, state: &mut State) -> bool {
-        state.lease.rounds_unused = 0;
-        let Some(since) = state.lease.resting_since.take() else { return false };
-        // Otherwise it must be heard first, or a deaf writer could string two leases together.
-        if self.rt().now() - since >= LAPSED_AFTER {
-            state.lease.woke_at = Some(self.rt().now());
-        }
-        true
-    }
-
-    pub(super) fn renew_now(&self) {
-        self.use_lease(&mut self.state.borrow_mut());
-        self.logs.0.leases.hurry();
-    }
-
-    /// Whether the keepers could be left alone: they have nothing to replay, and none needs seating.
-    fn could_rest(&self, state: &State) -> bool {
-        let view = self.logs.peers().view();
-        let has_restarted = |member: &Member| {
-            member.is_usable()
-                && view.member(member.seat.node).is_some_and(|node| node.life != member.seat.life)
-        };
-        state.lease.may_rest
-            && state.tail.records().next().is_none()
-            && state.is_settled()
-            && state.members.those(has_restarted) == 0
+    /// Has a short lease renewed without waiting for the round. Says whether that ended a rest.
+    pub(super) fn renew_now(&self) -> bool {
+        let woke = self.use_lease(&mut self.state.borrow_mut());
+        self.logs.0.renewals.hurry();
+        woke
     }
 
     /// Which seats to ask, and for what.
-    pub(crate) fn begin_renewal(&self, is_round: bool) -> Vec<(Authority, Wish)> {
+    pub(crate) fn begin_renewal(&self, occasion: Occasion) -> Vec<(Authority, Wish)> {
         let mut state = self.state.borrow_mut();
-        if is_round && !self.could_rest(&state) {
+        if occasion == Occasion::Round && !self.could_rest(&state) {
             self.use_lease(&mut state);
         }
-        if state.lease.resting_since.is_some() || state.deposed {
+        if state.rest.is_resting() || state.deposed {
             return Vec::new();
         }
-        if is_round {
+        if occasion == Occasion::Round {
             let has_lease = self.has_lease(&state);
             state.lease.rounds_unheard = if has_lease { 0 } else { state.lease.rounds_unheard + 1 };
-            state.lease.rounds_unused = if has_lease { state.lease.rounds_unused + 1 } else { 0 };
+            state.rest.count_round(has_lease);
         }
         if state.lease.rounds_unheard > ROUNDS_UNHEARD_MAX {
             drop(state);
@@ -153,22 +183,25 @@ impl Shared {
             return Vec::new();
         }
         let now = self.rt().now();
-        let wish = match state.may_extend(now) {
-            true if state.lease.rounds_unused > ROUNDS_UNUSED_MAX => Wish::Rest,
-            true => Wish::Extend,
-            false => Wish::Hear,
+        let wish = if !state.may_extend(now) {
+            Wish::Hear
+        } else if state.rest.begin_if_due(now) {
+            Wish::Rest
+        } else {
+            Wish::Extend
         };
-        state.lease.resting_since = (wish == Wish::Rest).then_some(now);
-        let is_due = |member: &Member| match is_round {
-            true => wish == Wish::Rest || member.leased_at.is_none_or(|at| now - at >= FRESH),
-            false => member.renewals_under_way == 0 && now - member.renewed_at >= URGENT_INTERVAL,
+        let is_due = |contact: &Contact| match occasion {
+            Occasion::Round => wish == Wish::Rest || contact.leased_at.is_none_or(|at| now - at >= FRESH),
+            Occasion::Urgency => {
+                contact.renewals_under_way == 0 && now - contact.renewed_at >= URGENT_INTERVAL
+            }
         };
         let members = state.members.iter_mut().map(|(_, member)| member);
         members
-            .filter(|member| !member.gone && is_due(member))
+            .filter(|member| !member.gone && is_due(&member.contact))
             .map(|member| {
-                member.renewals_under_way += 1;
-                (member.renewed_at, member.asked_at) = (now, now);
+                member.contact.renewals_under_way += 1;
+                (member.contact.renewed_at, member.contact.asked_at) = (now, now);
                 (self.authority(member.seat), wish)
             })
             .collect()
@@ -183,17 +216,20 @@ impl Shared {
     ) {
         if let Some((_, member)) = self.state.borrow_mut().members.find(seat) {
             // The seat may have left the roster and come back since.
-            member.renewals_under_way = member.renewals_under_way.saturating_sub(1);
+            member.contact.renewals_under_way = member.contact.renewals_under_way.saturating_sub(1);
         }
         match reply {
             Some(Ok(())) => {
                 let (state, now) = (&mut *self.state.borrow_mut(), self.rt().now());
                 let could_extend = state.may_extend(now);
-                state.heard(seat, sent, wish != Wish::Hear);
+                state.heard(seat, sent, wish);
                 if !could_extend && state.may_extend(now) {
                     // A guest may be waiting, so the real request follows without the usual pause.
-                    state.members.iter_mut().for_each(|(_, member)| member.renewed_at = Instant::default());
-                    self.logs.0.leases.hurry();
+                    state
+                        .members
+                        .iter_mut()
+                        .for_each(|(_, member)| member.contact.renewed_at = Instant::default());
+                    self.logs.0.renewals.hurry();
                 }
                 self.progress.notify();
             }

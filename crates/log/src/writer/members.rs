@@ -6,6 +6,7 @@ use kelpie_epoch::View;
 use kelpie_types::{COPIES, NodeId, Position};
 use smallvec::SmallVec;
 
+use super::lease::Contact;
 use crate::roster::{Roster, Seat, Stamp, is_majority};
 
 /// A set of members, one bit each.
@@ -23,15 +24,9 @@ pub(super) struct Member {
     pub stamp: Option<Stamp>,
     pub mark: Option<Position>,
     pub being_briefed: bool,
-    pub renewals_under_way: u32,
-    /// When it was last sent a renewal, and when either that or an append that renews.
-    pub renewed_at: Instant,
-    pub asked_at: Instant,
-    /// It has just failed, and is left alone until then.
-    pub resting_until: Instant,
-    /// When the newest renewal that it answered was sent, and the newest that extended the lease.
-    pub heard_at: Option<Instant>,
-    pub leased_at: Option<Instant>,
+    /// It has just failed, and is sent no record until then.
+    pub shunned_until: Instant,
+    pub contact: Contact,
 }
 
 impl Member {
@@ -59,6 +54,10 @@ impl Members {
 
     pub fn those(&self, test: impl Fn(&Member) -> bool) -> Bits {
         self.iter().filter(|(_, member)| test(member)).map(|(bit, _)| bit).sum()
+    }
+
+    pub fn seats(&self, test: impl Fn(&Member) -> bool) -> Vec<Seat> {
+        self.iter().filter(|(_, member)| test(member)).map(|(_, member)| member.seat).collect()
     }
 
     pub fn bit(&self, seat: Seat) -> Bits {
@@ -92,12 +91,8 @@ impl Members {
                 stamp: None,
                 mark: None,
                 being_briefed: false,
-                renewals_under_way: 0,
-                renewed_at: Instant::default(),
-                asked_at: Instant::default(),
-                resting_until: Instant::default(),
-                heard_at: None,
-                leased_at: None,
+                shunned_until: Instant::default(),
+                contact: Contact::default(),
             };
             match self.0.iter_mut().find(|slot| slot.is_none()) {
                 Some(free) => *free = Some(member),
@@ -127,7 +122,7 @@ impl Members {
     }
 }
 
-#[derive(Clone)]
+/// A majority of every set of a roster, which for a commit must span three hosts.
 pub(super) struct Quorum {
     sets: SmallVec<[Bits; 2]>,
     /// Near the end of a move: the set that will be left, which must be enough by itself.

@@ -7,17 +7,34 @@ use futures::FutureExt;
 use futures::future::join_all;
 use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::{Nodes, State as NodeState};
-use kelpie_types::COPIES;
+use kelpie_epoch::{Nodes, State as NodeState, View};
+use kelpie_types::{COPIES, NodeId};
 
 use super::{Deposed, Shared, State};
 use crate::PATIENCE;
 use crate::messages::{Dismiss, Install, Refusal};
-use crate::roster::Seat;
+use crate::roster::{Roster, Seat, Stamp};
 
 const RETRY: Duration = Duration::from_millis(500);
+const RETRY_MAX: Duration = Duration::from_secs(2);
+/// When all is in order, only a new epoch or a lost seat is likely to change that.
+const LOOK_AGAIN: Duration = Duration::from_secs(3600);
 /// A step that takes longer is given up, and the move looked at afresh.
 const STEP_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    InPlace,
+    Moved,
+    Stuck,
+}
+
+/// The best set of keepers to be had.
+struct Recruits {
+    seats: Vec<Seat>,
+    /// Nothing better can be hoped for in this epoch.
+    is_ideal: bool,
+}
 
 impl Shared {
     pub(super) async fn keep_placed(self: Rc<Self>) {
@@ -39,9 +56,9 @@ impl Shared {
             let Ok(restored) = self.restore_copies().await else { return };
             let done = outcome == Outcome::InPlace && gone(&self.state.borrow()) == gone_before;
             self.state.borrow_mut().placed = done;
-            let wait = if done && restored { Duration::from_secs(3600) } else { pause };
-            pause = if done && restored { RETRY } else { (pause * 2).min(4 * RETRY) };
-            let lost_another = self.wait(&self.seating, |state| (gone(state) != gone_before).then_some(()));
+            let wait = if done && restored { LOOK_AGAIN } else { pause };
+            pause = if done && restored { RETRY } else { (pause * 2).min(RETRY_MAX) };
+            let lost_another = self.until(&self.seating, |state| gone(state) != gone_before);
             let news = race(lost_another.map(drop), views.changed().map(drop));
             let _ = self.rt().timeout(wait, news).await;
             if self.state.borrow().deposed {
@@ -52,88 +69,104 @@ impl Shared {
 
     /// Takes one move from start to finish, if one is called for and possible.
     async fn place(self: &Rc<Self>) -> Result<Outcome, Deposed> {
-        let (seats, ideal) = self.recruit().await;
-        {
-            let (state, view) = (&mut *self.state.borrow_mut(), self.logs.peers().view());
-            let gone =
-                |seat: &&Seat| state.members.iter().any(|(_, member)| member.seat == **seat && member.gone);
-            let works = seats.iter().filter(|seat| !gone(seat) && view.is_up(seat.node)).count() >= COPIES;
-            if !works || (state.roster.next.is_none() && seats == state.roster.seats) {
-                let seated = state.roster.nodes();
-                if ideal && std::mem::take(&mut state.invited).iter().any(|node| !seated.contains(node)) {
-                    self.restamp(state);
-                }
-                return Ok(if ideal && works { Outcome::InPlace } else { Outcome::Stuck });
-            }
-            // The old set has every commit, so an unfinished move may change its destination.
-            if state.roster.next.as_ref() != Some(&seats) {
-                state.roster.next = Some(seats.clone());
-                self.restamp(state);
-                state.members.seat_all(&state.roster, &view);
-                state.follow_roster();
-            }
+        let recruits = self.recruit().await;
+        if let Some(outcome) = self.begin_move(&recruits) {
+            return Ok(outcome);
         }
-        let finished = self.finish_move(seats).await;
+        let finished = self.finish_move(recruits.seats).await;
         let state = &mut *self.state.borrow_mut();
         state.quorum.alone = None;
         self.advance(state);
         Ok(if finished? { Outcome::Moved } else { Outcome::Stuck })
     }
 
-    /// Step 1. Returns the best set to be had, and whether nothing better can be hoped for in this epoch.
-    async fn recruit(&self) -> (Vec<Seat>, bool) {
-        let (peers, view) = (self.logs.peers(), self.logs.peers().view());
+    /// Step 1.
+    async fn recruit(&self) -> Recruits {
+        let view = self.logs.peers().view();
         let wanted = view.keepers(self.log.partition());
-        let mut present: Vec<_> = self.state.borrow().members.iter().map(|(_, m)| (m.seat, m.gone)).collect();
-        present.sort_by_key(|&(_, gone)| gone);
-        let stamp = self.state.borrow().roster.stamp;
-        let offers = wanted.iter().map(async |&node| {
-            let seated = present.iter().find(|(seat, _)| seat.node == node);
-            if !view.is_up(node) || seated.is_some_and(|&(_, gone)| !gone) {
-                return (seated.map(|&(seat, _)| seat), true);
-            }
-            if !self.state.borrow().invited.contains(&node) {
-                self.state.borrow_mut().invited.push(node);
-            }
-            match peers.call(node, Install { log: self.log, stamp }, PATIENCE).await {
-                Ok(Ok(seat)) => return (Some(seat), true),
-                Ok(Err(Refusal::Fenced(by))) => {
-                    self.logs.saw(by);
-                    self.depose("a newcomer has promised a later generation");
-                }
-                Ok(Err(_)) | Err(_) => {}
-            }
-            (seated.map(|&(seat, _)| seat), false)
+        let (stamp, [sitting, gone]) = {
+            let state = self.state.borrow();
+            (state.roster.stamp, [false, true].map(|gone| state.members.seats(|member| member.gone == gone)))
+        };
+        let seat_among = |seats: &[Seat], node| seats.iter().copied().find(|seat| seat.node == node);
+        // For each node, its seat if any, and whether that is the best to be had from it.
+        let offers = wanted.iter().map(async |&node| match seat_among(&sitting, node) {
+            Some(seat) => (Some(seat), true),
+            None if !view.is_up(node) => (seat_among(&gone, node), true),
+            None => match self.install(node, stamp).await {
+                Some(seat) => (Some(seat), true),
+                None => (seat_among(&gone, node), false),
+            },
         });
         let offers = join_all(offers).await;
         let mut seats: Vec<_> = offers.iter().filter_map(|&(seat, _)| seat).collect();
         // Where a newcomer can't be had, somebody stays on: the set never shrinks for that.
-        for &(seat, gone) in &present {
-            let is_in = view.member(seat.node).is_some_and(|member| member.state != NodeState::Out);
-            if seats.len() < wanted.len()
-                && is_in
-                && !gone
-                && !seats.iter().any(|s| view.same_host(s.node, seat.node))
-            {
+        for &seat in &sitting {
+            if seats.len() < wanted.len() && may_stay_on(seat, &seats, &view) {
                 seats.push(seat);
             }
         }
         seats.sort();
-        (seats, offers.iter().all(|&(_, ideal)| ideal))
+        Recruits { seats, is_ideal: offers.iter().all(|&(_, is_best)| is_best) }
     }
 
-    /// Steps 2 to 5. Says whether the roster is now a single set.
+    async fn install(&self, node: NodeId, stamp: Stamp) -> Option<Seat> {
+        if !self.state.borrow().invited.contains(&node) {
+            self.state.borrow_mut().invited.push(node);
+        }
+        let reply = self.logs.peers().call(node, Install { log: self.log, stamp }, PATIENCE).await.ok()?;
+        if let Err(Refusal::Fenced(by)) = reply {
+            self.logs.saw(by);
+            self.depose("a newcomer has promised a later generation");
+        }
+        reply.ok()
+    }
+
+    /// Adopts the joint roster of step 2, or else says why there is no move to make.
+    fn begin_move(&self, Recruits { seats, is_ideal }: &Recruits) -> Option<Outcome> {
+        let (state, view) = (&mut *self.state.borrow_mut(), self.logs.peers().view());
+        let gone = state.members.seats(|member| member.gone);
+        let works =
+            seats.iter().filter(|seat| !gone.contains(seat) && view.is_up(seat.node)).count() >= COPIES;
+        if !works || (state.roster.next.is_none() && *seats == state.roster.seats) {
+            // A node that was invited in vain retires only for a later roster than it was invited under.
+            let seated = state.roster.nodes();
+            if *is_ideal && std::mem::take(&mut state.invited).iter().any(|node| !seated.contains(node)) {
+                self.restamp(state);
+            }
+            return Some(if *is_ideal && works { Outcome::InPlace } else { Outcome::Stuck });
+        }
+        // The old set has every commit, so an unfinished move may change its destination.
+        if state.roster.next.as_ref() != Some(seats) {
+            state.roster.next = Some(seats.clone());
+            self.restamp(state);
+            state.members.seat_all(&state.roster, &view);
+            state.follow_roster();
+        }
+        None
+    }
+
+    /// The rest of step 2, and steps 3 to 5. Says whether the roster is now a single set.
     async fn finish_move(self: &Rc<Self>, seats: Vec<Seat>) -> Result<bool, Deposed> {
         let joint = self.state.borrow().roster.clone();
         let stored = |state: &State| state.quorum.has_majority(state.members.briefed_on(joint.stamp));
         let started = |state: &State| {
             !state.roster.provisional && state.start.is_some_and(|start| state.tail.committed() >= start)
         };
-        if !self.step(|state| stored(state) && started(state)).await? {
+        if !self.step(|state| stored(state) && started(state)).await? || !self.hand_over(&seats).await? {
             return Ok(false);
         }
+        let last = self.store_final_roster(seats).await?;
+        self.state.borrow_mut().follow_roster();
+        let leavers: Nodes = joint.nodes().into_iter().filter(|node| !last.nodes().contains(node)).collect();
+        self.logs.0.keeper_hints.remember(self.log, last.nodes());
+        drop(self.logs.dismiss(&leavers, Dismiss::Retire(self.log, last)));
+        Ok(true)
+    }
 
-        let staying = self.state.borrow().members.bits(&seats);
+    /// Step 3. Says whether `seats` now have all that they need to keep the log by themselves.
+    async fn hand_over(self: &Rc<Self>, seats: &[Seat]) -> Result<bool, Deposed> {
+        let staying = self.state.borrow().members.bits(seats);
         let has_mark = |state: &State| {
             state.members.hosts(state.members.with_mark(state.mark.through()) & staying) >= COPIES
         };
@@ -150,10 +183,11 @@ impl Shared {
         }
         // A taker that hears the final roster asks only the new set, so the lease must rest on that too.
         self.renew_now();
-        if !self.step(State::lease_rests_on_every_set).await? {
-            return Ok(false);
-        }
+        self.step(State::lease_rests_on_every_set).await
+    }
 
+    /// Step 4.
+    async fn store_final_roster(&self, seats: Vec<Seat>) -> Result<Roster, Deposed> {
         let last = {
             let state = &mut *self.state.borrow_mut();
             (state.roster.seats, state.roster.next) = (seats, None);
@@ -167,12 +201,7 @@ impl Shared {
             self.depose("its move could not be finished");
             return Err(Deposed);
         }
-
-        self.state.borrow_mut().follow_roster();
-        let leavers: Nodes = joint.nodes().into_iter().filter(|node| !last.nodes().contains(node)).collect();
-        crate::remember(&self.logs.0.keeper_hints, self.log, last.nodes());
-        drop(self.logs.dismiss(&leavers, Dismiss::Retire(self.log, last)));
-        Ok(true)
+        Ok(last)
     }
 
     /// Has the seats briefed on a change to the roster.
@@ -183,8 +212,7 @@ impl Shared {
 
     /// Waits a limited time for `condition`, and says whether it came true.
     async fn step(&self, condition: impl Fn(&State) -> bool) -> Result<bool, Deposed> {
-        let check = |state: &State| condition(state).then_some(());
-        let either = race(self.wait(&self.seating, check), self.wait(&self.progress, check));
+        let either = race(self.until(&self.seating, &condition), self.until(&self.progress, &condition));
         self.rt().timeout(STEP_MAX, either).await.map_or(Ok(false), |result| result.map(|()| true))
     }
 }
@@ -199,9 +227,7 @@ impl State {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Outcome {
-    InPlace,
-    Moved,
-    Stuck,
+fn may_stay_on(seat: Seat, beside: &[Seat], view: &View) -> bool {
+    view.member(seat.node).is_some_and(|member| member.state != NodeState::Out)
+        && !beside.iter().any(|other| view.same_host(other.node, seat.node))
 }

@@ -9,6 +9,9 @@ use kelpie_types::Position;
 use super::members::Bits;
 use crate::record::Record;
 
+/// An idle log keeps room for this many records, however long its tail once was.
+const IDLE_CAPACITY: usize = 16;
+
 pub(super) struct Entry {
     pub record: Record,
     /// Members that have it durably.
@@ -38,6 +41,10 @@ impl Tail {
         Position(self.base.0 + self.entries.len() as u64)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn committed(&self) -> Position {
         self.committed
     }
@@ -64,7 +71,7 @@ impl Tail {
         self.entries.drain(..(through.0 - self.base.0) as usize);
         self.base = through;
         if self.entries.is_empty() {
-            self.entries.shrink_to(16);
+            self.entries.shrink_to(IDLE_CAPACITY);
         }
     }
 

@@ -1,0 +1,149 @@
+//! What keepers said to a poll, and how far they can be trusted: step 3 of a takeover in `docs/log.md`.
+
+use std::collections::BTreeMap;
+
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_epoch::View;
+use kelpie_types::{COPIES, NodeId};
+
+use crate::messages::{Lease, Standing};
+use crate::roster::{Roster, Seat, is_majority};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// It answered as that very seat.
+    Trusted,
+    /// The same tenure, in a later life that remembers the seat's.
+    Restarted,
+    /// The same tenure, in a life that doesn't: its folder may have been rolled back.
+    Suspect,
+    /// It doesn't have the log, or has it under another tenure.
+    Forgotten,
+    /// It answered, but stands by another generation.
+    Unwilling,
+    Silent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// Every set has a trusted majority.
+    Strong,
+    /// Enough, if less than a majority of each set is silent, lost or rolled back.
+    Weak,
+    TooFew,
+}
+
+pub(crate) struct Answers {
+    /// The poll was a fence, which a willing keeper has accepted.
+    is_fence: bool,
+    pub by_node: BTreeMap<NodeId, Standing>,
+    /// The highest roster heard.
+    pub roster: Option<Roster>,
+}
+
+impl Answers {
+    pub fn new(is_fence: bool) -> Self {
+        Self { is_fence, by_node: BTreeMap::new(), roster: None }
+    }
+
+    pub fn trust(&self, seat: Seat) -> Trust {
+        let Some(standing) = self.by_node.get(&seat.node) else { return Trust::Silent };
+        let Some(actual) = standing.seat.filter(|actual| actual.tenure == seat.tenure) else {
+            return Trust::Forgotten;
+        };
+        let is_willing =
+            if self.is_fence { standing.holdings.is_some() } else { standing.lease == Lease::Free };
+        if !is_willing {
+            Trust::Unwilling
+        } else if actual.life == seat.life || broken(Rule::TrustRestartedKeeper) {
+            Trust::Trusted
+        } else if standing.lineage.contains(&seat.life) {
+            Trust::Restarted
+        } else {
+            Trust::Suspect
+        }
+    }
+
+    fn is_strong(&self) -> bool {
+        let roster = self.roster.as_ref().filter(|roster| !roster.provisional);
+        roster.is_some_and(|roster| roster.has_majority(|seat| self.trust(seat) == Trust::Trusted))
+    }
+
+    /// `long_silent` says whether a node has been waited for long enough to go on without it.
+    pub fn verdict(&self, view: &View, long_silent: impl Fn(NodeId) -> bool) -> Verdict {
+        let Some(roster) = &self.roster else { return Verdict::TooFew };
+        if self.is_strong() {
+            return Verdict::Strong;
+        }
+        let will_do = |set: &[Seat]| {
+            let count = |of: &[Trust]| set.iter().filter(|&&seat| of.contains(&self.trust(seat))).count();
+            let awaited = |&seat: &Seat| match self.trust(seat) {
+                Trust::Unwilling => true,
+                Trust::Silent => !long_silent(seat.node),
+                _ => false,
+            };
+            (!roster.provisional && is_majority(count(&[Trust::Trusted]), set.len()))
+                || count(&[Trust::Trusted, Trust::Restarted, Trust::Suspect]) == set.len()
+                || (is_majority(count(&[Trust::Trusted, Trust::Restarted]), set.len())
+                    && !set.iter().any(awaited))
+        };
+        // A small roster may be one that a keeper was rolled back to. Restamped on that keeper's word
+        // alone, it would outrank the real one. Nothing could commit without three hosts anyway.
+        if roster.sets().all(will_do) && self.hosts(view) >= COPIES { Verdict::Weak } else { Verdict::TooFew }
+    }
+
+    /// Whether no takeover can succeed, though every keeper that is up has answered and is willing.
+    pub fn is_hopeless(&self, view: &View) -> bool {
+        let may_change = |seat: Seat| match self.trust(seat) {
+            Trust::Unwilling => true,
+            Trust::Silent => view.is_up(seat.node),
+            _ => false,
+        };
+        self.roster.as_ref().is_some_and(|roster| !roster.all_seats().any(may_change))
+            && self.hosts(view) >= COPIES
+            && self.verdict(view, |_| true) == Verdict::TooFew
+    }
+
+    /// A roster of one set that a majority of that set has stored, so that no earlier one can come back.
+    pub fn standing_roster(&self) -> Option<Roster> {
+        let roster = self.roster.as_ref().filter(|roster| roster.next.is_none() && !roster.provisional)?;
+        let has_it = |seat: Seat| {
+            let standing = self.by_node.get(&seat.node);
+            standing.is_some_and(|standing| {
+                standing.seat == Some(seat) && standing.roster.as_ref() == Some(roster)
+            })
+        };
+        roster.has_majority(has_it).then(|| roster.clone())
+    }
+
+    /// How many hosts answered, whether or not they know the log.
+    fn hosts(&self, view: &View) -> usize {
+        let nodes = || self.by_node.keys().copied();
+        nodes().filter(|&node| !nodes().any(|other| other < node && view.same_host(other, node))).count()
+    }
+
+    /// The node that most of the answering seats have a lease running for, and how many they are.
+    pub fn lease_holder(&self) -> Option<(NodeId, usize)> {
+        let nodes = self.roster.as_ref()?.nodes();
+        let holders = nodes.iter().filter_map(|node| match self.by_node.get(node)?.lease {
+            Lease::HeldBy(holder) => Some(holder),
+            _ => None,
+        });
+        let count = |holder| holders.clone().filter(|&other| other == holder).count();
+        holders.clone().map(|holder| (holder, count(holder))).max_by_key(|&(_, count)| count)
+    }
+
+    /// Whether another's lease leaves too few seats for a majority. Of four, the holder's own may be the
+    /// one that can't be reached, and waiting for it would gain nothing.
+    pub fn is_half_leased(&self) -> bool {
+        let roster = self.roster.as_ref().filter(|roster| roster.next.is_none());
+        roster.zip(self.lease_holder()).is_some_and(|(roster, (_, count))| 2 * count >= roster.seats.len())
+    }
+
+    /// Whether further answers could change nothing: the log is ours to take, or clearly another's.
+    pub fn is_conclusive(&self) -> bool {
+        let Some(roster) = &self.roster else { return false };
+        self.is_strong()
+            || self.lease_holder().is_some_and(|(_, count)| is_majority(count, roster.seats.len()))
+    }
+}

@@ -1,0 +1,97 @@
+//! Steps 5 and 6 of a takeover in `docs/log.md`: making what was found this generation's own.
+
+use std::time::Duration;
+
+use kelpie_types::Position;
+
+use super::tail::Tail;
+use super::{Deposed, State, Writer};
+use crate::Replay;
+use crate::record::{Mark, Payload, Record, RecordKind};
+use crate::roster::Seat;
+
+/// A takeover that commits nothing for this long starts again, with whoever is left.
+const TAKEOVER_STALL_MAX: Duration = Duration::from_secs(4);
+
+/// What a takeover found.
+pub(crate) struct Inheritance {
+    pub mark: Mark,
+    pub records: Vec<Record>,
+    /// The seats that must store the new roster, besides a majority.
+    pub must_store: Vec<Seat>,
+}
+
+impl Writer {
+    pub(crate) async fn inherit(&self, inheritance: Inheritance) -> Result<Replay, Deposed> {
+        let Inheritance { mark, records, must_store } = inheritance;
+        self.store_roster(mark, &must_store).await?;
+        self.commit_prefix(records).await?;
+        Ok(self.replay())
+    }
+
+    /// Step 5. The mark goes with the roster, since no keeper may have one without the other.
+    async fn store_roster(&self, mark: Mark, must_store: &[Seat]) -> Result<(), Deposed> {
+        let shared = &self.shared;
+        {
+            let mut state = shared.state.borrow_mut();
+            state.tail = Tail::after(mark.through());
+            state.mark = mark;
+        }
+        self.tasks.borrow_mut().push(shared.rt().task(shared.clone().keep_seats_briefed()));
+        let is_stored = |state: &State| {
+            let briefed = state.members.briefed_on(state.roster.stamp);
+            must_store.iter().all(|&seat| state.members.bit(seat) & briefed != 0)
+                && state.quorum.has_majority(briefed)
+        };
+        self.unless_stalled(shared.until(&shared.seating, is_stored)).await
+    }
+
+    /// Step 6.
+    async fn commit_prefix(&self, records: Vec<Record>) -> Result<(), Deposed> {
+        let (shared, rt) = (&self.shared, self.shared.rt());
+        records.into_iter().for_each(|record| shared.state.borrow_mut().tail.push(record));
+        self.tasks.borrow_mut().extend([
+            rt.task(shared.clone().send_new_records()),
+            rt.task(shared.clone().hedge_late_records()),
+            rt.task(shared.clone().keep_placed()),
+        ]);
+        self.commit_steadily(self.last()).await?;
+        let start = shared.append(RecordKind::Start, Payload::default());
+        shared.state.borrow_mut().start = Some(start);
+        self.commit_steadily(start).await?;
+        let state = &mut *shared.state.borrow_mut();
+        if std::mem::take(&mut state.roster.provisional) {
+            shared.restamp(state);
+        }
+        Ok(())
+    }
+
+    /// Trims the log to its newest checkpoint, and gives what is left.
+    fn replay(&self) -> Replay {
+        let newest_checkpoint = self.shared.state.borrow().tail.records().rev().find_map(|record| {
+            matches!(record.kind, RecordKind::Checkpoint { .. }).then_some(record.position)
+        });
+        if let Some(position) = newest_checkpoint {
+            self.shared.trim_to(position);
+        }
+        let state = self.shared.state.borrow();
+        let data = state.tail.records().filter(|record| record.kind == RecordKind::Data);
+        Replay {
+            through: state.mark.through(),
+            state: state.mark.state.clone(),
+            records: data.map(|record| (record.position, record.payload.clone())).collect(),
+        }
+    }
+
+    /// A long tail may take any time, as long as it keeps moving.
+    async fn commit_steadily(&self, position: Position) -> Result<(), Deposed> {
+        while self.committed() < position {
+            self.unless_stalled(self.commit(self.committed().next())).await?;
+        }
+        Ok(())
+    }
+
+    async fn unless_stalled(&self, step: impl Future<Output = Result<(), Deposed>>) -> Result<(), Deposed> {
+        self.shared.rt().timeout(TAKEOVER_STALL_MAX, step).await.unwrap_or(Err(Deposed))
+    }
+}

@@ -1,0 +1,157 @@
+//! What a writer's handle and tasks have in common, and how its turn ends.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kelpie_env::{Rt, Signal};
+use kelpie_epoch::{Nodes, View};
+use kelpie_types::{LogId, Position};
+
+use super::Deposed;
+use super::lease::Lease;
+use super::members::{Member, Members, Quorum};
+use super::rest::Rest;
+use super::tail::Tail;
+use crate::Logs;
+use crate::messages::{Authority, Dismiss, Refusal};
+use crate::record::{Generation, Mark, Payload, Record, RecordKind};
+use crate::roster::{Roster, Seat};
+
+pub(crate) struct Shared {
+    pub(super) logs: Logs,
+    pub(super) log: LogId,
+    pub(super) generation: Generation,
+    pub(super) state: RefCell<State>,
+    /// There may be records to send.
+    pub(super) work: Signal,
+    /// More is committed, the lease was renewed, or the turn is over.
+    pub(super) progress: Signal,
+    /// The roster, the mark, or what some seat knows of them, has changed.
+    pub(super) seating: Signal,
+}
+
+pub(super) struct State {
+    pub roster: Roster,
+    pub members: Members,
+    /// What a record needs in order to commit.
+    pub quorum: Quorum,
+    pub mark: Mark,
+    pub tail: Tail,
+    /// Where this generation's START is, once there is one.
+    pub start: Option<Position>,
+    pub lease: Lease,
+    pub rest: Rest,
+    /// The keepers are the right ones, or as near as the nodes that are up allow.
+    pub placed: bool,
+    /// Nodes that were sent the log, and may be waiting to hear whether they have a seat.
+    pub invited: Nodes,
+    /// The newest record that a keeper had no room for.
+    pub refused_for_room: Position,
+    pub deposed: bool,
+}
+
+impl Shared {
+    pub(super) fn new(logs: Logs, log: LogId, generation: Generation, state: State) -> Rc<Self> {
+        let (work, progress, seating) = Default::default();
+        Rc::new(Self { logs, log, generation, state: RefCell::new(state), work, progress, seating })
+    }
+
+    pub(super) fn rt(&self) -> &Rt {
+        self.logs.rt()
+    }
+
+    pub(super) fn authority(&self, seat: Seat) -> Authority {
+        Authority { log: self.log, generation: self.generation, seat }
+    }
+
+    /// Waits for `condition`, or else for the turn to end. It is tested now, and whenever `on` is notified.
+    pub(super) async fn until(&self, on: &Signal, condition: impl Fn(&State) -> bool) -> Result<(), Deposed> {
+        on.until(|| {
+            let state = self.state.borrow();
+            if condition(&state) { Some(Ok(())) } else { state.deposed.then_some(Err(Deposed)) }
+        })
+        .await
+    }
+
+    pub(super) fn append(&self, kind: RecordKind, payload: Payload) -> Position {
+        let mut state = self.state.borrow_mut();
+        // The record's own messages renew the lease.
+        self.use_lease(&mut state);
+        let position = state.tail.last().next();
+        state.tail.push(Record { position, author: self.generation, kind, payload });
+        self.work.notify();
+        position
+    }
+
+    /// Acts on a keeper's refusal of any message.
+    pub(crate) fn refused(&self, seat: Seat, refusal: Refusal) {
+        match refusal {
+            Refusal::Fenced(by) => {
+                self.logs.saw(by);
+                self.depose("another generation fenced it");
+            }
+            Refusal::WrongSeat => {
+                let has_majority = self.state.borrow_mut().disqualify(seat);
+                if !has_majority {
+                    self.depose("too many keepers have restarted");
+                }
+                self.seating.notify();
+            }
+            Refusal::NoRoom => {}
+        }
+    }
+
+    pub(super) fn depose(&self, why: &str) {
+        if !std::mem::replace(&mut self.state.borrow_mut().deposed, true) {
+            tracing::debug!(log = %self.log, "the writer's turn is over: {why}");
+            self.progress.notify();
+            self.seating.notify();
+        }
+    }
+
+    pub(super) fn release(&self) -> impl Future<Output = ()> + use<> {
+        self.depose("it was closed");
+        let nodes = self.state.borrow().roster.nodes();
+        self.logs.dismiss(&nodes, Dismiss::Release(self.log, self.generation))
+    }
+}
+
+impl State {
+    pub fn new(roster: Roster, view: &View) -> Self {
+        let mut members = Members::default();
+        members.seat_all(&roster, view);
+        Self {
+            quorum: members.quorum_of(&roster),
+            roster,
+            members,
+            mark: Mark::default(),
+            tail: Tail::default(),
+            start: None,
+            lease: Lease::default(),
+            rest: Rest::default(),
+            placed: false,
+            invited: Nodes::new(),
+            refused_for_room: Position::ZERO,
+            deposed: false,
+        }
+    }
+
+    /// Whether the member has stored the present roster and mark.
+    pub fn is_current(&self, member: &Member) -> bool {
+        member.stamp == Some(self.roster.stamp) && member.mark >= Some(self.mark.through())
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.placed && self.members.iter().all(|(_, member)| !member.is_usable() || self.is_current(member))
+    }
+
+    /// Stops counting on a seat that is no more. Says whether the others can still make a majority.
+    fn disqualify(&mut self, seat: Seat) -> bool {
+        if let Some((bit, member)) = self.members.find(seat).filter(|(_, member)| !member.gone) {
+            member.gone = true;
+            self.tail.forget(bit);
+            self.placed = false;
+        }
+        self.quorum.has_majority(self.members.those(|member| !member.gone))
+    }
+}
