@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_env::race;
 use kelpie_epoch::State;
 use kelpie_types::NodeId;
 
@@ -40,9 +41,9 @@ impl Node {
         }
         if let Wish::Order { id, request } = &wish
             && from.stamp == ledger.stamp()
-            && let Err(reason) = Draft::new(&ledger).order(*id, request)
+            && let Err(objection) = Draft::new(&ledger).order(*id, request)
         {
-            return Answer::Refused(reason);
+            return Answer::Refused(objection.to_string());
         }
         self.agenda.borrow_mut().petition(from, wish, self.now());
         self.agenda_grew.notify();
@@ -56,6 +57,7 @@ impl Node {
         self.agenda.borrow_mut().quiet_until = self.now() + pause;
     }
 
+    /// Runs a round whenever there is something to decide, and it is this voter's turn.
     pub async fn chair(self: Rc<Self>) {
         let rt = &self.env.rt;
         let (mut epoch, mut patience) = (0, Patience::default());
@@ -72,35 +74,38 @@ impl Node {
             if epoch != ledger.number {
                 (epoch, patience) = (ledger.number, Patience::default());
             }
-            let proposal = |strong| self.agenda.borrow_mut().propose(&ledger, rt.now(), strong).0;
+            let proposal = |strong| self.agenda.borrow_mut().propose(&ledger, rt.now(), strong).delta;
             // A round may wait seconds for calls that were lost, while the next epoch's wishes come here.
             let overtaken = async {
                 self.changed.until(|| (self.ledger().number > ledger.number).then_some(())).await;
                 Err(Setback::Beaten)
             };
-            match kelpie_env::race(Round::new(&self).run(&mut patience, proposal), overtaken).await {
-                Ok(delta) => {
-                    log_decision(&ledger, &delta);
-                    let is_idle =
-                        delta.members.is_empty() && delta.gone.is_empty() && delta.receipt.is_none();
-                    self.advance([Rc::new(delta)]);
-                    // What was due needs a trusted majority, and still is due. Another round at once would
-                    // only make another empty epoch.
-                    if is_idle {
-                        self.agenda.borrow_mut().quiet_until = rt.now() + PAUSE_AFTER_IDLE;
-                    }
-                }
+            match race(Round::new(&self).run(&mut patience, proposal), overtaken).await {
+                Ok(delta) => self.enact(&ledger, delta),
                 Err(_) if self.ledger().number > ledger.number => {}
-                Err(setback) => {
-                    tracing::debug!(epoch = ledger.number, ?setback, "no decision");
-                    if setback == Setback::CutOff {
-                        self.agenda.borrow_mut().doubt_reports();
-                    }
-                    let term = self.ballot.borrow().term;
-                    self.stand_back(if setback == Setback::Beaten { term } else { 0 });
-                }
+                Err(setback) => self.give_way(setback),
             }
         }
+    }
+
+    fn enact(&self, before: &Ledger, delta: Delta) {
+        log_decision(before, &delta);
+        let is_idle = delta.members.is_empty() && delta.gone.is_empty() && delta.receipt.is_none();
+        self.advance([Rc::new(delta)]);
+        // What was due needs a trusted majority, and still is due. Another round at once would only
+        // make another empty epoch.
+        if is_idle {
+            self.agenda.borrow_mut().quiet_until = self.now() + PAUSE_AFTER_IDLE;
+        }
+    }
+
+    fn give_way(&self, setback: Setback) {
+        tracing::debug!(epoch = self.ledger().number, ?setback, "no decision");
+        if setback == Setback::CutOff {
+            self.agenda.borrow_mut().doubt_reports();
+        }
+        let term = self.ballot.borrow().term;
+        self.stand_back(if setback == Setback::Beaten { term } else { 0 });
     }
 
     fn is_my_turn(self: &Rc<Self>, ledger: &Rc<Ledger>) -> bool {
@@ -109,7 +114,7 @@ impl Node {
             self.env.rt.spawn(self.clone().call_watchers(ledger.clone(), watchers));
         }
         // A proposal that this voter accepted may have been decided, and nobody else may know of it.
-        if !agenda.propose(ledger, now, true).1 && self.ballot.borrow().proposal().is_none() {
+        if !agenda.propose(ledger, now, true).is_due && self.ballot.borrow().proposal().is_none() {
             agenda.pending_since = None;
             return false;
         }
@@ -123,7 +128,7 @@ impl Node {
         let busy = !self.agenda.borrow().is_quiet() || self.agenda.borrow().pending_since.is_some();
         if busy {
             rt.sleep(LOOK_EVERY).await;
-        } else if self.agenda.borrow().has_nodes_down() {
+        } else if self.agenda.borrow().downtime.has_nodes_down() {
             let _ = rt.timeout(LOOK_EVERY_WHEN_QUIET, self.agenda_grew.notified()).await;
         } else {
             self.agenda_grew.notified().await;

@@ -18,6 +18,19 @@ pub struct Draft<'a> {
     receipt: Option<u64>,
 }
 
+/// Why an operator's request can't be carried out.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    #[error("node {0} isn't a member")]
+    NoSuchMember(NodeId),
+    #[error("without {name}, fewer than three hosts could hold data")]
+    Needed { name: String },
+    #[error("{name} is up and holds data; drain it first")]
+    HoldsData { name: String },
+    #[error("there have been further losses meanwhile")]
+    FurtherLosses,
+}
+
 fn takes_data(member: &Member) -> bool {
     member.state != State::Out && !member.draining
 }
@@ -103,7 +116,7 @@ impl<'a> Draft<'a> {
 
     /// Three or more hosts are down unplanned, and they are over a third of all. That is more likely
     /// a power or network fault than lost drives, and re-copying would swamp or fill the rest.
-    pub fn is_mass_failure(&self) -> bool {
+    fn is_mass_failure(&self) -> bool {
         let hosts = |counts: fn(&Member) -> bool| {
             self.members().filter(|it| counts(it)).map(|it| &it.host).collect::<BTreeSet<_>>().len()
         };
@@ -112,11 +125,11 @@ impl<'a> Draft<'a> {
     }
 
     /// Carries out an operator's request, or says why not and changes nothing.
-    pub fn order(&mut self, id: u64, request: &Request) -> Result<(), String> {
-        let listed = |node| self.member(node).ok_or_else(|| format!("node {node} isn't a member"));
+    pub fn order(&mut self, id: u64, request: &Request) -> Result<(), Objection> {
+        let listed = |node| self.member(node).ok_or(Objection::NoSuchMember(node));
         let needed = |member: &Member| {
             if takes_data(member) && !self.can_replace(member.id) {
-                return Err(format!("without {}, fewer than three hosts could hold data", member.name));
+                return Err(Objection::Needed { name: member.name.clone() });
             }
             Ok(())
         };
@@ -136,7 +149,7 @@ impl<'a> Draft<'a> {
             Request::Remove { node } => {
                 let member = listed(node)?;
                 if member.state == State::Up && !member.draining {
-                    return Err(format!("{} is up and holds data; drain it first", member.name));
+                    return Err(Objection::HoldsData { name: member.name.clone() });
                 }
                 needed(member)?;
                 self.edits.insert(node, None);
@@ -156,7 +169,7 @@ impl<'a> Draft<'a> {
             Request::ClearLosses { serial } if serial == self.losses.serial => {
                 self.losses = Losses { serial: serial + 1, ..Losses::default() }
             }
-            Request::ClearLosses { .. } => return Err("there have been further losses meanwhile".into()),
+            Request::ClearLosses { .. } => return Err(Objection::FurtherLosses),
         }
         self.receipt = Some(id);
         Ok(())
@@ -223,7 +236,8 @@ mod tests {
         assert!(!two.losses.is_grave() && three.losses.is_grave());
         assert!(!three.with(State::Up, [0]).losses.is_grave());
         let mut draft = Draft::new(&three);
-        assert!(draft.order(1, &Request::ClearLosses { serial: two.losses.serial }).is_err());
+        let late = Request::ClearLosses { serial: two.losses.serial };
+        assert_eq!(draft.order(1, &late), Err(Objection::FurtherLosses));
         assert!(draft.order(1, &Request::ClearLosses { serial: three.losses.serial }).is_ok());
         assert!(draft.finish(|_| false).losses.is_empty());
     }
@@ -232,11 +246,15 @@ mod tests {
     fn orders_keep_three_hosts_for_data() {
         let ledger = Ledger::sample(4, 1);
         let mut draft = Draft::new(&ledger);
-        assert!(draft.order(1, &Request::Remove { node: NodeId(0) }).is_err());
-        assert!(draft.order(1, &Request::Drain { node: NodeId(9), on: true }).is_err());
+        assert!(matches!(
+            draft.order(1, &Request::Remove { node: NodeId(0) }),
+            Err(Objection::HoldsData { .. })
+        ));
+        let drain = |node| Request::Drain { node: NodeId(node), on: true };
+        assert_eq!(draft.order(1, &drain(9)), Err(Objection::NoSuchMember(NodeId(9))));
         assert!(draft.is_empty());
-        assert!(draft.order(1, &Request::Drain { node: NodeId(0), on: true }).is_ok());
-        assert!(draft.order(1, &Request::Drain { node: NodeId(1), on: true }).is_err());
+        assert!(draft.order(1, &drain(0)).is_ok());
+        assert_eq!(draft.order(1, &drain(1)), Err(Objection::Needed { name: "n1".into() }));
         assert!(draft.order(1, &Request::Remove { node: NodeId(0) }).is_ok());
         assert_eq!(ledger.apply(&draft.finish(|_| false)).members.len(), 3);
     }

@@ -19,6 +19,9 @@ use crate::ledger::{COUNT_MAX, Ledger};
 /// The version of everything in the data folder, not only of this record.
 const FORMAT: u32 = 2;
 const MAGIC: &[u8; 8] = b"KELPIEMB";
+const CHECKSUM_AT: usize = 8;
+const FORMAT_AT: usize = 12;
+const LENGTH_AT: usize = 16;
 const HEADER: usize = 20;
 const NAMES: [&str; 2] = ["member-a", "member-b"];
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
@@ -56,9 +59,9 @@ fn frame(format: u32, payload: &[u8]) -> Bytes {
 /// The format version and the payload, if the file is intact.
 fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
-    let end = HEADER + word(16)? as usize;
-    let intact = bytes.starts_with(MAGIC) && crc32c(bytes.get(12..end)?) == word(8)?;
-    intact.then_some((word(12)?, bytes.get(HEADER..end)?))
+    let end = HEADER + word(LENGTH_AT)? as usize;
+    let intact = bytes.starts_with(MAGIC) && crc32c(bytes.get(FORMAT_AT..end)?) == word(CHECKSUM_AT)?;
+    intact.then_some((word(FORMAT_AT)?, bytes.get(HEADER..end)?))
 }
 
 /// What a file really holds, or nothing if it is on a bad sector. A file that may read later is an error

@@ -28,8 +28,14 @@ pub struct Ledger {
     changed: BTreeMap<NodeId, u64>,
     /// Folders that an operator removed.
     pub removed: BTreeSet<NodeId>,
-    /// The latest orders that were carried out, oldest first: the epoch, and the order's id.
-    receipts: Vec<(u64, u64)>,
+    /// The latest orders that were carried out, oldest first.
+    receipts: Vec<Receipt>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Receipt {
+    epoch: u64,
+    order: u64,
 }
 
 /// What turns one epoch into the next. This is the value that the voters agree on.
@@ -99,12 +105,12 @@ impl Ledger {
     }
 
     pub fn has_receipt(&self, order: u64) -> bool {
-        self.receipts.iter().any(|&(_, id)| id == order)
+        self.receipts.iter().any(|receipt| receipt.order == order)
     }
 
     /// The last epoch that carried out an operator's order.
     pub fn last_order(&self) -> u64 {
-        self.receipts.last().map_or(0, |&(number, _)| number)
+        self.receipts.last().map_or(0, |receipt| receipt.epoch)
     }
 
     /// The next epoch. `delta` must have been made from this one.
@@ -122,7 +128,7 @@ impl Ledger {
             next.changed.insert(member.id, delta.number);
         }
         next.removed.extend(&delta.removed);
-        next.receipts.extend(delta.receipt.map(|order| (delta.number, order)));
+        next.receipts.extend(delta.receipt.map(|order| Receipt { epoch: delta.number, order }));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
         next.hash = xxh3_64(&codec::encode(delta));
         next.view = View::new(Epoch {

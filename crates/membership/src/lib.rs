@@ -7,6 +7,7 @@
 mod agenda;
 mod ballot;
 mod chair;
+mod downtime;
 mod draft;
 mod folder;
 mod health;
@@ -28,11 +29,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use heartbeats::Heartbeats;
-use kelpie_env::{Address, Env, FileError, Local};
+use kelpie_env::{Address, Env, Local};
 use kelpie_epoch::{Identity, Views};
-use kelpie_types::{ClusterId, NodeId};
+use kelpie_types::NodeId;
 use node::Node;
-use serde::{Deserialize, Serialize};
+pub use operator::{Request, RequestError};
+pub use start::StartError;
 
 /// The first byte of every request that this crate sends.
 pub const SERVICE: u8 = 0;
@@ -51,75 +53,6 @@ pub struct Config {
     pub bootstrap: bool,
     /// How long a node may be down before it is out.
     pub repair_after: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum StartError {
-    #[error("the data folder can't be used: {0}")]
-    File(#[from] FileError),
-    #[error(
-        "both copies of the data folder's identity are damaged; empty the folder and the node will rejoin"
-    )]
-    Damaged,
-    #[error("the data folder has format {found}, newer than this program's {known}; upgrade kelpie")]
-    NewerFormat { found: u32, known: u32 },
-    #[error(
-        "the data folder has format {found}, and this program reads only format {known}; nothing was changed. \
-         Export the disks with the kelpie that wrote it, and import them into a new cluster"
-    )]
-    OlderFormat { found: u32, known: u32 },
-    #[error(
-        "the data folder belongs to cluster {ours}, but {address} answers for another cluster, {theirs}; \
-         correct --join, or empty the folder"
-    )]
-    OtherCluster { ours: ClusterId, theirs: ClusterId, address: Address },
-    #[error("{address} has another secret, or speaks another protocol version; check --secret-file")]
-    WrongSecret { address: Address },
-    #[error("a node named {name} is already running at {address}; stop it, or choose another --name")]
-    NameTaken { name: String, address: Address },
-    #[error("this node was removed from the cluster; empty its data folder to join again")]
-    Removed,
-    #[error("the data folder holds no cluster; give --join, or --bootstrap to found one")]
-    NowhereToJoin,
-}
-
-/// An operator's change to the epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Request {
-    Drain {
-        node: NodeId,
-        on: bool,
-    },
-    Maintenance {
-        node: NodeId,
-        on: bool,
-    },
-    /// For good: that folder is never admitted again. The node must be draining, down or out.
-    Remove {
-        node: NodeId,
-    },
-    RecoveryRate(Option<u64>),
-    ScrubRate(Option<u64>),
-    /// Marks `lost` out. It works without a majority of voters, by seating new ones.
-    AcceptLoss {
-        lost: Vec<NodeId>,
-    },
-    /// Says that some object was seen to have no good copy.
-    ReportLoss,
-    /// Empties the epoch's losses, unless they have changed since they had this serial.
-    ClearLosses {
-        serial: u64,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RequestError {
-    #[error("too few voters answer, so nothing was changed")]
-    Unavailable,
-    #[error("the voters didn't decide in time, so the outcome is unknown")]
-    Unknown,
-    #[error("{0}")]
-    Refused(String),
 }
 
 /// A handle on this node's part in the membership.

@@ -30,6 +30,14 @@ pub enum Phase {
     Running,
 }
 
+/// Another epoch that has the present one's number.
+#[derive(Clone, Copy)]
+pub struct Rival {
+    pub hash: u64,
+    /// When this node learnt of it.
+    pub since: Instant,
+}
+
 pub struct Node {
     pub env: Env,
     pub config: Config,
@@ -39,6 +47,7 @@ pub struct Node {
     /// Notified when the epoch, the findings or `fit` change.
     pub changed: Signal,
 
+    // What the folder keeps.
     pub saver: Saver,
     /// The lineage of the next start.
     pub remembered: RefCell<Vec<Life>>,
@@ -46,6 +55,7 @@ pub struct Node {
     /// This node's Raft state in the present epoch's group.
     pub ballot: RefCell<Ballot>,
 
+    // For spreading epochs.
     pub views: watch::Sender<Rc<View>>,
     /// The latest differences, oldest first, ending at the present epoch.
     pub history: RefCell<VecDeque<Rc<Delta>>>,
@@ -54,12 +64,13 @@ pub struct Node {
     /// Members met at an address that isn't in the epoch yet. Voters that have all moved need this.
     pub moved: RefCell<BTreeMap<NodeId, Address>>,
 
+    // To and from the heartbeats.
     pub plan: watch::Sender<Option<Plan>>,
     pub inbox: Cell<Option<Inbox>>,
     pub findings: RefCell<Findings>,
-    /// Since when another epoch is known to have the present one's number, and its hash.
-    pub rival: Cell<Option<(Instant, u64)>>,
+    pub rival: Cell<Option<Rival>>,
 
+    // For when this node is a voter.
     pub agenda: RefCell<Agenda>,
     /// Notified when there may be something new to propose.
     pub agenda_grew: Signal,
@@ -168,7 +179,7 @@ impl Node {
             return;
         }
         self.heard_of(peer.stamp.number, &peer.address);
-        self.agenda.borrow_mut().meet(peer.node, self.now());
+        self.agenda.borrow_mut().downtime.meet(peer.node, self.now());
         let ledger = self.ledger();
         if let Some(member) = ledger.member(peer.node)
             && peer.stamp.number >= ledger.changed(peer.node)

@@ -6,12 +6,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use kelpie_epoch::{Member, State};
 use kelpie_types::NodeId;
+use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
+use crate::ledger::Ledger;
 use crate::node::{Node, Phase};
 use crate::quorum::majority;
+use crate::seats;
 use crate::wire::Wish;
-use crate::{Request, RequestError, seats};
 
 const LIMIT: Duration = Duration::from_secs(13);
 /// How long the voters get to accept a loss in the ordinary way.
@@ -20,6 +22,45 @@ const LIMIT_BEFORE_FORCE: Duration = Duration::from_secs(5);
 const FORCED_LEAP: u64 = 1000;
 const CENSUS_LIMIT: Duration = Duration::from_secs(4);
 const CENSUS_AT_ONCE: usize = 128;
+
+/// An operator's change to the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Drain {
+        node: NodeId,
+        on: bool,
+    },
+    Maintenance {
+        node: NodeId,
+        on: bool,
+    },
+    /// For good: that folder is never admitted again. The node must be draining, down or out.
+    Remove {
+        node: NodeId,
+    },
+    RecoveryRate(Option<u64>),
+    ScrubRate(Option<u64>),
+    /// Marks `lost` out. It works without a majority of voters, by seating new ones.
+    AcceptLoss {
+        lost: Vec<NodeId>,
+    },
+    /// Says that some object was seen to have no good copy.
+    ReportLoss,
+    /// Empties the epoch's losses, unless they have changed since they had this serial.
+    ClearLosses {
+        serial: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("too few voters answer, so nothing was changed")]
+    Unavailable,
+    #[error("the voters didn't decide in time, so the outcome is unknown")]
+    Unknown,
+    #[error("{0}")]
+    Refused(String),
+}
 
 impl Node {
     pub async fn request(self: &Rc<Self>, request: Request) -> Result<(), RequestError> {
@@ -79,6 +120,7 @@ impl Node {
         peers.iter().map(|peer| peer.node).collect()
     }
 
+    /// Leaves it to the voters if enough of them are left to decide, and otherwise forces an epoch.
     async fn accept_loss(self: &Rc<Self>, id: u64, lost: &[NodeId]) -> Result<(), RequestError> {
         let present = self.census(lost).await;
         let ledger = self.ledger();
@@ -90,8 +132,8 @@ impl Node {
             )));
         }
         let needed = majority(ledger.voters.len());
-        let remaining: Vec<_> = ledger.voters.iter().filter(|voter| !lost.contains(voter)).collect();
-        let silent: Vec<_> = remaining.iter().filter(|voter| !present.contains(voter)).collect();
+        let remaining: Vec<_> = ledger.voters.iter().copied().filter(|voter| !lost.contains(voter)).collect();
+        let silent: Vec<_> = remaining.iter().copied().filter(|voter| !present.contains(voter)).collect();
         let request = Request::AcceptLoss { lost: lost.to_vec() };
         if remaining.len() - silent.len() >= needed {
             let limit = if silent.is_empty() { LIMIT_BEFORE_FORCE } else { LIMIT };
@@ -104,14 +146,25 @@ impl Node {
                 return outcome;
             }
         } else if remaining.len() >= needed {
-            let names: Vec<_> = silent.iter().map(|&&&voter| ledger.name_of(voter)).collect();
+            let names: Vec<_> = silent.iter().map(|&voter| ledger.name_of(voter)).collect();
             let names = names.join(", ");
             let reason =
                 format!("the voters {names} don't answer either; bring them back, or name them as lost");
             return Err(RequestError::Refused(reason));
         }
-        let mut draft = Draft::new(&ledger);
-        draft.order(id, &request).map_err(RequestError::Refused)?;
+        self.force(&ledger, id, &request, &present).await
+    }
+
+    /// Makes the next epoch without any agreement, and seats voters from among the `present`.
+    async fn force(
+        &self,
+        ledger: &Ledger,
+        id: u64,
+        request: &Request,
+        present: &[NodeId],
+    ) -> Result<(), RequestError> {
+        let mut draft = Draft::new(ledger);
+        draft.order(id, request).map_err(|objection| RequestError::Refused(objection.to_string()))?;
         let mut delta = draft.finish(|_| false);
         let next = ledger.apply(&delta);
         let survivors = next.members.iter().filter(|member| present.contains(&member.id));

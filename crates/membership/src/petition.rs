@@ -6,14 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_env::Address;
 use kelpie_epoch::{Member, State};
 use tokio::sync::mpsc;
 
 use crate::chair::WISH_HELD;
-use crate::heartbeats::Findings;
+use crate::heartbeats::{Findings, Hint};
 use crate::ledger::Ledger;
-use crate::node::{CALL_LIMIT, Node};
+use crate::node::{CALL_LIMIT, Node, Rival};
 use crate::wire::{Answer, Ask, Wish};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -78,10 +77,12 @@ impl Node {
     }
 
     fn must_outrun_rival(&self, ledger: &Ledger) -> bool {
-        let outranks = |hash| ledger.stamp().hash > hash;
-        self.rival.get().is_some_and(|(since, hash)| outranks(hash) || self.now() - since > RIVAL_HEAD_START)
+        let must =
+            |rival: Rival| ledger.stamp().hash > rival.hash || self.now() - rival.since > RIVAL_HEAD_START;
+        self.rival.get().is_some_and(must)
     }
 
+    /// Keeps asking the voters for whatever this node needs of the next epoch.
     pub async fn petition(self: Rc<Self>) {
         let mut turn = 0;
         loop {
@@ -123,12 +124,13 @@ impl Node {
         }
     }
 
-    pub async fn follow_hints(self: Rc<Self>, mut hints: mpsc::Receiver<(u64, Address)>) {
-        while let Some((number, from)) = hints.recv().await {
-            self.heard_of(number, &from);
+    pub async fn follow_hints(self: Rc<Self>, mut hints: mpsc::Receiver<Hint>) {
+        while let Some(Hint { epoch, from }) = hints.recv().await {
+            self.heard_of(epoch, &from);
         }
     }
 
+    /// Acts on what the heartbeats saw at each beat.
     pub async fn report_findings(self: Rc<Self>, mut inbox: mpsc::Receiver<Findings>) {
         let mut serial = 0;
         while let Some(findings) = inbox.recv().await {
@@ -141,7 +143,7 @@ impl Node {
                     epoch = rival.number,
                     "two epochs have one number; a new one will replace both"
                 );
-                self.rival.set(Some((self.now(), rival.hash)));
+                self.rival.set(Some(Rival { hash: rival.hash, since: self.now() }));
             }
             if findings.well_heard != before.well_heard || self.rival.get().is_some() {
                 self.changed.notify();

@@ -104,7 +104,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_cases() {
+    fn an_election_is_strong_weak_or_lost_by_the_standing_of_its_voters() {
         let [t, r, s] = [Standing::Trusted, Standing::Restarted, Standing::Suspect].map(Vote::Granted);
         let (no, gone, silent) = (Vote::Refused, Vote::Forgotten, Vote::Silent);
         for (votes, outcome) in [

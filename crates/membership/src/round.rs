@@ -80,6 +80,7 @@ impl Round {
     ) -> Result<Delta, Setback> {
         self.group.campaign();
         if !self.group.is_leader() {
+            // Pre-votes, which store nothing, and then votes.
             self.canvass(CALL_LIMIT, patience).await?;
             if self.electors.as_ref().is_some_and(|lives| lives.len() < majority(self.seats.len())) {
                 self.regroup();
@@ -159,6 +160,19 @@ impl Round {
 
     /// Asks for pre-votes or votes. Raft is shown the answers only if they are enough by our rule.
     async fn canvass(&mut self, limit: Duration, patience: &mut Patience) -> Result<(), Setback> {
+        let mut answers = self.collect_votes(limit).await?;
+        let setback = self.count_votes(&answers, patience).err();
+        // Refusals are of use only after a defeat, when they tell of higher terms.
+        answers.retain(|answer| answer.reject == setback.is_some());
+        answers.into_iter().for_each(|answer| self.group.step(answer));
+        match setback {
+            Some(setback) => self.flush().await.and(Err(setback)),
+            None => Ok(()),
+        }
+    }
+
+    /// Fills in each seat's vote, and gives Raft's answers.
+    async fn collect_votes(&mut self, limit: Duration) -> Result<Vec<Message>, Setback> {
         let mut calls: FuturesUnordered<_> = self.flush().await?.into_iter().collect();
         let me = &self.node.identity;
         for seat in &mut self.seats {
@@ -182,29 +196,29 @@ impl Round {
                 Reply::Silent => {}
             }
         }
-        let granting = self.granting();
+        Ok(answers)
+    }
+
+    /// Whether the round may go on. The first count that is only weak fixes the electors.
+    fn count_votes(&mut self, answers: &[Message], patience: &mut Patience) -> Result<(), Setback> {
         let votes: Vec<_> = self.seats.iter().map(|seat| (seat.member.id, seat.vote)).collect();
-        let has_waited = patience.note(&votes, rt.now());
-        let setback = match (self.outcome(), &self.electors) {
-            (_, Some(electors)) => (*electors != granting).then_some(Setback::Beaten),
-            (Outcome::Strong, None) => None,
-            (Outcome::WeakAfterWaiting, None) if !has_waited => Some(Setback::Untrusted),
-            (Outcome::Weak | Outcome::WeakAfterWaiting, None) => {
-                self.electors = Some(granting);
-                None
+        let has_waited = patience.note(&votes, self.node.now());
+        if let Some(electors) = &self.electors {
+            return if *electors == self.granting() { Ok(()) } else { Err(Setback::Beaten) };
+        }
+        match self.outcome() {
+            Outcome::Strong => Ok(()),
+            Outcome::WeakAfterWaiting if !has_waited => Err(Setback::Untrusted),
+            Outcome::Weak | Outcome::WeakAfterWaiting => {
+                self.electors = Some(self.granting());
+                Ok(())
             }
-            (Outcome::Lost, None) if answers.iter().any(|answer| answer.reject) => Some(Setback::Beaten),
-            (Outcome::Lost, None) => Some(Setback::CutOff),
-        };
-        // Refusals are of use only after a defeat, when they tell of higher terms.
-        answers.retain(|answer| answer.reject == setback.is_some());
-        answers.into_iter().for_each(|answer| self.group.step(answer));
-        match setback {
-            Some(setback) => self.flush().await.and(Err(setback)),
-            None => Ok(()),
+            Outcome::Lost if answers.iter().any(|answer| answer.reject) => Err(Setback::Beaten),
+            Outcome::Lost => Err(Setback::CutOff),
         }
     }
 
+    /// Ends when the proposal is stored by a trusted majority or, in a weak election, by every elector.
     async fn replicate(&mut self) -> Result<(), Setback> {
         let me = &self.node.identity;
         let mut counted = vec![false; self.seats.len()];

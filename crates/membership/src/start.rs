@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kelpie_env::{Address, Env, NetError, Signal};
+use kelpie_env::{Address, Env, FileError, NetError, Signal};
 use kelpie_epoch::{Identity, State};
 use kelpie_types::{ClusterId, Life, NodeId};
 use tokio::sync::watch;
 
+use crate::Config;
 use crate::agenda::Agenda;
 use crate::ballot::Ballot;
 use crate::draft::Draft;
@@ -19,7 +20,6 @@ use crate::heartbeats::Heartbeats;
 use crate::ledger::Ledger;
 use crate::node::{Node, Phase};
 use crate::wire::Wish;
-use crate::{Config, StartError};
 
 const LINEAGE_KEPT: usize = 32;
 const RETRY: Duration = Duration::from_millis(250);
@@ -28,6 +28,36 @@ const FOUNDER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a new node keeps trying while all that it gets is "wrong secret".
 const SECRET_PATIENCE: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StartError {
+    #[error("the data folder can't be used: {0}")]
+    File(#[from] FileError),
+    #[error(
+        "both copies of the data folder's identity are damaged; empty the folder and the node will rejoin"
+    )]
+    Damaged,
+    #[error("the data folder has format {found}, newer than this program's {known}; upgrade kelpie")]
+    NewerFormat { found: u32, known: u32 },
+    #[error(
+        "the data folder has format {found}, and this program reads only format {known}; nothing was changed. \
+         Export the disks with the kelpie that wrote it, and import them into a new cluster"
+    )]
+    OlderFormat { found: u32, known: u32 },
+    #[error(
+        "the data folder belongs to cluster {ours}, but {address} answers for another cluster, {theirs}; \
+         correct --join, or empty the folder"
+    )]
+    OtherCluster { ours: ClusterId, theirs: ClusterId, address: Address },
+    #[error("{address} has another secret, or speaks another protocol version; check --secret-file")]
+    WrongSecret { address: Address },
+    #[error("a node named {name} is already running at {address}; stop it, or choose another --name")]
+    NameTaken { name: String, address: Address },
+    #[error("this node was removed from the cluster; empty its data folder to join again")]
+    Removed,
+    #[error("the data folder holds no cluster; give --join, or --bootstrap to found one")]
+    NowhereToJoin,
+}
 
 /// What the join addresses said, this node's own aside.
 #[derive(Default)]

@@ -1,0 +1,107 @@
+//! Watching neighbours over datagrams, apart from everything else that the node does.
+//!
+//! Only an answer to one of this life's recent pings counts as a sign of life. So a replayed datagram
+//! proves nothing, and a node that can send but not hear is as silent as a dead one. Silence is counted
+//! in pings, not in seconds, so a watcher that was paused has nothing to hold against anybody.
+
+mod plan;
+#[cfg(test)]
+mod tests;
+mod watcher;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use kelpie_env::{Address, Datagrams, Rt, race};
+use kelpie_epoch::Identity;
+use kelpie_types::{Life, NodeId};
+pub(crate) use plan::Plan;
+use tokio::sync::{mpsc, watch};
+use watcher::Watcher;
+
+use crate::ledger::Stamp;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// A beat that is this late shows that the watcher itself is slow.
+const LATE: Duration = Duration::from_millis(750);
+const HINTS_QUEUED: usize = 4;
+
+/// What the heartbeats saw, sent to the main thread at every beat.
+#[derive(Clone, Default)]
+pub struct Findings {
+    pub epoch: u64,
+    pub suspects: Vec<NodeId>,
+    /// At least half of the neighbours answer, so this node would not be marked down.
+    pub well_heard: bool,
+    /// Nobody answers.
+    pub deaf: bool,
+    /// A peer's epoch that has this node's number but another hash.
+    pub rival: Option<Stamp>,
+}
+
+/// A peer has a newer epoch.
+pub struct Hint {
+    pub epoch: u64,
+    pub from: Address,
+}
+
+/// The main thread's end of the channels.
+pub struct Inbox {
+    pub findings: mpsc::Receiver<Findings>,
+    pub hints: mpsc::Receiver<Hint>,
+}
+
+/// The failure detector. It is `Send`, so that it can have a thread of its own.
+pub struct Heartbeats {
+    node: NodeId,
+    life: Life,
+    address: Address,
+    plans: watch::Receiver<Option<Plan>>,
+    findings: mpsc::Sender<Findings>,
+    hints: mpsc::Sender<Hint>,
+}
+
+enum Event {
+    Beat,
+    Plan(Option<Plan>),
+    Datagram(Bytes),
+}
+
+impl Heartbeats {
+    pub(crate) fn new(identity: &Identity, address: Address) -> (Self, watch::Sender<Option<Plan>>, Inbox) {
+        let (plan, plans) = watch::channel(None);
+        let (findings, findings_out) = mpsc::channel(1);
+        let (hints, hints_out) = mpsc::channel(HINTS_QUEUED);
+        let heartbeats = Self { node: identity.node, life: identity.life, address, plans, findings, hints };
+        (heartbeats, plan, Inbox { findings: findings_out, hints: hints_out })
+    }
+
+    /// Silent until the node has joined. Ends when the [`Membership`](crate::Membership) is gone.
+    pub async fn run(self, rt: Rt, socket: Rc<dyn Datagrams>) {
+        let mut plans = self.plans.clone();
+        let mut next_plan = async move || {
+            plans.changed().await.ok()?;
+            plans.borrow_and_update().clone()
+        };
+        let Some(plan) = next_plan().await else { return };
+        let mut watcher = Watcher::new(self, socket.clone(), plan);
+        // The first beat comes early, so that a node that was down can soon ask to be up.
+        let mut due = rt.now() + rt.jitter(INTERVAL / 5);
+        let mut timer = rt.sleep_until(due);
+        loop {
+            let input = race(next_plan().map(Event::Plan), socket.receive().map(Event::Datagram));
+            match race((&mut timer).map(|()| Event::Beat), input).await {
+                Event::Beat => {
+                    watcher.beat(rt.now() - due > LATE);
+                    due = rt.now() + INTERVAL;
+                    timer = rt.sleep_until(due);
+                }
+                Event::Plan(Some(plan)) => watcher.follow(plan),
+                Event::Plan(None) => return,
+                Event::Datagram(bytes) => watcher.receive(&bytes),
+            }
+        }
+    }
+}

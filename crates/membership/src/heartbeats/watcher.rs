@@ -1,0 +1,170 @@
+//! Pinging, answering and counting misses. It has no clock: it is told of each beat.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use kelpie_env::{Address, Datagrams};
+use kelpie_types::{ClusterId, Life, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::plan::{Peer, Plan};
+use super::{Findings, Heartbeats, Hint};
+use crate::ledger::Stamp;
+
+/// A neighbour that missed this many pings in a row is suspected.
+pub(super) const MISSES_SUSPECT: u64 = 5;
+/// A peer that missed fewer than this many is being heard.
+const MISSES_HEARD: u64 = 2;
+/// The node stops answering pings when its main thread has ignored this many beats.
+pub(super) const BEATS_STUCK: u64 = 20;
+
+#[derive(Serialize, Deserialize)]
+struct Datagram {
+    cluster: ClusterId,
+    stamp: Stamp,
+    from: NodeId,
+    address: Address,
+    to: NodeId,
+    body: Body,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Body {
+    Ping(Challenge),
+    Answer(Challenge),
+}
+
+/// The pinger's life and beat, which an answer echoes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Challenge {
+    life: Life,
+    beat: u64,
+}
+
+/// A peer that is pinged.
+struct Watch {
+    /// Its misses are counted from the beat after this.
+    excused: u64,
+    /// The latest beat that it answered.
+    answered: Option<u64>,
+}
+
+pub(super) struct Watcher {
+    link: Heartbeats,
+    socket: Rc<dyn Datagrams>,
+    plan: Plan,
+    beat: u64,
+    /// For how many beats in a row the main thread has left the findings unread.
+    beats_ignored: u64,
+    /// For how many beats in a row nobody has answered.
+    beats_deaf: u64,
+    watches: BTreeMap<NodeId, Watch>,
+    rival: Option<Stamp>,
+}
+
+impl Watcher {
+    pub fn new(link: Heartbeats, socket: Rc<dyn Datagrams>, plan: Plan) -> Self {
+        let mut watcher = Self {
+            link,
+            socket,
+            plan: plan.clone(),
+            beat: 0,
+            beats_ignored: 0,
+            beats_deaf: 0,
+            watches: BTreeMap::new(),
+            rival: None,
+        };
+        watcher.follow(plan);
+        watcher
+    }
+
+    pub fn follow(&mut self, plan: Plan) {
+        let mut before = std::mem::take(&mut self.watches);
+        // A witness wasn't being pinged, so its silence means nothing if it becomes a neighbour.
+        before.retain(|&id, _| self.plan.neighbours.iter().any(|peer| peer.id == id));
+        for peer in plan.neighbours.iter().chain(&plan.witnesses) {
+            let fresh = Watch { excused: self.beat, answered: None };
+            self.watches.entry(peer.id).or_insert_with(|| before.remove(&peer.id).unwrap_or(fresh));
+        }
+        self.plan = plan;
+        self.ping(self.plan.neighbours.iter().chain(&self.plan.news));
+    }
+
+    pub fn receive(&mut self, bytes: &[u8]) {
+        let Ok(Datagram { cluster, stamp, from, address, to, body }) = codec::decode(bytes) else { return };
+        if cluster != self.plan.cluster || to != self.link.node {
+            return;
+        }
+        if stamp.number > self.plan.stamp.number {
+            // If the queue is full, a fetch is on its way already.
+            let _ = self.link.hints.try_send(Hint { epoch: stamp.number, from: address.clone() });
+        }
+        match body {
+            Body::Ping(challenge) if self.beats_ignored < BEATS_STUCK => {
+                self.send(&Peer { id: from, address }, Body::Answer(challenge));
+            }
+            Body::Answer(Challenge { life, beat }) if life == self.link.life && beat <= self.beat => {
+                if let Some(watch) = self.watches.get_mut(&from) {
+                    watch.answered = watch.answered.max(Some(beat));
+                }
+                if stamp.number == self.plan.stamp.number && stamp != self.plan.stamp {
+                    self.rival = Some(stamp);
+                }
+            }
+            Body::Ping(_) | Body::Answer(_) => {}
+        }
+    }
+
+    /// Reports on the pings so far, and sends the next. After a `late` beat no miss so far counts.
+    pub fn beat(&mut self, late: bool) {
+        let Plan { neighbours, witnesses, strays, .. } = &self.plan;
+        let heard = self.count_heard(neighbours);
+        // With a single neighbour there may be nobody else to hear.
+        let alone = heard == 0 && neighbours.len() + witnesses.len() > 1;
+        let hears_nobody = alone && self.count_heard(witnesses) == 0;
+        self.beats_deaf = if hears_nobody { self.beats_deaf + 1 } else { 0 };
+        let deaf = self.beats_deaf > MISSES_HEARD;
+        if late || deaf {
+            // The fault is probably here. When it ends, the others need time to be heard again.
+            self.watches.values_mut().for_each(|watch| watch.excused = self.beat);
+        }
+        let findings = Findings {
+            epoch: self.plan.stamp.number,
+            suspects: if hears_nobody { Vec::new() } else { self.suspects() },
+            well_heard: 2 * heard >= neighbours.len(),
+            deaf,
+            rival: self.rival.take(),
+        };
+        let taken = self.link.findings.try_send(findings).is_ok();
+        self.beats_ignored = if taken { 0 } else { self.beats_ignored + 1 };
+
+        self.beat += 1;
+        self.ping(neighbours);
+        if alone {
+            self.ping(witnesses.iter().filter(|witness| !neighbours.contains(witness)));
+        }
+        self.ping(strays.get(self.beat as usize % strays.len().max(1)));
+    }
+
+    fn count_heard(&self, peers: &[Peer]) -> usize {
+        let recent = |beat| self.beat - beat < MISSES_HEARD;
+        peers.iter().filter(|peer| self.watches[&peer.id].answered.is_some_and(recent)).count()
+    }
+
+    fn suspects(&self) -> Vec<NodeId> {
+        let misses = |watch: &Watch| self.beat - watch.excused.max(watch.answered.unwrap_or(0));
+        let neighbours = self.plan.neighbours.iter().map(|peer| peer.id);
+        neighbours.filter(|id| misses(&self.watches[id]) >= MISSES_SUSPECT).collect()
+    }
+
+    fn ping<'a>(&self, peers: impl IntoIterator<Item = &'a Peer>) {
+        let ping = Body::Ping(Challenge { life: self.link.life, beat: self.beat });
+        peers.into_iter().for_each(|peer| self.send(peer, ping));
+    }
+
+    fn send(&self, to: &Peer, body: Body) {
+        let (cluster, stamp, from) = (self.plan.cluster, self.plan.stamp, self.link.node);
+        let datagram = Datagram { cluster, stamp, from, address: self.link.address.clone(), to: to.id, body };
+        self.socket.send(&to.address, &codec::encode(&datagram));
+    }
+}
