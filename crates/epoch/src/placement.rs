@@ -34,6 +34,7 @@ struct Ticket {
 }
 
 impl Ticket {
+    /// Two rounds of SplitMix64's mixing. Every node must compute exactly this.
     fn hash(&self, partition: Partition) -> u64 {
         let mut hash = self.seed ^ u64::from(partition.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -50,12 +51,26 @@ pub(crate) struct Table {
     all_up: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Among {
+    All,
+    Up,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Field {
+    Shortlist,
+    Everybody,
+}
+
 type Picked<'a> = SmallVec<[&'a Candidate; 8]>;
 
+/// How many of the picked are in this rack.
 fn crowd(picked: &Picked, rack: u32) -> usize {
     picked.iter().filter(|taken| taken.rack == rack).count()
 }
 
+/// Numbers labels in the order in which they first come.
 fn number<'a>(labels: &mut Map<&'a str, u32>, label: &'a str) -> u32 {
     let next = labels.len() as u32;
     *labels.entry(label).or_insert(next)
@@ -93,22 +108,22 @@ impl Table {
         if self.equal_weights { uniform } else { uniform.ln() / candidate.weight }
     }
 
-    fn pick(&self, partition: Partition, count: usize, only_up: bool) -> Nodes {
+    fn pick(&self, partition: Partition, count: usize, among: Among) -> Nodes {
         let worth_a_try = self.candidates.len() as f64 > SHORTLIST;
-        let quick = worth_a_try.then(|| self.rank(partition, count, only_up, true));
+        let quick = worth_a_try.then(|| self.rank(partition, count, among, Field::Shortlist));
         let picked = match quick {
             Some((picked, true)) => picked,
-            _ => self.rank(partition, count, only_up, false).0,
+            _ => self.rank(partition, count, among, Field::Everybody).0,
         };
         picked.iter().map(|candidate| candidate.id).collect()
     }
 
     /// Also says whether nodes with lower scores than those ranked could have changed nothing.
-    fn rank(&self, partition: Partition, count: usize, only_up: bool, shortlist: bool) -> (Picked<'_>, bool) {
+    fn rank(&self, partition: Partition, count: usize, among: Among, field: Field) -> (Picked<'_>, bool) {
         let mut scored: SmallVec<[(f64, &Candidate); 32]> = SmallVec::new();
         for (ticket, candidate) in self.tickets.iter().zip(&self.candidates) {
             let hash = ticket.hash(partition);
-            if (hash >= ticket.bar || !shortlist) && (candidate.up || !only_up) {
+            if (hash >= ticket.bar || field == Field::Everybody) && (candidate.up || among == Among::All) {
                 scored.push((self.score(candidate, hash), candidate));
             }
         }
@@ -116,6 +131,7 @@ impl Table {
         while picked.len() < count {
             // The emptiest rack has no more than this, and has exactly this if no pick has done worse.
             let least_possible = picked.len() / self.racks.max(1);
+            // The least crowded rack wins, and then the highest score.
             let mut best: Option<(usize, f64, &Candidate)> = None;
             for &(score, candidate) in &scored {
                 if best.is_some_and(|(crowd, top, _)| crowd == 0 && score <= top)
@@ -139,7 +155,7 @@ impl Table {
 impl View {
     /// Where a partition's three full copies belong, whether or not those nodes are up.
     pub fn homes(&self, partition: Partition) -> Nodes {
-        self.table.pick(partition, COPIES, false)
+        self.table.pick(partition, COPIES, Among::All)
     }
 
     /// Where write-back goes now: the homes that are up, and stand-ins for the others.
@@ -149,13 +165,13 @@ impl View {
 
     /// The first `count` nodes that are up, each on its own host. Begins with the holders.
     pub fn first_up(&self, partition: Partition, count: usize) -> Nodes {
-        self.table.pick(partition, count, true)
+        self.table.pick(partition, count, Among::Up)
     }
 
     /// Who should keep a log. One keeper that is down keeps its seat; two or more give theirs up,
     /// as far as there are other hosts to take them.
     pub fn keepers(&self, partition: Partition) -> Nodes {
-        let usual = self.table.pick(partition, KEEPERS, false);
+        let usual = self.table.pick(partition, KEEPERS, Among::All);
         let down: Nodes = usual.iter().copied().filter(|&node| !self.is_up(node)).collect();
         if down.len() < 2 {
             return usual;
@@ -206,9 +222,10 @@ mod tests {
                 maintenance: false,
             });
             let table = Table::new(&Epoch { members: members.collect(), ..Epoch::default() });
+            let among = if only_up { Among::Up } else { Among::All };
             for partition in (0..100).map(Partition) {
-                let (everybody, _) = table.rank(partition, count, only_up, false);
-                prop_assert!(table.pick(partition, count, only_up).iter().eq(everybody.iter().map(|it| &it.id)));
+                let (everybody, _) = table.rank(partition, count, among, Field::Everybody);
+                prop_assert!(table.pick(partition, count, among).iter().eq(everybody.iter().map(|it| &it.id)));
             }
         }
     }

@@ -28,6 +28,7 @@ pub async fn run(shared: Rc<Shared>) {
             places.retain(|it| shared.state.borrow().index.place_in(it.segment, it.part.id).is_some());
             parts = reader::fetch(&shared, &places).await;
         }
+        // There are none if the segment has retired meanwhile.
         let parts = shared.or_halt(parts).await;
         let moves = places.into_iter().zip(parts.unwrap_or_default()).map(checked);
         shared.state.borrow_mut().moves.extend(moves);
@@ -36,6 +37,7 @@ pub async fn run(shared: Rc<Shared>) {
     }
 }
 
+/// The next parts to move, once the writer has taken the last. It also begins squeezes.
 fn next_batch(shared: &Shared) -> Option<Vec<Place>> {
     let state = &mut *shared.state.borrow_mut();
     if !state.moves.is_empty() {

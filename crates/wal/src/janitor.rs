@@ -24,6 +24,8 @@ const ZEROS_PER_WRITE: u64 = SEGMENT_SIZE_MIN;
 /// is cut down by this much at a time, with pauses this many times as long as each cut.
 const BYTES_PER_CUT: u64 = 1 << 20;
 const PAUSE_PER_CUT: u32 = 15;
+/// With less free space than this many times the unwanted segments, they are deleted without pauses.
+const FREE_PER_UNWANTED_MIN: u64 = 16;
 
 pub struct Janitor {
     shared: Rc<Shared>,
@@ -207,7 +209,7 @@ impl Janitor {
 
     fn drive_is_short(&self) -> bool {
         let unwanted: u64 = self.unwanted.iter().map(|segment| segment.file.size()).sum();
-        self.was_refused || self.shared.folder.free_space() < 16 * unwanted
+        self.was_refused || self.shared.folder.free_space() < FREE_PER_UNWANTED_MIN * unwanted
     }
 
     fn cut_time(&self) -> Option<Instant> {
@@ -249,13 +251,10 @@ impl Janitor {
     }
 
     fn describe(&self, state: &State) -> Manifest {
+        let segments = &state.index.segments;
         Manifest {
-            segments: state.index.segments.iter().map(|segment| segment.listing).collect(),
-            first_serial: state
-                .index
-                .segments
-                .front()
-                .map_or(state.next_serial, |oldest| oldest.first_serial),
+            segments: segments.iter().map(|segment| segment.listing).collect(),
+            first_serial: segments.front().map_or(state.next_serial, |oldest| oldest.first_serial),
             sealed_before: state.next_serial,
             damaged: self.damaged,
         }

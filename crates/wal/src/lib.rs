@@ -7,6 +7,7 @@
 //! still live in the oldest, and the **janitor** makes, recycles and deletes segments, recording them
 //! in the **manifest**. `journal/keeper-file.md` gives the reasons.
 
+mod bad_sectors;
 mod cleaner;
 mod frame;
 mod index;
@@ -15,7 +16,6 @@ mod manifest;
 mod queue;
 mod reader;
 mod recovery;
-mod salvage;
 mod space;
 mod state;
 mod writer;

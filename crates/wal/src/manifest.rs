@@ -11,7 +11,7 @@ use kelpie_types::{codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::COUNT_MAX;
-use crate::{OpenError, salvage};
+use crate::{OpenError, bad_sectors};
 
 /// Every format starts with the magic, its number, a length and, after that many bytes, a checksum.
 const MAGIC: &[u8; 8] = b"KelpWal\n";
@@ -65,8 +65,9 @@ pub struct ManifestFiles {
 impl ManifestFiles {
     pub async fn open(witness: &Witness, folder: &dyn Folder) -> Result<(Self, Loaded), OpenError> {
         let mut files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
-        let read =
-            |at: usize| salvage::read(witness, &*files[at], FILE_SIZE, |it| unwrap_envelope(it).is_some());
+        let read = |at: usize| {
+            bad_sectors::read_around(witness, &*files[at], FILE_SIZE, |it| unwrap_envelope(it).is_some())
+        };
         let contents = [read(0).await?.0, read(1).await?.0];
         let copies = [decode(&contents[0])?, decode(&contents[1])?];
         for file in &files {

@@ -1,9 +1,10 @@
 //! Fetching bodies from the drive.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, FileError, READ_PATIENCE};
+use kelpie_env::{ALIGNMENT, FileError, Instant, READ_PATIENCE};
 
 use crate::index::Place;
 use crate::state::Shared;
@@ -16,19 +17,33 @@ const READ_SIZE_MAX: u64 = 1 << 20;
 /// Failures further apart than this aren't the same trouble.
 const FAILURE_GAP_MAX: Duration = Duration::from_secs(10);
 
+/// The entries that have lately been unreadable.
+#[derive(Default)]
+pub struct Failures(BTreeMap<Key, Streak>);
+
+struct Streak {
+    first: Instant,
+    last: Instant,
+}
+
+impl Failures {
+    /// Takes in how a read went, and says for how long the entry has now been failing.
+    fn note(&mut self, key: Key, is_failing: bool, now: Instant) -> Duration {
+        self.0.retain(|_, streak| now - streak.last < FAILURE_GAP_MAX);
+        if !is_failing {
+            self.0.remove(&key);
+            return Duration::ZERO;
+        }
+        let streak = self.0.entry(key).or_insert(Streak { first: now, last: now });
+        streak.last = now;
+        now - streak.first
+    }
+}
+
 pub async fn read(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError> {
     let outcome = read_once(shared, key).await;
-    let now = shared.rt.now();
-    let failing_for = {
-        let failing = &mut shared.state.borrow_mut().failing;
-        failing.retain(|_, (_, last)| now - *last < FAILURE_GAP_MAX);
-        let first = failing.remove(&key).map_or(now, |(first, _)| first);
-        if outcome != Err(ReadError::Unreadable) {
-            return outcome;
-        }
-        failing.insert(key, (first, now));
-        now - first
-    };
+    let is_failing = outcome == Err(ReadError::Unreadable);
+    let failing_for = shared.state.borrow_mut().failures.note(key, is_failing, shared.rt.now());
     if failing_for >= READ_PATIENCE {
         shared.rt.halt("the drive can't read a record in the keeper's files").await
     }
@@ -57,7 +72,8 @@ async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError
     }
 }
 
-/// What the drive really holds at each place, intact or not, or `None` if a segment retired meanwhile and may be overwritten.
+/// What the drive really holds at each place, intact or not, or `None` if a segment retired meanwhile
+/// and may be overwritten. Places that are near each other share a read.
 pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<Bytes>>, FileError> {
     let file_of =
         |place: &Place| shared.state.borrow().index.segment(place.segment).map(|it| it.file.clone());

@@ -23,7 +23,21 @@ use crate::index::{Index, Segment};
 use crate::janitor::{Janitor, write_zeros};
 use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
 use crate::state::{Shared, State};
-use crate::{OpenError, Recovered, salvage};
+use crate::{OpenError, Recovered, bad_sectors};
+
+/// A place in the segments. Later ones compare higher.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Spot {
+    /// An index into the segments.
+    segment: usize,
+    offset: u64,
+}
+
+/// A stretch of a file that is to be overwritten with zeros.
+struct Wipe {
+    file: Rc<dyn File>,
+    extent: Range<u64>,
+}
 
 struct Found {
     /// An index into the segments.
@@ -38,10 +52,10 @@ struct Replay {
     index: Index,
     /// The last frame seen. It is held back until we know whether another follows.
     tail: Option<Found>,
-    /// Where the last frame that was applied ends: an index into the segments, and an offset.
-    applied_end: (usize, u64),
-    /// Pages on bad sectors, in the same terms.
-    bad_pages: Vec<(usize, u64)>,
+    /// Where the last frame that was applied ends.
+    applied_end: Spot,
+    /// Pages on bad sectors.
+    bad_pages: Vec<Spot>,
     next_serial: u64,
     next_put: u64,
     damaged: bool,
@@ -69,21 +83,8 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
             Err(_) => replay.note_damage("a segment is missing"),
         }
     }
-    let torn = replay.settle_tail(manifest.sealed_before);
-    if replay.bad_pages.iter().any(|&page| page >= replay.applied_end) {
-        replay.note_damage("a bad sector may hide the last frame");
-    }
-    let segments = &replay.index.segments;
-    let bad_pages = replay
-        .bad_pages
-        .iter()
-        .map(|&(at, offset)| (segments[at].file.clone(), offset..offset + ALIGNMENT as u64));
-    let to_wipe: Vec<_> = torn.into_iter().chain(bad_pages).collect();
-    replay.index.free_strays();
-    let entries: Vec<_> = replay.index.heads().collect();
-    if entries.iter().any(|(key, _)| replay.index.look_up(*key).is_some_and(|(_, is_sound)| !is_sound)) {
-        replay.note_damage("an entry's body is damaged");
-    }
+    let to_wipe = replay.finish(manifest.sealed_before);
+    let entries = replay.index.heads().collect();
 
     let Replay { index, next_put, next_serial, damaged, .. } = replay;
     let shared = Shared::new(rt, folder.clone(), witness, State::new(index, next_put, next_serial, damaged));
@@ -91,7 +92,7 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
     let mut janitor = Janitor::start(shared, manifest_files, damaged).await?;
     // Left in place, a torn frame's table could turn up again behind the frames written over it.
     // A bad sector would fail the reads of its neighbours, until a write makes the drive replace it.
-    for (file, extent) in to_wipe {
+    for Wipe { file, extent } in to_wipe {
         write_zeros(&*file, extent.start, extent.end - extent.start).await?;
     }
     for name in unlisted {
@@ -121,9 +122,10 @@ impl Replay {
         // After a mere kill, the last frame may be only in the page cache.
         file.sync().await?;
         // Always twice: a bad read of the last frame would look just like its never having been written.
-        let (bytes, bad_pages) = salvage::read(witness, &*file, listing.size as usize, |_| false).await?;
+        let (bytes, bad_pages) =
+            bad_sectors::read_around(witness, &*file, listing.size as usize, |_| false).await?;
         let segment = self.index.segments.len();
-        self.bad_pages.extend(bad_pages.into_iter().map(|offset| (segment, offset)));
+        self.bad_pages.extend(bad_pages.into_iter().map(|offset| Spot { segment, offset }));
         self.index.segments.push_back(Segment::new(listing, file, self.next_serial));
         let mut offset = 0;
         while let Some(mut frame) = Frame::find(&bytes, listing.salt, offset) {
@@ -148,17 +150,36 @@ impl Replay {
                 self.next_put = self.next_put.max(part.id.put + 1);
             }
         }
-        self.applied_end = (segment, frame.extent.end);
+        self.applied_end = Spot { segment, offset: frame.extent.end };
         self.index.closed = segment;
         self.index.apply(frame);
     }
 
+    /// After the last segment: judges the tail and the entries, and says what must be wiped.
+    fn finish(&mut self, sealed_before: u64) -> Vec<Wipe> {
+        let torn = self.settle_tail(sealed_before);
+        if self.bad_pages.iter().any(|&page| page >= self.applied_end) {
+            self.note_damage("a bad sector may hide the last frame");
+        }
+        self.index.free_strays();
+        let is_damaged = |key| self.index.look_up(key).is_some_and(|(_, is_sound)| !is_sound);
+        if self.index.heads().any(|(key, _)| is_damaged(key)) {
+            self.note_damage("an entry's body is damaged");
+        }
+        let whole_page = |page: &Spot| self.wipe(page.segment, page.offset..page.offset + ALIGNMENT as u64);
+        torn.into_iter().chain(self.bad_pages.iter().map(whole_page)).collect()
+    }
+
+    fn wipe(&self, segment: usize, extent: Range<u64>) -> Wipe {
+        Wipe { file: self.index.segments[segment].file.clone(), extent }
+    }
+
     /// Applies the last frame, or says where it is if it was torn.
-    fn settle_tail(&mut self, sealed_before: u64) -> Option<(Rc<dyn File>, Range<u64>)> {
+    fn settle_tail(&mut self, sealed_before: u64) -> Option<Wipe> {
         match self.tail.take() {
             Some(Found { segment, frame, bodies_are_sound: false }) if frame.serial >= sealed_before => {
                 self.next_serial = frame.serial;
-                return Some((self.index.segments[segment].file.clone(), frame.extent));
+                return Some(self.wipe(segment, frame.extent));
             }
             Some(found) => self.apply(found),
             None => {}

@@ -16,8 +16,16 @@ use crate::state::State;
 const MIB: u64 = 1 << 20;
 pub const SEGMENT_SIZE_MIN: u64 = MIB;
 const SEGMENT_SIZE_MAX: u64 = 32 * MIB;
+/// For the puts that let logs be fenced, moved and trimmed when the drive is full.
 const SMALL_RESERVE: u64 = MIB;
+/// The bounds on how far ahead of the writer space is prepared.
 const LEAD_MIN: u64 = MIB / 2;
+const LEAD_MAX: u64 = 128 * MIB;
+/// Records get about this long to be trimmed before the cleaner copies them, within a bound on the space.
+const CLEANER_PATIENCE_TICKS: u64 = 4;
+const CLEANER_PATIENCE_MAX: u64 = 512 * MIB;
+/// A segment in which no more than one part in this many is live costs next to nothing to empty.
+const NEARLY_EMPTY: u64 = 64;
 /// Guests' data may fill the queue this far, and small puts [`SMALL_RESERVE`] further.
 const QUEUE_COST_MAX: u64 = 64 * MIB;
 
@@ -27,15 +35,18 @@ const TICKS_PER_WINDOW: u64 = 15;
 
 /// The highest value of this window and the last.
 #[derive(Default)]
-struct Peak([u64; 2]);
+struct Peak {
+    this_window: u64,
+    last_window: u64,
+}
 
 impl Peak {
     fn note(&mut self, value: u64) {
-        self.0[0] = self.0[0].max(value);
+        self.this_window = self.this_window.max(value);
     }
 
     fn get(&self) -> u64 {
-        self.0[0].max(self.0[1])
+        self.this_window.max(self.last_window)
     }
 }
 
@@ -60,14 +71,14 @@ impl Demand {
         self.ticks += 1;
         if self.ticks.is_multiple_of(TICKS_PER_WINDOW) {
             for peak in [&mut self.written_per_tick, &mut self.live_bytes, &mut self.closed_size] {
-                peak.0 = [0, peak.0[0]];
+                peak.last_window = std::mem::take(&mut peak.this_window);
             }
         }
     }
 
     /// How far ahead of the writer to prepare.
     fn lead(&self) -> u64 {
-        (self.written_per_tick.get() / 2).clamp(LEAD_MIN, 128 * MIB)
+        (self.written_per_tick.get() / 2).clamp(LEAD_MIN, LEAD_MAX)
     }
 }
 
@@ -171,8 +182,9 @@ pub fn is_cleaning_due(state: &State, drive_free: u64) -> bool {
     let (size, live) =
         closed(state).fold((0, 0), |(size, live), it| (size + it.listing.size, live + it.live_cost));
     // Most records are trimmed within seconds of being written, and copying those would be wasted.
-    let patience = (4 * state.demand.written_per_tick.get()).min(512 * MIB).min(drive_free / 4);
-    oldest.live_cost <= oldest.listing.size / 64
+    let patience = CLEANER_PATIENCE_TICKS * state.demand.written_per_tick.get();
+    let patience = patience.min(CLEANER_PATIENCE_MAX).min(drive_free / 4);
+    oldest.live_cost <= oldest.listing.size / NEARLY_EMPTY
         || size > 2 * live + patience + MIB
         || state.index.oldest < state.repair_before
         || is_squeezing(state, drive_free)

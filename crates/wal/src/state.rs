@@ -1,15 +1,15 @@
 //! What the caller, the writer, the cleaner and the janitor share.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_env::{FileError, Folder, Instant, Rt, Signal, Witness};
 
-use crate::Key;
 use crate::index::{Index, Place};
 use crate::queue::Queue;
+use crate::reader::Failures;
 use crate::space::Demand;
 
 pub struct Shared {
@@ -45,8 +45,7 @@ pub struct State {
     pub queue: Queue,
     /// Parts that the cleaner has read, with the places that they were read from.
     pub moves: VecDeque<(Place, Bytes)>,
-    /// When each entry that has lately been unreadable failed first, and last.
-    pub failing: BTreeMap<Key, (Instant, Instant)>,
+    pub failures: Failures,
     pub demand: Demand,
     /// The size of the retired segments that will be spares once the manifest is saved.
     pub recycling: u64,
@@ -74,7 +73,7 @@ impl State {
             index,
             queue: Queue::new(next_put),
             moves: VecDeque::new(),
-            failing: BTreeMap::new(),
+            failures: Failures::default(),
             demand: Demand::default(),
             recycling: 0,
             next_serial,

@@ -18,10 +18,12 @@ const MOVES_PER_FRAME: u64 = 128 << 10;
 /// How long moves wait for an append to ride with. In a frame of their own they could hold one up.
 const RIDE_WAIT: Duration = Duration::from_millis(2);
 
+/// A frame that is on its way to the drive.
 struct Commit {
     frame: Frame,
-    /// How many of its records are from the queue, and their cost.
-    queued: (usize, u64),
+    /// How many of its records are from the queue. The others are the cleaner's moves.
+    queued: usize,
+    queued_cost: u64,
     moved_cost: u64,
     write: Local<'static, Result<(), FileError>>,
 }
@@ -90,12 +92,13 @@ fn fill_frame(state: &mut State, moves_are_urgent: bool) -> Option<Commit> {
     // Moves go first: they are checked against the index, which knows nothing of the queued records.
     let moved_cost =
         take_moves(state, if moves_are_urgent { room } else { room.min(fair_share) }, &mut items);
-    let mut queued = (0, 0);
+    let (mut queued, mut queued_cost) = (0, 0);
     for (record, bytes) in state.queue.waiting() {
-        if moved_cost + queued.1 + record.cost() > room {
+        if moved_cost + queued_cost + record.cost() > room {
             break;
         }
-        queued = (queued.0 + 1, queued.1 + record.cost());
+        queued += 1;
+        queued_cost += record.cost();
         items.push((record, bytes));
     }
     if items.is_empty() {
@@ -107,7 +110,7 @@ fn fill_frame(state: &mut State, moves_are_urgent: bool) -> Option<Commit> {
         true => open.file.write(frame.extent.start, parts),
         false => open.file.write_synced(frame.extent.start, parts),
     };
-    Some(Commit { frame, queued, moved_cost, write })
+    Some(Commit { frame, queued, queued_cost, moved_cost, write })
 }
 
 fn take_moves(state: &mut State, budget: u64, items: &mut Vec<(Record, Bytes)>) -> u64 {
@@ -123,17 +126,18 @@ fn take_moves(state: &mut State, budget: u64, items: &mut Vec<(Record, Bytes)>) 
     cost
 }
 
-fn finish(shared: &Shared, Commit { frame, queued: (count, cost), moved_cost, .. }: Commit) {
+fn finish(shared: &Shared, Commit { frame, queued, queued_cost, moved_cost, .. }: Commit) {
     let state = &mut *shared.state.borrow_mut();
     let was_sealed = state.sealed_before == state.next_serial;
     let unmoved_length = (frame.extent.end - frame.extent.start).saturating_sub(moved_cost);
     let freed = state.index.apply(frame);
-    state.queue.release(count);
+    state.queue.release(queued);
     state.next_serial += 1;
     state.last_commit = shared.rt.now();
-    if count > 0 {
+    if queued > 0 {
         state.demand.count(unmoved_length);
-        state.garbage_made = state.garbage_made.saturating_add(freed + unmoved_length.saturating_sub(cost));
+        let padding = unmoved_length.saturating_sub(queued_cost);
+        state.garbage_made = state.garbage_made.saturating_add(freed + padding);
         shared.committed.notify();
     }
     if was_sealed || freed > 0 || moved_cost > 0 {

@@ -8,7 +8,7 @@ const BAD_PAGES_MAX: usize = 64;
 
 /// What the first `length` bytes really are, with zeros for pages on bad sectors, and where those are.
 /// Reads that fail for any other reason are an error.
-pub async fn read(
+pub async fn read_around(
     witness: &Witness,
     file: &dyn File,
     length: usize,
