@@ -147,3 +147,63 @@ impl Answers {
             || self.lease_holder().is_some_and(|(_, count)| is_majority(count, roster.seats.len()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kelpie_epoch::Epoch;
+    use kelpie_types::Life;
+
+    use super::Trust::{Forgotten, Restarted, Silent, Suspect, Trusted, Unwilling};
+    use super::*;
+    use crate::roster::Stamp;
+
+    /// A probe of one set, each of whose seats is on its own host and answers so as to earn this trust.
+    fn probe(trusts: &[Trust], provisional: bool) -> Answers {
+        let mut answers = Answers::new(false);
+        let seat = |index| Seat { node: NodeId(index), life: Life(1), tenure: 1 };
+        let seats: Vec<_> = (0..trusts.len() as u64).map(seat).collect();
+        for (&seat, &trust) in seats.iter().zip(trusts) {
+            let same = Standing { seat: Some(seat), ..Standing::default() };
+            let later = Some(Seat { life: Life(2), ..seat });
+            let standing = match trust {
+                Trusted => same,
+                Restarted => Standing { seat: later, lineage: vec![seat.life], ..same },
+                Suspect => Standing { seat: later, ..same },
+                Forgotten => Standing { seat: Some(Seat { tenure: 2, ..seat }), ..same },
+                Unwilling => Standing { lease: Lease::Unknown, ..same },
+                Silent => continue,
+            };
+            answers.by_node.insert(seat.node, standing);
+        }
+        assert_eq!(seats.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>(), trusts);
+        answers.roster = Some(Roster { stamp: Stamp::default(), seats, next: None, provisional });
+        answers
+    }
+
+    #[test]
+    fn a_takeover_goes_on_in_the_cases_of_step_3_and_no_others() {
+        use Verdict::{Strong, TooFew, Weak};
+        let view = View::new(Epoch::default());
+        // The seats, whether the roster is provisional, and the verdicts before and after the wait.
+        let cases: [(&[Trust], bool, [Verdict; 2]); 9] = [
+            (&[Trusted, Trusted, Trusted, Unwilling, Silent], false, [Strong, Strong]),
+            (&[Trusted, Trusted, Trusted, Silent, Silent], true, [TooFew, Weak]),
+            (&[Suspect, Suspect, Suspect, Restarted, Trusted], false, [Weak, Weak]),
+            (&[Trusted, Restarted, Restarted, Forgotten, Forgotten], false, [Weak, Weak]),
+            (&[Restarted, Restarted, Restarted, Restarted, Silent], false, [TooFew, Weak]),
+            (&[Restarted, Restarted, Restarted, Restarted, Unwilling], false, [TooFew, TooFew]),
+            (&[Trusted, Trusted, Suspect, Suspect, Silent], false, [TooFew, TooFew]),
+            (&[Trusted, Trusted, Forgotten, Forgotten, Forgotten], false, [TooFew, TooFew]),
+            // A majority, but only two hosts were heard.
+            (&[Restarted, Restarted, Silent], false, [TooFew, TooFew]),
+        ];
+        for (trusts, provisional, verdicts) in cases {
+            let answers = probe(trusts, provisional);
+            assert_eq!(
+                [false, true].map(|waited| answers.verdict(&view, |_| waited)),
+                verdicts,
+                "{trusts:?}"
+            );
+        }
+    }
+}
