@@ -65,3 +65,6 @@ A cache miss cost 25 µs a block with postcard decoding the maps, and 15 to 21 w
   Opening a large store sorts for longer, and work on one map is not split up, however many snapshots it has.
 - If both mirrors lose the same log page, the store goes back to the commit before it. If both lose a map, that copy is
   forgotten. Either way the pages that only the lost metadata named stay taken until the folder is emptied.
+  Getting them back (only thought about) means reading every other map to see what is still named, and telling the rest from holes.
+- Each copy used to carry the position of its last Retain, in its row, its records and its partition's digest. Nothing acted on it,
+  so it went, with the record that logged it. A row is 40 bytes; the memory figures above are from when it was 48.

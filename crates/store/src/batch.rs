@@ -192,16 +192,12 @@ impl<'a> Batch<'a> {
     fn amend_one(&mut self, amend: &Amend, map: Option<BlockMap>) -> Result<u64, ReadError> {
         let old = self.shared.index.borrow().info(amend.watch.object);
         let (old, map) = old.zip(map).filter(|_| !amend.watch.is_interrupted()).ok_or(ReadError::Unknown)?;
-        let mut new = old.clone();
         let difference = match &amend.amendment {
-            Amendment::Retain { as_of, pins } => {
-                new.retained = new.retained.max(*as_of);
-                rules::retain(&map, old.coverage.version(), *as_of, pins)
-            }
+            Amendment::Retain { as_of, pins } => rules::retain(&map, old.coverage.version(), *as_of, pins),
             Amendment::Judge(read) => rules::judge(&map, read),
         };
         let freed = difference.count_emptied(&map);
-        if let Some(plan) = Plan::new(Some(old), new, &map, difference) {
+        if let Some(plan) = Plan::new(Some(old.clone()), old, &map, difference) {
             self.record(plan);
         }
         Ok(freed)

@@ -13,7 +13,7 @@ use crate::OpenError;
 use crate::pages::PAGES_MAX;
 
 /// Every format must keep the first 24 bytes' layout, so that older releases can tell it from damage.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const MAGIC: &[u8; 8] = b"kelpieST";
 const SECTOR: usize = 512;
 

@@ -48,7 +48,7 @@ impl Index {
     pub fn describe(&self, row: &Row) -> CopyInfo {
         let object = row.object();
         let coverage = self.incomplete.get(&object).cloned().unwrap_or_else(|| Coverage::up_to(row.version));
-        CopyInfo { object, coverage, damaged: self.damaged.contains(&object), retained: row.retained }
+        CopyInfo { object, coverage, damaged: self.damaged.contains(&object) }
     }
 
     pub fn scan(&self, from: ObjectId) -> impl Iterator<Item = CopyInfo> {
@@ -85,12 +85,6 @@ impl Index {
         self.doomed.insert(object);
     }
 
-    pub fn raise_retained(&mut self, object: ObjectId, as_of: Position) {
-        if let Some(row) = self.table.get(object) {
-            self.update(CopyInfo { retained: as_of, ..self.describe(row) });
-        }
-    }
-
     pub fn apply(&mut self, record: Record, location: Location) {
         match record {
             Record::State(state) => {
@@ -105,7 +99,6 @@ impl Index {
                     deltas.extend_from_slice(&edits);
                 }
             }
-            Record::Retained { object, as_of } => self.raise_retained(object, as_of),
             Record::Removed(object) => {
                 self.state_bytes -= self.table.remove(object).map_or(0, |row| row.state().length.into());
                 self.drop_deltas(object);
@@ -121,24 +114,18 @@ impl Index {
         self.delta_bytes -= self.deltas.remove(&object).map_or(0, |deltas| deltas.len() + DELTA_OVERHEAD);
     }
 
-    fn put(&mut self, mut info: CopyInfo, state: Location) {
-        let old = self.table.insert(Row::new(info.object, state, info.coverage.version(), info.retained));
-        if let Some(old) = old.filter(|old| old.retained > info.retained) {
-            info.retained = old.retained;
-            self.table.insert(Row::new(info.object, state, info.coverage.version(), info.retained));
-        }
+    fn put(&mut self, info: CopyInfo, state: Location) {
+        let old = self.table.insert(Row::new(info.object, state, info.coverage.version()));
         self.state_bytes += u64::from(state.length);
         self.state_bytes -= old.map_or(0, |old| old.state().length.into());
         self.follow(old, info);
     }
 
     /// Says whether there is such a copy.
-    fn update(&mut self, mut info: CopyInfo) -> bool {
+    fn update(&mut self, info: CopyInfo) -> bool {
         let Some(row) = self.table.get_mut(info.object) else { return false };
         let old = *row;
-        // A retain that changed nothing else may have overtaken the record on its way to the drive.
-        info.retained = info.retained.max(old.retained);
-        (row.version, row.retained) = (info.coverage.version(), info.retained);
+        row.version = info.coverage.version();
         self.follow(Some(old), info);
         true
     }
@@ -187,7 +174,7 @@ impl Index {
 /// Nodes compare sums of these, so it is part of the wire format.
 fn fingerprint(info: &CopyInfo) -> u64 {
     let ObjectId { disk, slot, birth } = info.object;
-    let id = [disk.0, slot.0.into(), birth.0, info.retained.0].map(u64::to_le_bytes);
+    let id = [disk.0, slot.0.into(), birth.0].map(u64::to_le_bytes);
     info.coverage.spans().iter().fold(xxh3_64_with_seed(id.as_flattened(), 0), |hash, (from, to)| {
         xxh3_64_with_seed([from.0, to.0].map(u64::to_le_bytes).as_flattened(), hash)
     })

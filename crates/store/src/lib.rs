@@ -49,14 +49,12 @@ pub struct CopyInfo {
     pub coverage: Coverage,
     /// Whether a block of it, or its map, failed when it was last read.
     pub damaged: bool,
-    /// The highest `as_of` of a retain that was applied, or zero. A crash may set it back.
-    pub retained: Position,
 }
 
 impl CopyInfo {
     /// A copy that has and covers nothing.
     fn empty(object: ObjectId) -> Self {
-        Self { object, coverage: Coverage::default(), damaged: false, retained: Position::ZERO }
+        Self { object, coverage: Coverage::default(), damaged: false }
     }
 }
 

@@ -45,9 +45,7 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
                 Record::State(State { info, .. }) | Record::Delta { info, .. } => {
                     backlog.push(info.object, location, bytes)
                 }
-                Record::Retained { object, .. } | Record::Removed(object) => {
-                    backlog.push(object, location, bytes)
-                }
+                Record::Removed(object) => backlog.push(object, location, bytes),
             }
             breath.spend(10 * bytes.len()).await;
         }
@@ -73,7 +71,6 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
         maps: Default::default(),
         watches: Default::default(),
         jobs: Default::default(),
-        unlogged: Default::default(),
         flawed: Default::default(),
         unreadable: Default::default(),
         forgotten: Default::default(),

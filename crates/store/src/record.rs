@@ -2,7 +2,7 @@
 //! partial, picture: records about a copy whose state lies before the stretch are ignored.
 
 use bytes::Bytes;
-use kelpie_types::{ObjectId, Position, codec};
+use kelpie_types::{ObjectId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::CopyInfo;
@@ -19,10 +19,6 @@ pub enum Record {
     Delta {
         info: CopyInfo,
         edits: Bytes,
-    },
-    Retained {
-        object: ObjectId,
-        as_of: Position,
     },
     Removed(ObjectId),
     /// Data pages that nothing names, but which still take room on the drive.
@@ -73,7 +69,7 @@ impl Record {
                 let pages = (base.length as u64).div_ceil(PAGE);
                 are_possible(runs) && runs.iter().map(|run| run.length).sum::<u64>() == pages
             }),
-            Self::State(_) | Self::Delta { .. } | Self::Retained { .. } | Self::Removed(_) => true,
+            Self::State(_) | Self::Delta { .. } | Self::Removed(_) => true,
         }
     }
 

@@ -25,8 +25,6 @@ pub struct Shared {
     pub maps: Maps,
     pub watches: Watches,
     pub jobs: RefCell<VecDeque<Job>>,
-    /// Copies whose `retained` is newer than the log's.
-    pub unlogged: RefCell<BTreeSet<ObjectId>>,
     /// Copies whose base has a bad mirror.
     pub flawed: RefCell<BTreeSet<ObjectId>>,
     /// Copies whose map the drive didn't give when last asked, and how often in a row it gave other things.

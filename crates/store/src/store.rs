@@ -86,7 +86,7 @@ impl Store {
     /// Discards the blocks at or before `as_of` that no pin sees, and returns how many had data.
     /// With no pins, a copy born at or before `as_of` is removed.
     ///
-    /// If the drive is too full even to log it, nothing is freed and `retained` stays as it was.
+    /// If the drive is too full even to log it, nothing is freed.
     pub async fn retain(&self, object: ObjectId, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
         let (info, map) = self.copy(object).await?;
         if pins.is_empty() && object.birth <= as_of {
@@ -94,11 +94,6 @@ impl Store {
             return Ok(rules::count_data(&map));
         }
         if rules::retain(&map, info.coverage.version(), as_of, pins).edits.is_empty() {
-            if as_of > info.retained {
-                self.shared.index.borrow_mut().raise_retained(object, as_of);
-                self.shared.unlogged.borrow_mut().insert(object);
-                self.shared.work.notify();
-            }
             return Ok(0);
         }
         drop(map);
@@ -140,7 +135,7 @@ impl Store {
         self.shared.index.borrow().count(partition)
     }
 
-    /// A hash of the ids, coverages and `retained` of a partition's copies. Zero if it has none.
+    /// A hash of the ids and coverages of a partition's copies. Zero if it has none.
     pub fn digest(&self, partition: Partition) -> u64 {
         self.shared.index.borrow().digest(partition)
     }

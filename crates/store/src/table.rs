@@ -21,15 +21,14 @@ pub struct Row {
     length: u32,
     address: u64,
     pub version: Position,
-    pub retained: Position,
 }
 
-const _: () = assert!(size_of::<Row>() == 48);
+const _: () = assert!(size_of::<Row>() == 40);
 
 impl Row {
-    pub fn new(object: ObjectId, state: Location, version: Position, retained: Position) -> Self {
+    pub fn new(object: ObjectId, state: Location, version: Position) -> Self {
         let (ObjectId { disk, slot, birth }, Location { address, length }) = (object, state);
-        Self { disk, birth, slot, length, address, version, retained }
+        Self { disk, birth, slot, length, address, version }
     }
 
     pub fn object(&self) -> ObjectId {

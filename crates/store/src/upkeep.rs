@@ -211,14 +211,4 @@ impl Batch<'_> {
         });
         Some((Some(Base { mirrors, length, checksum }), Bytes::new()))
     }
-
-    /// Logs some of the retains that changed nothing but `retained`.
-    pub fn note_retained(&mut self) {
-        let (index, mut unlogged) = (self.shared.index.borrow(), self.shared.unlogged.borrow_mut());
-        for info in
-            std::iter::from_fn(|| unlogged.pop_first()).take(512).filter_map(|object| index.info(object))
-        {
-            Record::Retained { object: info.object, as_of: info.retained }.append_to(&mut self.records);
-        }
-    }
 }

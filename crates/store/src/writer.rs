@@ -70,21 +70,17 @@ impl Writer {
 
     fn has_chores(&self, is_quiet: bool) -> bool {
         let shared = &self.shared;
-        let unlogged = shared.unlogged.borrow().len();
         let pressing = self.pass.is_some()
             || (!shared.index.borrow().doomed.is_empty() && !self.allocator.is_crowded())
             || !shared.flawed.borrow().is_empty()
             || upkeep::has_too_many_deltas(shared)
-            || self.allocator.has_much_news()
-            || unlogged >= 512;
-        let lazy = unlogged > 0 || self.allocator.has_news();
-        shared.rt.now() >= self.chores_resume && (pressing || (lazy && is_quiet))
+            || self.allocator.has_much_news();
+        shared.rt.now() >= self.chores_resume && (pressing || (is_quiet && self.allocator.has_news()))
     }
 
     fn is_at_rest(&self) -> bool {
         self.allocator.is_at_rest()
             && self.shared.log.is_synced()
-            && self.shared.unlogged.borrow().is_empty()
             && self.shared.rt.now() >= self.chores_resume
             && !self.has_chores(true)
     }
@@ -147,7 +143,6 @@ impl Writer {
         if may_restate {
             restate_some(&mut batch, &jobs.merges, &mut self.next_relieved, pass.as_mut()).await;
         }
-        batch.note_retained();
 
         let before_jobs = batch.records.len();
         let sources;

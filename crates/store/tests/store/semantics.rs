@@ -67,11 +67,13 @@ fn listings_and_digests_follow_the_copies() {
     let partition = object(7).partition();
     assert_eq!(one.store.digest(partition), other.store.digest(partition));
     assert_eq!(one.run(one.store.retain(object(7), Position(4), &[pin(4)])), Ok(0));
-    let retained = one.store.digest(partition);
-    assert_ne!(retained, other.store.digest(partition));
+    assert_eq!(one.store.digest(partition), other.store.digest(partition), "a peer has nothing to fetch");
+    one.merge(write(object(7), [], 6, 0)).unwrap();
+    let ahead = one.store.digest(partition);
+    assert_ne!(ahead, other.store.digest(partition));
     one.rest();
     one.power_cycle();
-    assert_eq!(one.store.digest(partition), retained);
+    assert_eq!(one.store.digest(partition), ahead);
 
     let ids = |copies: Vec<kelpie_store::CopyInfo>| copies.iter().map(|info| info.object).collect::<Vec<_>>();
     assert_eq!(ids(other.store.scan(objects[100], 300)), objects[100..400]);
