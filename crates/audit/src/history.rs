@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result, at};
 use crate::sector::Value;
 
-const MAGIC: &[u8] = b"kelpie-audit history 3\n";
+const MAGIC: &[u8] = b"kelpie-audit history 4\n";
 
 /// Microseconds since the recorder started.
 pub type Micros = u64;
@@ -134,7 +134,15 @@ pub enum Admission {
 pub struct Detach {
     pub session: Id,
     pub at: Micros,
-    pub by_server: bool,
+    pub ending: Ending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    ByClient,
+    ByServer,
+    /// A live migration: the node has said that it has let go, though the client is still connected.
+    Migrated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::report::seconds;
 use crate::history::{
-    Admission, Attach, Command, Detach, Event, Fault, FaultKind, Id, Kind, Micros, NEVER, Reply, Request,
-    Snapshot, Span, Target, Volume,
+    Admission, Attach, Command, Detach, Ending, Event, Fault, FaultKind, Id, Kind, Micros, NEVER, Reply,
+    Request, Snapshot, Span, Target, Volume,
 };
 
 pub struct Session<'a> {
@@ -26,6 +26,10 @@ pub struct Session<'a> {
 impl Session<'_> {
     pub fn open_until(&self) -> Micros {
         self.detach.map_or(NEVER, |detach| detach.at)
+    }
+
+    pub fn migrated(&self) -> bool {
+        self.detach.is_some_and(|detach| detach.ending == Ending::Migrated)
     }
 
     /// Whether the request may have been run twice, once by each life of its node.
@@ -217,7 +221,7 @@ fn deduce(session: &mut Session, attaches: &[&Attach]) {
     };
     let elsewhere = granted_after(own.span.end).find(|attach| attach.node != own.node);
     session.superseded = elsewhere.map_or(NEVER, |attach| attach.span.end);
-    let hung_up = session.detach.filter(|detach| detach.by_server);
+    let hung_up = session.detach.filter(|detach| detach.ending == Ending::ByServer);
     let reopened = hung_up.and_then(|detach| granted_after(detach.at).next());
     session.concluded = session.superseded.min(reopened.map_or(NEVER, |attach| attach.span.end));
 }

@@ -82,6 +82,7 @@ pub struct Counts {
     pub moves: u64,
     /// Moves away from a gateway that still had its client.
     pub takeovers: u64,
+    pub migrations: u64,
     /// Requests that were the first on their session for six seconds or more, with none under way.
     pub wakings: u64,
     pub refused_attaches: u64,

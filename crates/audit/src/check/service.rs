@@ -3,8 +3,8 @@
 use super::index::{Index, Session};
 use super::report::{Report, Rule, seconds};
 use crate::history::{
-    Admission, Attach, Command, Event, Fault, FaultKind, Front, IncidentKind, Micros, Reply, Request, SECOND,
-    Span, Target,
+    Admission, Attach, Command, Ending, Event, Fault, FaultKind, Front, IncidentKind, Micros, Reply, Request,
+    SECOND, Span, Target,
 };
 
 /// Allowed on top of each promised time, since the recorder shares its machine with the nodes.
@@ -75,7 +75,7 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             }
         }
     }
-    let last_word = session.detach.filter(|detach| detach.by_server).map(|detach| detach.at);
+    let last_word = session.detach.filter(|detach| detach.ending == Ending::ByServer).map(|detach| detach.at);
     let hang_ups = session.interruptions.iter().map(|gap| gap.start).chain(last_word);
     for at in hang_ups.filter(|at| *at < fenced) {
         let node = &session.attach.node;
@@ -155,7 +155,9 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     if granted && owner.is_some_and(|owner| index.secure(owner, span.end)) {
         report.breach(Rule::Exclusive, || describe("another gateway was alive and had a client"));
     }
-    let vacant = owner.is_none_or(|owner| owner.open_until().saturating_add(SLACK) < span.start);
+    // A node takes a moment to notice that its client has gone, but the source of a migration has no excuse.
+    let grace = |owner: &Session| if owner.migrated() { 0 } else { SLACK };
+    let vacant = owner.is_none_or(|owner| owner.open_until().saturating_add(grace(owner)) <= span.start);
     if calm && vacant && matches!(admission, Admission::Refused(_) | Admission::Unknown) {
         report.breach(Rule::Takeover, || describe("no other gateway had a client"));
     }

@@ -80,6 +80,7 @@ fn count(index: &Index, counts: &mut Counts) {
             Front::Transfer => continue,
         }
         counts.sessions += 1;
+        counts.migrations += u64::from(session.migrated());
         counts.moves += u64::from(session.superseded != NEVER);
         counts.takeovers += u64::from(session.superseded < session.open_until());
         // Reading snapshots is no evidence that a live disk works.

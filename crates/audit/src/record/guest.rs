@@ -123,7 +123,7 @@ impl Guest<'_, '_> {
         None
     }
 
-    /// Watches over a visit until it ends. Returns the next one if it ended in a takeover.
+    /// Watches over a visit until it ends. Returns the next one if it ended in a takeover or a migration.
     fn stay(&mut self, volume: &Volume, visit: Visit) -> Option<Visit> {
         let (journal, session) = (&self.recorder.journal, &visit.session);
         let longest = if self.lane.is_drowsy() { 2 * SECOND } else { 7 * SECOND };
@@ -156,6 +156,10 @@ impl Guest<'_, '_> {
                 }
                 session.close();
             } else if pace == Pace::Busy && (now > leave_at || self.recorder.stopping()) {
+                if session.can_migrate() && !self.recorder.stopping() && self.rng.u32(0..3) == 0 {
+                    *visit.pace.lock().unwrap() = Pace::Idle;
+                    return session.migrate(|| self.attach(volume, Some(session)));
+                }
                 match self.rng.u32(0..5) {
                     0 if waiting < Some(SECOND / 2) => session.close(),
                     1 | 2 => *visit.pace.lock().unwrap() = Pace::Flushing,

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::Recorder;
 use super::link::Link;
+use super::{Recorder, sleep_ms};
 use crate::front::{Answer, nbd};
 use crate::history::{
-    Admission, Attach, Detach, Event, Front, Id, IncidentKind, Interruption, Micros, Op, Reply, Request,
-    SECOND, Span, Target,
+    Admission, Attach, Detach, Ending, Event, Front, Id, IncidentKind, Interruption, Micros, Op, Reply,
+    Request, SECOND, Span, Target,
 };
 use crate::kelpie::Endpoint;
 
@@ -31,8 +31,7 @@ struct State {
     /// Ids only grow, so the first is the oldest.
     in_flight: BTreeMap<Id, (Op, Micros)>,
     failed: bool,
-    closed: bool,
-    dropped: bool,
+    ending: Option<Ending>,
     contact: Contact,
     /// When it last reconnected. Waits count from then.
     reconnected: Micros,
@@ -90,13 +89,17 @@ impl Session {
         let id = self.recorder.journal.new_id();
         {
             let mut state = self.state();
-            if state.closed {
+            if state.ending.is_some() {
                 return;
             }
             state.in_flight.insert(id, (op, self.recorder.journal.now()));
         }
         if let Err(error) = self.link.send(id, op, self.recorder.pattern) {
-            self.end(error.kind() != io::ErrorKind::WouldBlock);
+            self.end(if error.kind() == io::ErrorKind::WouldBlock {
+                Ending::ByClient
+            } else {
+                Ending::ByServer
+            });
         }
     }
 
@@ -122,7 +125,7 @@ impl Session {
         let busy = |state: &mut State| state.in_flight.len() >= depth;
         let (state, _) =
             self.changed.wait_timeout_while(self.state(), Duration::from_millis(20), busy).unwrap();
-        !state.closed && state.in_flight.len() < depth
+        state.ending.is_none() && state.in_flight.len() < depth
     }
 
     /// How long the oldest request in flight has waited.
@@ -138,12 +141,12 @@ impl Session {
     }
 
     pub fn closed(&self) -> bool {
-        self.state().closed
+        self.state().ending.is_some()
     }
 
     /// Whether it was the node that ended it.
     pub fn dropped(&self) -> bool {
-        self.state().dropped
+        self.state().ending == Some(Ending::ByServer)
     }
 
     /// Reads the whole export, unless it fails or stalls. Then closes the session.
@@ -170,19 +173,42 @@ impl Session {
 
     /// Says goodbye if nothing is in flight, and otherwise just hangs up.
     pub fn close(&self) {
-        self.end(false);
+        self.end(Ending::ByClient);
     }
 
-    fn end(&self, mut by_server: bool) {
+    pub fn can_migrate(&self) -> bool {
+        matches!(self.link, Link::Vhost(_))
+    }
+
+    /// Ends the session as the source of a live migration, and stays connected while `arrive` runs.
+    pub fn migrate<T>(&self, arrive: impl FnOnce() -> T) -> T {
+        let stopped = matches!(&self.link, Link::Vhost(device) if device.stop_for_migration().is_ok());
+        // Time for the last answers to be recorded. A guest that has seen an error isn't migrated.
+        sleep_ms(50);
+        if !stopped || self.failed() || self.contact() != Contact::Unbroken {
+            self.close();
+            return arrive();
+        }
+        // The source has promised what a flush would.
+        let journal = &self.recorder.journal;
+        let (id, span, reply) = (journal.new_id(), journal.since(journal.now()), Reply::Done(Vec::new()));
+        journal.log(Event::Request(Request { id, session: self.id, op: Op::FLUSH, span, reply }));
+        self.end(Ending::Migrated);
+        let arrived = arrive();
+        self.link.hang_up(false);
+        arrived
+    }
+
+    fn end(&self, mut ending: Ending) {
         let mut state = self.state();
-        if std::mem::replace(&mut state.closed, true) {
+        if state.ending.is_some() {
             return;
         }
         let journal = &self.recorder.journal;
         match state.contact {
             Contact::Unbroken => {}
             Contact::Lost(since) => {
-                by_server = true;
+                ending = Ending::ByServer;
                 self.log_interruption(since);
             }
             Contact::Regaining(since) => journal.log(Event::Attach(Attach {
@@ -194,10 +220,12 @@ impl Session {
                 admission: Admission::Unknown,
             })),
         }
-        state.dropped = by_server;
+        state.ending = Some(ending);
         let at = journal.now();
-        journal.log(Event::Detach(Detach { session: self.id, at, by_server }));
-        self.link.hang_up(state.in_flight.is_empty());
+        journal.log(Event::Detach(Detach { session: self.id, at, ending }));
+        if ending != Ending::Migrated {
+            self.link.hang_up(state.in_flight.is_empty());
+        }
         for (id, (op, start)) in std::mem::take(&mut state.in_flight) {
             let (span, reply) = (Span { start, end: at }, Reply::Unanswered);
             journal.log(Event::Request(Request { id, session: self.id, op, span, reply }));
@@ -265,7 +293,7 @@ impl Session {
             self.state().contact = Contact::Lost(journal.now());
             return;
         }
-        self.end(true);
+        self.end(Ending::ByServer);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use super::Recorder;
 use super::command::{Evidence, Verdict};
 use crate::history::{
-    Admission, Attach, Detach, Event, Front, Id, Kind, Op, Reply, Request, Snapshot, Target,
+    Admission, Attach, Detach, Ending, Event, Front, Id, Kind, Op, Reply, Request, Snapshot, Target,
 };
 use crate::sector::{SECTOR, Value};
 
@@ -71,7 +71,7 @@ impl Recorder {
             let span = journal.since(journal.now());
             journal.log(Event::Request(Request { id, session, op, span, reply: Reply::Done(runs) }));
         }
-        journal.log(Event::Detach(Detach { session, at: journal.now(), by_server: false }));
+        journal.log(Event::Detach(Detach { session, at: journal.now(), ending: Ending::ByClient }));
     }
 
     fn scratch_file(&self) -> PathBuf {

@@ -77,7 +77,7 @@ fn fua_saves_a_write() {
 fn cached_writes_survive_a_calm_move_and_a_clean_stop() {
     let (mut story, first) = attached(WRITEBACK);
     story.write(first, 1, 2);
-    story.detach(first, 3, false);
+    story.detach(first, 3, Ending::ByClient);
     let second = story.attach("n1", 6);
     story.read(second, 7, 8, Zero).know_faults().breaks(Rule::Saved);
     story.clone().fault(FaultKind::Stop, "n0", span(4, 9)).breaks(Rule::Saved);
@@ -88,9 +88,11 @@ fn cached_writes_survive_a_calm_move_and_a_clean_stop() {
 fn an_unanswered_write_is_settled_by_the_first_read_after_its_gateway_is_gone() {
     let (mut story, first) = attached(WRITETHROUGH);
     let value = story.request(first, op(Kind::Write, 0, 8), span(1, 2), Reply::Unanswered);
-    for (hung_up, node, settled) in [(true, "n0", true), (false, "n1", true), (false, "n0", false)] {
+    for (ending, node, settled) in
+        [(Ending::ByServer, "n0", true), (Ending::ByClient, "n1", true), (Ending::ByClient, "n0", false)]
+    {
         let mut story = story.clone();
-        story.detach(first, 2, hung_up);
+        story.detach(first, 2, ending);
         let second = story.attach(node, 3);
         story.clone().read(second, 4, 5, value).passes();
         story.read(second, 4, 5, Zero).passes();
@@ -218,7 +220,7 @@ fn cached_writes_outlive_their_client_and_the_loss_of_other_nodes() {
         let mut story = Story::new(true);
         let first = story.attach("n0", 0);
         story.write(first, 1, 2);
-        story.detach(first, 3, false);
+        story.detach(first, 3, Ending::ByClient);
         let second = story.attach(next, 4);
         story.read(second, 5, 6, Zero).passes();
         story.know_faults().fault(FaultKind::Kill, "n2", span(0, 9)).breaks(Rule::Saved);

@@ -65,8 +65,8 @@ impl Story {
         self.try_attach(Target::Volume(self.volume), node, span(at, at), Admission::Granted)
     }
 
-    fn detach(&mut self, session: Id, at: u64, by_server: bool) {
-        self.events.push(Event::Detach(Detach { session, at: at * SECOND, by_server }));
+    fn detach(&mut self, session: Id, at: u64, ending: Ending) {
+        self.events.push(Event::Detach(Detach { session, at: at * SECOND, ending }));
     }
 
     fn request(&mut self, session: Id, op: Op, span: Span, reply: Reply) -> Value {

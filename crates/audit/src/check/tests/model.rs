@@ -147,7 +147,7 @@ impl Model {
         self.story.events.push(Event::Detach(Detach {
             session: self.session,
             at: self.now,
-            by_server: true,
+            ending: Ending::ByServer,
         }));
         self.lost = Some(std::mem::replace(&mut self.visible, self.saved));
         self.now += 1;

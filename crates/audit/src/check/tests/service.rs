@@ -41,9 +41,19 @@ fn a_healthy_gateway_keeps_its_disk_only_while_it_has_a_client() {
         .fault(FaultKind::Kill, "n2", span(1, 9))
         .breaks(Rule::Exclusive);
     attempt(&story, span(5, 5), Admission::Granted).fault(FaultKind::Bridge, "n2", span(1, 9)).passes();
-    story.detach(session, 1, false);
+    story.detach(session, 1, Ending::ByClient);
     attempt(&story, span(5, 5), Admission::Granted).passes();
     attempt(&story, span(5, 5), refused()).breaks(Rule::Takeover);
+}
+
+#[test]
+fn the_source_of_a_migration_has_let_go_already() {
+    for (ending, allowed) in [(Ending::ByClient, true), (Ending::Migrated, false)] {
+        let (mut story, session) = attached();
+        story.know_faults().detach(session, 4, ending);
+        let story = attempt(&story, span(5, 5), refused());
+        if allowed { story.passes() } else { story.breaks(Rule::Takeover) }
+    }
 }
 
 #[test]
@@ -72,7 +82,7 @@ fn errors_come_only_after_25_seconds_or_a_fence() {
 #[test]
 fn only_a_dying_gateway_hangs_up() {
     let (mut story, session) = attached();
-    story.detach(session, 5, true);
+    story.detach(session, 5, Ending::ByServer);
     story.know_faults().fault(FaultKind::Kill, "n1", span(4, 6)).breaks(Rule::EarlyError);
     story.fault(FaultKind::Kill, "n0", span(4, 6)).passes();
 }

@@ -22,9 +22,11 @@ pub enum Message {
     SetFeatures = 2,
     SetOwner = 3,
     SetMemTable = 5,
+    SetLogBase = 6,
     SetVringNum = 8,
     SetVringAddr = 9,
     SetVringBase = 10,
+    GetVringBase = 11,
     SetVringKick = 12,
     SetVringCall = 13,
     GetProtocolFeatures = 15,
@@ -55,6 +57,10 @@ impl Control {
 
     pub fn ask(&self, message: Message, words: &[u64]) -> io::Result<(Vec<u64>, Option<OwnedFd>)> {
         self.tell(message, words, &[])?;
+        self.reply(message)
+    }
+
+    pub fn reply(&self, message: Message) -> io::Result<(Vec<u64>, Option<OwnedFd>)> {
         let mut header = [0; 12];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut ancillary = RecvAncillaryBuffer::new(&mut space);

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 
 use super::{Answer, invalid};
@@ -28,12 +29,16 @@ const INDIRECT_DESCRIPTORS: u64 = 1 << 28;
 const EVENT_INDEX: u64 = 1 << 29;
 /// Virtio 1.0, and vhost-user's protocol features.
 const TRANSPORT_FEATURES: u64 = 1 << 32 | 1 << 30;
-/// Several queues, the configuration space, and the record of what is in flight.
-const PROTOCOL_FEATURES: u64 = 1 | 1 << 9 | 1 << 12;
+const LOG_ALL: u64 = 1 << 26;
+/// Several queues, a shared log of dirty pages, the configuration space, and the record of what is in flight.
+const PROTOCOL_FEATURES: u64 = 1 | 1 << 1 | 1 << 9 | 1 << 12;
+/// A bit for each page of guest memory.
+const DIRTY_LOG_BYTES: u64 = 2 << 20;
 
 /// A node that is paused or dead shouldn't hold up the search for another.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+const STOP_TIMEOUT: Duration = Duration::from_secs(40);
 /// No request of a history has this id.
 const FIRST_USE: Id = 0;
 
@@ -139,6 +144,20 @@ impl Device {
         Ok(())
     }
 
+    /// The source's part in a live migration: the rings stop while dirty pages are being logged.
+    pub fn stop_for_migration(&self) -> io::Result<()> {
+        let control = self.control();
+        let log = File::from(memfd_create("dirty pages", MemfdFlags::CLOEXEC)?);
+        log.set_len(DIRTY_LOG_BYTES)?;
+        control.tell(Message::SetLogBase, &[DIRTY_LOG_BYTES, 0], &[log.as_fd()])?;
+        control.reply(Message::SetLogBase)?;
+        control.tell(Message::SetFeatures, &[self.features | LOG_ALL], &[])?;
+        // QEMU waits for as long as it takes, and saving may take as long as any request.
+        control.0.set_read_timeout(Some(STOP_TIMEOUT))?;
+        (0..self.queues.len() as u64)
+            .try_for_each(|index| control.ask(Message::GetVringBase, &[index]).map(drop))
+    }
+
     pub fn submit(&self, id: Id, op: Op) -> io::Result<()> {
         let in_turn = self.queues.iter().cycle().skip(id as usize % self.queues.len());
         let taken =
@@ -160,7 +179,8 @@ impl Device {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             let control = self.control();
-            let mut files = [PollFd::new(&self.call, PollFlags::IN), PollFd::new(&control.0, PollFlags::IN)];
+            let mut files =
+                [PollFd::new(&self.call, PollFlags::IN), PollFd::new(&control.0, PollFlags::RDHUP)];
             match poll(&mut files, timeout.as_ref()) {
                 Ok(0) => return Err(io::ErrorKind::TimedOut.into()),
                 Ok(_) | Err(Errno::INTR) => hung_up = !files[1].revents().is_empty(),
