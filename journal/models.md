@@ -163,7 +163,7 @@ One object of two blocks, on up to four holders.
 
 ## Staged writes
 
-These came later and have a small model of their own, `crates/model/src/staging.rs`, since more objects would have multiplied the
+These came later and have a small model of their own, `crates/model/src/staging`, since more objects would have multiplied the
 states of the other (reasoned, not tried). It destroys nothing: it requires that in every state each needed block is within a
 successor's reach on three holders. Any message may arrive late or twice, and the gateway crashes once. Its tests took 15 s on 2 cores.
 

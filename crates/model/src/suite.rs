@@ -39,10 +39,10 @@ pub const OBJECTS: Suite<objects::scenarios::Scenario, objects::Rule> = Suite {
     explore: objects::explore,
 };
 
-pub const STAGING: Suite<staging::Scenario, staging::Rule> = Suite {
-    quick: staging::QUICK,
+pub const STAGING: Suite<staging::scenarios::Scenario, staging::Rule> = Suite {
+    quick: staging::scenarios::QUICK,
     deep: &[],
-    needed: staging::NEEDED,
+    needed: staging::scenarios::NEEDED,
     harmless: &[],
     hunt: Search::BreadthFirst,
     name: |scenario| scenario.name,

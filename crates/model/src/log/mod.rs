@@ -109,6 +109,30 @@ impl Log {
             state.writer_mut(generation).phase = Phase::Fencing;
         }
     }
+
+    fn take_step(&self, state: &mut State, generation: Generation, step: Step) -> Option<()> {
+        match step {
+            Step::StopFencing => {
+                let end = self.prefix_end(state.writer(generation), &state.history);
+                self.stop_fencing(state, generation, end)?
+            }
+            Step::LeaveOutAbandoned => {
+                let end = self.shortened_end(state, generation, state.writer(generation))?;
+                self.stop_fencing(state, generation, end)?
+            }
+            Step::Commit => state.commit_next(generation),
+            Step::Abandon => state.abandon(generation),
+            Step::ConfirmRoster => state.confirm_roster(generation),
+            Step::Mark => state.mark(generation),
+            Step::AdoptJoint { leavers } => self.adopt_joint(state, generation, leavers),
+            Step::TurnBack => self.turn_back(state, generation),
+            Step::SendFinal => state.send_final(generation),
+        }
+        if step != Step::Abandon {
+            self.advance(state, generation);
+        }
+        Some(())
+    }
 }
 
 impl Model for Log {
@@ -151,28 +175,7 @@ impl Model for Log {
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let mut state = before.clone();
         match action {
-            Action::Write(generation, step) => {
-                match step {
-                    Step::StopFencing => {
-                        let end = self.prefix_end(state.writer(generation), &state.history);
-                        self.stop_fencing(&mut state, generation, end)?
-                    }
-                    Step::LeaveOutAbandoned => {
-                        let end = self.shortened_end(&state, generation, state.writer(generation))?;
-                        self.stop_fencing(&mut state, generation, end)?
-                    }
-                    Step::Commit => state.commit_next(generation),
-                    Step::Abandon => state.abandon(generation),
-                    Step::ConfirmRoster => state.confirm_roster(generation),
-                    Step::Mark => state.mark(generation),
-                    Step::AdoptJoint { leavers } => self.adopt_joint(&mut state, generation, leavers),
-                    Step::TurnBack => self.turn_back(&mut state, generation),
-                    Step::SendFinal => state.send_final(generation),
-                }
-                if step != Step::Abandon {
-                    self.advance(&mut state, generation);
-                }
-            }
+            Action::Write(generation, step) => self.take_step(&mut state, generation, step)?,
             Action::Ask(generation, node, fault, request) => {
                 if let Some(fault) = fault {
                     state.suffer(node, fault);

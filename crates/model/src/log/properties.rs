@@ -7,7 +7,7 @@ use super::scenarios::{Scenario, Sight};
 use super::state::{
     COPIES, Generation, NODES, Node, POSITIONS, Phase, Record, SIDES, Seat, Side, State, Writer,
 };
-use super::takeover::{Answers, Case};
+use super::takeover::{Answers, Case, Hearing};
 
 pub fn of(scenario: &Scenario) -> Vec<Property<Log>> {
     let mut properties = vec![
@@ -33,8 +33,9 @@ impl Log {
         let Some(keeper) = state.nodes.get(node) else {
             let end = self.prefix_end(heard, &state.history);
             let mut ends = self.shortened_end(state, Generation::MAX, heard).into_iter().chain([end]);
+            let hearing = Hearing { generation: Generation::MAX, roster: heard.roster, answers };
             return ends.all(|end| recovers_history(state, heard, end))
-                || self.case(state, Generation::MAX, heard.roster, answers).is_none();
+                || self.case(state, hearing).is_none();
         };
         answers[node] = None;
         if !self.audit(state, node + 1, answers, heard) {
@@ -107,8 +108,9 @@ fn sometimes(sight: Sight) -> Property<Log> {
             Property::sometimes("one set is strong and one weak", |log: &Log, state: &State| {
                 state.generations().any(|generation| {
                     let answers = state.nodes.each_ref().map(|node| node.view(generation).answer);
-                    let roster = state.writer(generation).roster;
-                    let cases = SIDES.map(|side| log.case_of_set(state, generation, roster, side, &answers));
+                    let hearing =
+                        Hearing { generation, roster: state.writer(generation).roster, answers: &answers };
+                    let cases = SIDES.map(|side| log.case_of_set(state, hearing, side));
                     cases.contains(&Some(Case::Strong)) && cases.contains(&Some(Case::Weak))
                 })
             })

@@ -8,6 +8,14 @@ use super::{Action, Log, Request, Rule, Step};
 
 pub type Answers = [Option<Answer>; NODES];
 
+/// What a writer has to go on: the answers to its fences, and the highest roster among them.
+#[derive(Clone, Copy)]
+pub struct Hearing<'a> {
+    pub generation: Generation,
+    pub roster: Stamp,
+    pub answers: &'a Answers,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Case {
     Weak,
@@ -58,27 +66,16 @@ impl Log {
         node.tenures > 0 || node.folder.lives != 0 && self.scenario.keepers <= COPIES
     }
 
-    /// The case in which a writer with these answers goes on, if it may and the assumption allows it.
-    pub fn case(
-        &self,
-        state: &State,
-        generation: Generation,
-        roster: Stamp,
-        answers: &Answers,
-    ) -> Option<Case> {
-        let [old, new] = SIDES.map(|side| self.case_of_set(state, generation, roster, side, answers));
-        let heard_enough = answers.iter().flatten().count() >= COPIES || !self.keeps(Rule::WeakHearsThree);
+    /// The case in which a writer goes on after this hearing, if it may and the assumption allows it.
+    pub fn case(&self, state: &State, hearing: Hearing) -> Option<Case> {
+        let [old, new] = SIDES.map(|side| self.case_of_set(state, hearing, side));
+        let heard_enough =
+            hearing.answers.iter().flatten().count() >= COPIES || !self.keeps(Rule::WeakHearsThree);
         old.min(new).filter(|&case| case == Case::Strong || heard_enough)
     }
 
-    pub fn case_of_set(
-        &self,
-        state: &State,
-        generation: Generation,
-        roster: Stamp,
-        side: Side,
-        answers: &Answers,
-    ) -> Option<Case> {
+    pub fn case_of_set(&self, state: &State, hearing: Hearing, side: Side) -> Option<Case> {
+        let Hearing { roster, answers, .. } = hearing;
         let at_least = |least: Standing| {
             let seats = state.nodes.iter().map(|node| node.seat_in(roster, side)).zip(answers);
             seats.filter(|&(seat, &answer)| seat != Seat::NONE && standing(seat, answer) >= least).count()
@@ -91,20 +88,14 @@ impl Log {
         }
         let enough = at_least(Standing::Suspect) == state.size(roster, side).max(1)
             || at_least(Standing::Restarted) >= majority;
-        (enough && self.within_budget(state, generation, roster, side, answers)).then_some(Case::Weak)
+        (enough && self.within_budget(state, hearing, side)).then_some(Case::Weak)
     }
 
     /// The assumption behind weak takeovers. A keeper that was rolled back or lost stops counting once a
     /// later life of it has a seat in a roster that isn't provisional. Nothing is assumed of a founder,
     /// which is a set by itself.
-    fn within_budget(
-        &self,
-        state: &State,
-        generation: Generation,
-        roster: Stamp,
-        side: Side,
-        answers: &Answers,
-    ) -> bool {
+    fn within_budget(&self, state: &State, hearing: Hearing, side: Side) -> bool {
+        let Hearing { generation, roster, answers } = hearing;
         let newest = state.nodes.iter().map(|node| node.folder.roster).fold(roster, Stamp::max);
         let is_faulty = |node: &Node, answer: &Option<Answer>| {
             let seat = node.seat_in(roster, side);
@@ -137,7 +128,7 @@ impl Log {
     pub fn stop_fencing(&self, state: &mut State, generation: Generation, end: u8) -> Option<()> {
         let heard = *state.writer(generation);
         let answers = state.nodes.each_ref().map(|node| node.view(generation).answer);
-        let case = self.case(state, generation, heard.roster, &answers)?;
+        let case = self.case(state, Hearing { generation, roster: heard.roster, answers: &answers })?;
 
         let restamp = case == Case::Weak || self.keeps(Rule::RestampRoster);
         let relabel = case == Case::Weak

@@ -1,5 +1,6 @@
 //! The bounds within which objects are explored.
 
+use Histories::{Just, UpTo};
 use Sight::*;
 
 use super::Change::{self, Delete, Snapshot, Trim, Write};
@@ -56,150 +57,146 @@ pub struct Scenario {
     pub reaches: &'static [Sight],
 }
 
-const NOTHING: Budget = Budget { gateway_crashes: 0, tears: 0, losses: 0, backups: 0, fetches: 0, drops: 0 };
+impl Scenario {
+    /// The first holder is the only home. There are no faults, until the methods below add them.
+    const fn finished(name: &'static str, holders: usize, histories: Histories) -> Self {
+        let budget = Budget { gateway_crashes: 0, tears: 0, losses: 0, backups: 0, fetches: 0, drops: 0 };
+        Self { name, histories, gateway: Gateway::Finished, holders, homes: &[&[0]], budget, reaches: &[] }
+    }
+
+    /// Three homes and a stand-in.
+    const fn running(name: &'static str, histories: Histories) -> Self {
+        Self { gateway: Gateway::Running, homes: &[&[0, 1, 2]], ..Self::finished(name, 4, histories) }
+    }
+
+    const fn homes(self, homes: &'static [&'static [usize]]) -> Self {
+        Self { homes, ..self }
+    }
+
+    const fn gateway_crashes(mut self, count: u8) -> Self {
+        self.budget.gateway_crashes = count;
+        self
+    }
+
+    const fn tears(mut self, count: u8) -> Self {
+        self.budget.tears = count;
+        self
+    }
+
+    const fn losses(mut self, count: u8) -> Self {
+        self.budget.losses = count;
+        self
+    }
+
+    const fn backups(mut self, count: u8) -> Self {
+        self.budget.backups = count;
+        self
+    }
+
+    const fn fetches(mut self, count: u8) -> Self {
+        self.budget.fetches = count;
+        self
+    }
+
+    const fn drops(mut self, count: u8) -> Self {
+        self.budget.drops = count;
+        self
+    }
+
+    const fn reaching(self, reaches: &'static [Sight]) -> Self {
+        Self { reaches, ..self }
+    }
+}
 
 /// Merges, one of them torn, and Retains in every order.
-const ONE_COPY: Scenario = Scenario {
-    name: "one_copy",
-    histories: Histories::UpTo(8),
-    gateway: Gateway::Finished,
-    holders: 1,
-    homes: &[&[0]],
-    budget: Budget { tears: 1, ..NOTHING },
-    reaches: &[Patch, Discarded, Torn],
-};
+const ONE_COPY: Scenario =
+    Scenario::finished("one_copy", 1, UpTo(8)).tears(1).reaching(&[Patch, Discarded, Torn]);
 
 /// Either end of a fetch changes, or loses its copy, half way.
-const FETCH: Scenario = Scenario {
-    name: "fetch",
-    histories: Histories::UpTo(4),
-    gateway: Gateway::Finished,
-    holders: 2,
-    homes: &[&[0]],
-    budget: Budget { losses: 1, fetches: 1, ..NOTHING },
-    reaches: &[SourceMovesOn, Discarded],
-};
+const FETCH: Scenario =
+    Scenario::finished("fetch", 2, UpTo(4)).losses(1).fetches(1).reaching(&[SourceMovesOn, Discarded]);
 
 /// Retain can lower a floor at the source alone.
-const FETCH_AFTER_FOLD: Scenario = Scenario {
-    name: "fetch_after_fold",
-    histories: Histories::Just(&[Write(0), Snapshot, Write(0), Trim(0), Snapshot, Write(0)]),
-    gateway: Gateway::Finished,
-    holders: 2,
-    homes: &[&[0]],
-    budget: Budget { tears: 1, fetches: 2, ..NOTHING },
-    reaches: &[Discarded, Patch],
-};
+const FETCH_AFTER_FOLD: Scenario = Scenario::finished(
+    "fetch_after_fold",
+    2,
+    Just(&[Write(0), Snapshot, Write(0), Trim(0), Snapshot, Write(0)]),
+)
+.tears(1)
+.fetches(2)
+.reaching(&[Discarded, Patch]);
 
 /// A successor folds to another boundary than the gateway that crashed.
-const WRITE_BACK: Scenario = Scenario {
-    name: "write_back",
-    histories: Histories::UpTo(3),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2]],
-    budget: Budget { gateway_crashes: 1, ..NOTHING },
-    reaches: &[AheadOfSuccessor, Patch, Discarded],
-};
+const WRITE_BACK: Scenario = Scenario::running("write_back", UpTo(3)).gateway_crashes(1).reaching(&[
+    AheadOfSuccessor,
+    Patch,
+    Discarded,
+]);
 
 /// A torn merge, a crashed gateway and a lost holder, with recovery under way.
-const TORN_WRITE_BACK: Scenario = Scenario {
-    name: "torn_write_back",
-    histories: Histories::Just(&[Write(0), Write(1)]),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2]],
-    budget: Budget { gateway_crashes: 1, tears: 1, losses: 1, fetches: 1, ..NOTHING },
-    reaches: &[Torn, AheadOfSuccessor, SourceMovesOn],
-};
+const TORN_WRITE_BACK: Scenario = Scenario::running("torn_write_back", Just(&[Write(0), Write(1)]))
+    .gateway_crashes(1)
+    .tears(1)
+    .losses(1)
+    .fetches(1)
+    .reaching(&[Torn, AheadOfSuccessor, SourceMovesOn]);
 
 /// A snapshot is written back while a holder rolls back.
-const SNAPSHOT_WRITE_BACK: Scenario = Scenario {
-    name: "snapshot_write_back",
-    histories: Histories::Just(&[Write(0), Snapshot, Write(0), Write(1)]),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2]],
-    budget: Budget { gateway_crashes: 1, losses: 1, backups: 1, ..NOTHING },
-    reaches: &[AheadOfSuccessor],
-};
+const SNAPSHOT_WRITE_BACK: Scenario =
+    Scenario::running("snapshot_write_back", Just(&[Write(0), Snapshot, Write(0), Write(1)]))
+        .gateway_crashes(1)
+        .losses(1)
+        .backups(1)
+        .reaching(&[AheadOfSuccessor]);
 
 /// Two nodes in different epochs each take the other for a home.
-const CROSSED_DROPS: Scenario = Scenario {
-    name: "crossed_drops",
-    histories: Histories::Just(&[Write(0)]),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2], &[0, 1, 3]],
-    budget: Budget { tears: 1, fetches: 2, drops: 2, ..NOTHING },
-    reaches: &[SurplusConfirmed, Torn],
-};
+const CROSSED_DROPS: Scenario = Scenario::running("crossed_drops", Just(&[Write(0)]))
+    .homes(&[&[0, 1, 2], &[0, 1, 3]])
+    .tears(1)
+    .fetches(2)
+    .drops(2)
+    .reaching(&[SurplusConfirmed, Torn]);
 
 /// A stand-in is sent more while it asks whether it may drop its copy.
-const DROP_DURING_WRITES: Scenario = Scenario {
-    name: "drop_during_writes",
-    histories: Histories::Just(&[Write(0), Write(1)]),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2], &[0, 1, 3]],
-    budget: Budget { fetches: 1, drops: 1, ..NOTHING },
-    reaches: &[SurplusConfirmed],
-};
+const DROP_DURING_WRITES: Scenario = Scenario::running("drop_during_writes", Just(&[Write(0), Write(1)]))
+    .homes(&[&[0, 1, 2], &[0, 1, 3]])
+    .fetches(1)
+    .drops(1)
+    .reaching(&[SurplusConfirmed]);
 
 /// Longer logs around a fetch.
-const LONG_FETCH: Scenario = Scenario {
-    name: "long_fetch",
-    histories: Histories::UpTo(5),
-    gateway: Gateway::Finished,
-    holders: 2,
-    homes: &[&[0]],
-    budget: Budget { losses: 1, fetches: 1, ..NOTHING },
-    reaches: &[SourceMovesOn],
-};
+const LONG_FETCH: Scenario =
+    Scenario::finished("long_fetch", 2, UpTo(5)).losses(1).fetches(1).reaching(&[SourceMovesOn]);
 
 /// Two fetches, a tear and a rollback.
-const FETCH_WITH_FAULTS: Scenario = Scenario {
-    name: "fetch_with_faults",
-    histories: Histories::Just(&[Write(0), Write(1), Write(0), Write(0)]),
-    gateway: Gateway::Finished,
-    holders: 2,
-    homes: &[&[0]],
-    budget: Budget { tears: 1, losses: 1, backups: 1, fetches: 2, ..NOTHING },
-    reaches: &[SourceMovesOn, Torn],
-};
+const FETCH_WITH_FAULTS: Scenario =
+    Scenario::finished("fetch_with_faults", 2, Just(&[Write(0), Write(1), Write(0), Write(0)]))
+        .tears(1)
+        .losses(1)
+        .backups(1)
+        .fetches(2)
+        .reaching(&[SourceMovesOn, Torn]);
 
 /// Longer logs around a gateway's crash.
-const LONG_WRITE_BACK: Scenario = Scenario {
-    name: "long_write_back",
-    histories: Histories::UpTo(4),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2]],
-    budget: Budget { gateway_crashes: 1, ..NOTHING },
-    reaches: &[AheadOfSuccessor],
-};
+const LONG_WRITE_BACK: Scenario =
+    Scenario::running("long_write_back", UpTo(4)).gateway_crashes(1).reaching(&[AheadOfSuccessor]);
 
 /// A snapshot comes and goes amid a crash, a tear and a fetch.
-const SNAPSHOT_LIFE: Scenario = Scenario {
-    name: "snapshot_life",
-    histories: Histories::Just(&[Write(0), Snapshot, Write(0), Delete(2)]),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2]],
-    budget: Budget { gateway_crashes: 1, tears: 1, fetches: 1, ..NOTHING },
-    reaches: &[AheadOfSuccessor, Torn],
-};
+const SNAPSHOT_LIFE: Scenario =
+    Scenario::running("snapshot_life", Just(&[Write(0), Snapshot, Write(0), Delete(2)]))
+        .gateway_crashes(1)
+        .tears(1)
+        .fetches(1)
+        .reaching(&[AheadOfSuccessor, Torn]);
 
 /// A partition moves away and back.
-const HOME_AND_BACK: Scenario = Scenario {
-    name: "home_and_back",
-    histories: Histories::Just(&[Write(0)]),
-    gateway: Gateway::Running,
-    holders: 4,
-    homes: &[&[0, 1, 2], &[0, 1, 3], &[0, 1, 2]],
-    budget: Budget { tears: 1, losses: 1, fetches: 1, drops: 3, ..NOTHING },
-    reaches: &[SurplusConfirmed],
-};
+const HOME_AND_BACK: Scenario = Scenario::running("home_and_back", Just(&[Write(0)]))
+    .homes(&[&[0, 1, 2], &[0, 1, 3], &[0, 1, 2]])
+    .tears(1)
+    .losses(1)
+    .fetches(1)
+    .drops(3)
+    .reaching(&[SurplusConfirmed]);
 
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[

@@ -2,271 +2,167 @@
 
 use super::Sight::*;
 use super::Task::{Append, Mark};
-use super::{Budget, NO_FAULTS, REPLACE_ONE, REPLACE_TWO, RESEAT_ONE, Scenario};
+use super::{REPLACE_ONE, REPLACE_TWO, RESEAT_ONE, Scenario};
 
 /// A takeover among records that each reached any keepers at all.
-pub const HOLES: Scenario = Scenario {
-    name: "holes",
-    acts: &[&[&[Append, Append]], &[&[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 1, harms: 1, ..NO_FAULTS },
-    reaches: &[Hole],
-};
+pub const HOLES: Scenario =
+    Scenario::new("holes", 5, &[&[&[Append, Append]], &[&[]]]).restarts(1).harms(1).reaching(&[Hole]);
 
 /// One takeover dies half way, and another finds what it left.
-pub const THREE_WRITERS: Scenario = Scenario {
-    name: "three_writers",
-    acts: &[&[&[Append]], &[&[]], &[&[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { harms: 1, ..NO_FAULTS },
-    reaches: &[],
-};
+pub const THREE_WRITERS: Scenario =
+    Scenario::new("three_writers", 5, &[&[&[Append]], &[&[]], &[&[]]]).harms(1);
 
 /// Keepers are trimmed to different points.
-pub const MARKS: Scenario = Scenario {
-    name: "marks",
-    acts: &[&[&[Append, Mark, Append]], &[&[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 1, harms: 1, ..NO_FAULTS },
-    reaches: &[StartFromMark],
-};
+pub const MARKS: Scenario = Scenario::new("marks", 5, &[&[&[Append, Mark, Append]], &[&[]]])
+    .restarts(1)
+    .harms(1)
+    .reaching(&[StartFromMark]);
 
 /// A power cut, after which some keepers are older than they seem.
-pub const WEAK_TAKEOVER: Scenario = Scenario {
-    name: "weak_takeover",
-    acts: &[&[&[Append]], &[&[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 3, harms: 2, ..NO_FAULTS },
-    reaches: &[WeakTakeoverServes, HarmedKeeperSeated],
-};
+pub const WEAK_TAKEOVER: Scenario = Scenario::new("weak_takeover", 5, &[&[&[Append]], &[&[]]])
+    .restarts(3)
+    .harms(2)
+    .reaching(&[WeakTakeoverServes, HarmedKeeperSeated]);
 
 /// The old writer carries on through the takeover.
-pub const STALE_WRITER: Scenario = Scenario {
-    name: "stale_writer",
-    acts: &[&[&[Append], &[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 2, harms: 1, ..NO_FAULTS },
-    reaches: &[StaleWriterServes, WeakTakeoverServes],
-};
+pub const STALE_WRITER: Scenario = Scenario::new("stale_writer", 5, &[&[&[Append], &[]]])
+    .restarts(2)
+    .harms(1)
+    .reaching(&[StaleWriterServes, WeakTakeoverServes]);
 
 /// Two takeovers at once, with a keeper that may forget its promise to either.
-pub const RIVALS: Scenario = Scenario {
-    name: "rivals",
-    acts: &[&[&[]], &[&[], &[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 1, harms: 1, ..NO_FAULTS },
-    reaches: &[RivalTakeovers],
-};
+pub const RIVALS: Scenario =
+    Scenario::new("rivals", 5, &[&[&[]], &[&[], &[]]]).restarts(1).harms(1).reaching(&[RivalTakeovers]);
 
 /// Appends before and during a move.
-pub const MOVE: Scenario = Scenario {
-    name: "move",
-    acts: &[&[&[Append, REPLACE_TWO, Append]]],
-    keepers: 5,
-    spares: 2,
-    budget: Budget { harms: 1, ..NO_FAULTS },
-    reaches: &[MoveEnds],
-};
+pub const MOVE: Scenario =
+    Scenario::new("move", 5, &[&[&[Append, REPLACE_TWO, Append]]]).spares(2).harms(1).reaching(&[MoveEnds]);
 
 /// The newcomers can get a record only as part of a mark.
-pub const TRIMMED_MOVE: Scenario = Scenario {
-    name: "trimmed_move",
-    acts: &[&[&[Append, Mark, REPLACE_TWO]]],
-    keepers: 5,
-    spares: 2,
-    budget: Budget { harms: 1, ..NO_FAULTS },
-    reaches: &[MoveEnds],
-};
+pub const TRIMMED_MOVE: Scenario = Scenario::new("trimmed_move", 5, &[&[&[Append, Mark, REPLACE_TWO]]])
+    .spares(2)
+    .harms(1)
+    .reaching(&[MoveEnds]);
 
 /// A keeper that restarted or forgot is seated anew, and then the writer dies.
-pub const RESEAT: Scenario = Scenario {
-    name: "reseat",
-    acts: &[&[&[Append, RESEAT_ONE]], &[&[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 2, harms: 1, ..NO_FAULTS },
-    reaches: &[HarmedKeeperSeated, JointInherited],
-};
+pub const RESEAT: Scenario = Scenario::new("reseat", 5, &[&[&[Append, RESEAT_ONE]], &[&[]]])
+    .restarts(2)
+    .harms(1)
+    .reaching(&[HarmedKeeperSeated, JointInherited]);
 
 /// A takeover races with the seating of such a keeper.
-pub const RESEAT_RACE: Scenario = Scenario {
-    name: "reseat_race",
-    acts: &[&[&[RESEAT_ONE], &[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 2, harms: 1, ..NO_FAULTS },
-    reaches: &[StaleWriterServes, MoveEnds, WeakTakeoverServes],
-};
+pub const RESEAT_RACE: Scenario = Scenario::new("reseat_race", 5, &[&[&[RESEAT_ONE], &[]]])
+    .restarts(2)
+    .harms(1)
+    .reaching(&[StaleWriterServes, MoveEnds, WeakTakeoverServes]);
 
 /// A takeover races with a move, while keepers restart and roll back.
-pub const MOVE_RACE: Scenario = Scenario {
-    name: "move_race",
-    acts: &[&[&[REPLACE_ONE], &[]]],
-    keepers: 5,
-    spares: 1,
-    budget: Budget { restarts: 1, harms: 1, ..NO_FAULTS },
-    reaches: &[JointInherited, StaleWriterServes, HarmedKeeperSeated],
-};
+pub const MOVE_RACE: Scenario = Scenario::new("move_race", 5, &[&[&[REPLACE_ONE], &[]]])
+    .spares(1)
+    .restarts(1)
+    .harms(1)
+    .reaching(&[JointInherited, StaleWriterServes, HarmedKeeperSeated]);
 
 /// A successor appends while it finishes a move, or turns back.
-pub const INHERITED_MOVE: Scenario = Scenario {
-    name: "inherited_move",
-    acts: &[&[&[REPLACE_ONE]], &[&[Append]]],
-    keepers: 5,
-    spares: 1,
-    budget: NO_FAULTS,
-    reaches: &[JointInherited, MoveEnds],
-};
+pub const INHERITED_MOVE: Scenario = Scenario::new("inherited_move", 5, &[&[&[REPLACE_ONE]], &[&[Append]]])
+    .spares(1)
+    .reaching(&[JointInherited, MoveEnds]);
 
 /// Two writers move the log to different sets.
-pub const CROSSED_MOVES: Scenario = Scenario {
-    name: "crossed_moves",
-    acts: &[&[&[REPLACE_ONE]], &[&[REPLACE_ONE]]],
-    keepers: 5,
-    spares: 2,
-    budget: NO_FAULTS,
-    reaches: &[JointInherited, MoveEnds],
-};
+pub const CROSSED_MOVES: Scenario =
+    Scenario::new("crossed_moves", 5, &[&[&[REPLACE_ONE]], &[&[REPLACE_ONE]]])
+        .spares(2)
+        .reaching(&[JointInherited, MoveEnds]);
 
 /// The leaver retires, and keepers roll back to before the move.
-pub const RETIREMENT: Scenario = Scenario {
-    name: "retirement",
-    acts: &[&[&[REPLACE_ONE, Append]]],
-    keepers: 5,
-    spares: 1,
-    budget: Budget { harms: 2, retirements: 2, ..NO_FAULTS },
-    reaches: &[Retired],
-};
+pub const RETIREMENT: Scenario = Scenario::new("retirement", 5, &[&[&[REPLACE_ONE, Append]]])
+    .spares(1)
+    .harms(2)
+    .retirements(2)
+    .reaching(&[Retired]);
 
 /// A leaver may be brought back before its retirement arrives.
-pub const MOVE_BACK: Scenario = Scenario {
-    name: "move_back",
-    acts: &[&[&[REPLACE_ONE, REPLACE_ONE, Append]]],
-    keepers: 5,
-    spares: 1,
-    budget: Budget { harms: 1, retirements: 1, ..NO_FAULTS },
-    reaches: &[Retired],
-};
+pub const MOVE_BACK: Scenario = Scenario::new("move_back", 5, &[&[&[REPLACE_ONE, REPLACE_ONE, Append]]])
+    .spares(1)
+    .harms(1)
+    .retirements(1)
+    .reaching(&[Retired]);
 
 /// The successor appends over what is left of its predecessor's records.
-pub const HOLES_TWICE: Scenario = Scenario {
-    name: "holes_twice",
-    acts: &[&[&[Append, Append]], &[&[Append]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 1, harms: 1, ..NO_FAULTS },
-    reaches: &[Hole],
-};
+pub const HOLES_TWICE: Scenario = Scenario::new("holes_twice", 5, &[&[&[Append, Append]], &[&[Append]]])
+    .restarts(1)
+    .harms(1)
+    .reaching(&[Hole]);
 
 /// Both writers trim, and a keeper rolls back to any moment.
-pub const MARKS_WITH_BACKUPS: Scenario = Scenario {
-    name: "marks_with_backups",
-    acts: &[&[&[Append, Mark]], &[&[Mark]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 2, harms: 2, backups: 1, ..NO_FAULTS },
-    reaches: &[StartFromMark, HarmedKeeperSeated],
-};
+pub const MARKS_WITH_BACKUPS: Scenario =
+    Scenario::new("marks_with_backups", 5, &[&[&[Append, Mark]], &[&[Mark]]])
+        .restarts(2)
+        .harms(2)
+        .backups(1)
+        .reaching(&[StartFromMark, HarmedKeeperSeated]);
 
 /// A weak takeover finds what another left.
-pub const WEAK_TWICE: Scenario = Scenario {
-    name: "weak_twice",
-    acts: &[&[&[Append]], &[&[]], &[&[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 2, harms: 1, ..NO_FAULTS },
-    reaches: &[WeakTakeoverServes],
-};
+pub const WEAK_TWICE: Scenario = Scenario::new("weak_twice", 5, &[&[&[Append]], &[&[]], &[&[]]])
+    .restarts(2)
+    .harms(1)
+    .reaching(&[WeakTakeoverServes]);
 
 /// Both rivals may be weak.
-pub const WEAK_RIVALS: Scenario = Scenario {
-    name: "weak_rivals",
-    acts: &[&[&[]], &[&[], &[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 2, harms: 1, ..NO_FAULTS },
-    reaches: &[RivalTakeovers, WeakTakeoverServes],
-};
+pub const WEAK_RIVALS: Scenario = Scenario::new("weak_rivals", 5, &[&[&[]], &[&[], &[]]])
+    .restarts(2)
+    .harms(1)
+    .reaching(&[RivalTakeovers, WeakTakeoverServes]);
 
 /// A record, a move and a takeover, while keepers restart and roll back.
-pub const TAIL_MOVE: Scenario = Scenario {
-    name: "tail_move",
-    acts: &[&[&[Append, REPLACE_ONE]], &[&[]]],
-    keepers: 5,
-    spares: 1,
-    budget: Budget { restarts: 1, harms: 1, ..NO_FAULTS },
-    reaches: &[JointInherited, HarmedKeeperSeated],
-};
+pub const TAIL_MOVE: Scenario = Scenario::new("tail_move", 5, &[&[&[Append, REPLACE_ONE]], &[&[]]])
+    .spares(1)
+    .restarts(1)
+    .harms(1)
+    .reaching(&[JointInherited, HarmedKeeperSeated]);
 
 /// The two sets share only a bare majority.
-pub const WIDE_TAIL_MOVE: Scenario = Scenario {
-    name: "wide_tail_move",
-    acts: &[&[&[Append, REPLACE_TWO]], &[&[]]],
-    keepers: 5,
-    spares: 2,
-    budget: Budget { harms: 1, ..NO_FAULTS },
-    reaches: &[JointInherited],
-};
+pub const WIDE_TAIL_MOVE: Scenario = Scenario::new("wide_tail_move", 5, &[&[&[Append, REPLACE_TWO]], &[&[]]])
+    .spares(2)
+    .harms(1)
+    .reaching(&[JointInherited]);
 
 /// A retirement may be delayed into the next writer's time.
-pub const RETIREMENT_AND_TAKEOVER: Scenario = Scenario {
-    name: "retirement_and_takeover",
-    acts: &[&[&[REPLACE_ONE]], &[&[Append]]],
-    keepers: 5,
-    spares: 1,
-    budget: Budget { restarts: 1, harms: 1, retirements: 1, ..NO_FAULTS },
-    reaches: &[Retired, JointInherited],
-};
+pub const RETIREMENT_AND_TAKEOVER: Scenario =
+    Scenario::new("retirement_and_takeover", 5, &[&[&[REPLACE_ONE]], &[&[Append]]])
+        .spares(1)
+        .restarts(1)
+        .harms(1)
+        .retirements(1)
+        .reaching(&[Retired, JointInherited]);
 
 /// A keeper rolls back to any moment of a move or its own retirement.
-pub const RETIREMENT_WITH_BACKUPS: Scenario = Scenario {
-    name: "retirement_with_backups",
-    acts: &[&[&[Append, REPLACE_ONE, Append]]],
-    keepers: 5,
-    spares: 1,
-    budget: Budget { harms: 2, backups: 1, retirements: 2, ..NO_FAULTS },
-    reaches: &[Retired],
-};
+pub const RETIREMENT_WITH_BACKUPS: Scenario =
+    Scenario::new("retirement_with_backups", 5, &[&[&[Append, REPLACE_ONE, Append]]])
+        .spares(1)
+        .harms(2)
+        .backups(1)
+        .retirements(2)
+        .reaching(&[Retired]);
 
 /// A stale writer commits and seats a keeper anew during a takeover.
-pub const TAIL_RESEAT_RACE: Scenario = Scenario {
-    name: "tail_reseat_race",
-    acts: &[&[&[Append, RESEAT_ONE], &[]]],
-    keepers: 5,
-    spares: 0,
-    budget: Budget { restarts: 1, harms: 1, ..NO_FAULTS },
-    reaches: &[StaleWriterServes, HarmedKeeperSeated],
-};
+pub const TAIL_RESEAT_RACE: Scenario = Scenario::new("tail_reseat_race", 5, &[&[&[Append, RESEAT_ONE], &[]]])
+    .restarts(1)
+    .harms(1)
+    .reaching(&[StaleWriterServes, HarmedKeeperSeated]);
 
 /// A stale writer commits and moves during a takeover.
-pub const TAIL_MOVE_RACE: Scenario = Scenario {
-    name: "tail_move_race",
-    acts: &[&[&[REPLACE_ONE, Append], &[]]],
-    keepers: 5,
-    spares: 1,
-    budget: NO_FAULTS,
-    reaches: &[StaleWriterServes, JointInherited],
-};
+pub const TAIL_MOVE_RACE: Scenario = Scenario::new("tail_move_race", 5, &[&[&[REPLACE_ONE, Append], &[]]])
+    .spares(1)
+    .reaching(&[StaleWriterServes, JointInherited]);
 
 /// A joint roster is inherited twice.
-pub const MOVE_AND_TWO_TAKEOVERS: Scenario = Scenario {
-    name: "move_and_two_takeovers",
-    acts: &[&[&[REPLACE_ONE]], &[&[]], &[&[]]],
-    keepers: 5,
-    spares: 1,
-    budget: Budget { harms: 1, ..NO_FAULTS },
-    reaches: &[JointInherited],
-};
+pub const MOVE_AND_TWO_TAKEOVERS: Scenario =
+    Scenario::new("move_and_two_takeovers", 5, &[&[&[REPLACE_ONE]], &[&[]], &[&[]]])
+        .spares(1)
+        .harms(1)
+        .reaching(&[JointInherited]);
 
 /// A stale writer commits and moves during a takeover, and a keeper rolls back.
-pub const TAIL_MOVE_RACE_WITH_ROLLBACK: Scenario = Scenario {
-    name: "tail_move_race_with_rollback",
-    budget: Budget { harms: 1, ..NO_FAULTS },
-    ..TAIL_MOVE_RACE
-};
+pub const TAIL_MOVE_RACE_WITH_ROLLBACK: Scenario =
+    TAIL_MOVE_RACE.named("tail_move_race_with_rollback").harms(1);

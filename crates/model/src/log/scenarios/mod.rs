@@ -76,6 +76,50 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// With no spares and no faults, until the methods below add them.
+    const fn new(name: &'static str, keepers: usize, acts: &'static [&'static [&'static [Task]]]) -> Self {
+        let budget = Budget { restarts: 0, harms: 0, backups: 0, retirements: 0, notes: 0 };
+        Self { name, acts, keepers, spares: 0, budget, reaches: &[] }
+    }
+
+    const fn named(self, name: &'static str) -> Self {
+        Self { name, ..self }
+    }
+
+    const fn spares(self, spares: usize) -> Self {
+        Self { spares, ..self }
+    }
+
+    const fn restarts(mut self, count: u8) -> Self {
+        self.budget.restarts = count;
+        self
+    }
+
+    const fn harms(mut self, count: u8) -> Self {
+        self.budget.harms = count;
+        self
+    }
+
+    const fn backups(mut self, count: u8) -> Self {
+        self.budget.backups = count;
+        self
+    }
+
+    const fn retirements(mut self, count: u8) -> Self {
+        self.budget.retirements = count;
+        self
+    }
+
+    /// Allows more notes than any scenario has a use for. Without, keepers store every record again.
+    const fn with_notes(mut self) -> Self {
+        self.budget.notes = 32;
+        self
+    }
+
+    const fn reaching(self, reaches: &'static [Sight]) -> Self {
+        Self { reaches, ..self }
+    }
+
     /// Each generation, and its act.
     pub(super) fn writers(&self) -> impl Iterator<Item = (Generation, u8)> {
         (1..).zip((0..).zip(self.acts).flat_map(|(act, writers)| std::iter::repeat_n(act, writers.len())))
@@ -92,7 +136,6 @@ const REPLACE_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 2 };
 const RESEAT_ONE: Task = Task::Move { strangers: 0, reseated: 1, leavers: 0 };
 const ADD_ONE: Task = Task::Move { strangers: 1, reseated: 0, leavers: 0 };
 const ADD_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 0 };
-const NO_FAULTS: Budget = Budget { restarts: 0, harms: 0, backups: 0, retirements: 0, notes: 0 };
 
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
