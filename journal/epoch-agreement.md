@@ -50,7 +50,9 @@ paused, off or cut off for the whole `--repair-after`, went out, and were still 
   seated nodes that the third has never heard of. With three such nodes and a partition, both sides made epochs
   (`nodes_that_joined_behind_a_voters_back_are_not_split_from_it`). The random test missed it, since it never adds a node.
 - *Chosen: it halts, until `accept-loss`.* Logs with three keepers need that command after two losses anyway. The random test
-  gives it in this one state, and in no other.
+  gives it in this one state, and in no other. At first it didn't ask how the cluster had come to three voters. Now a witness
+  (`tests/membership/witness.rs`) notes who ran and which links were cut. Each host without a seat must have been in trouble when it was marked
+  down, have gone out only after the whole wait, and never since have had 5 s with a majority of the voters (13 s if they had restarted).
 - Two of four now also go on when one is wiped and one silent, after the usual 8 s. Every majority included one of the two.
 - Seats were needlessly empty in two other ways. A flapping node's penalty kept it out if `--repair-after` was under 20 s. And a simulator
   trace had two nodes go out 1.5 s after they were back, since their wishes had gone to another voter than the one proposing. A returning
@@ -58,6 +60,10 @@ paused, off or cut off for the whole `--repair-after`, went out, and were still 
 
 The test was made harder, not easier: with three or four nodes it now wipes two, where it wiped one. While the third voter still went on, 1,500 seeds of each kind
 passed, and 6,629 more of silence with three to five nodes.
+
+**Rounds of a past epoch.** Seed 14660 took 3.9 s to mark a node up in a calm cluster. The first guess was the penalty for flapping. In fact the first three
+voters were each waiting 4 s for calls that a partition had lost, in rounds for an epoch that the fourth had since decided. A round now ends with its epoch.
+After that, seeds 10,000 to 14,999 of silence and 1,500 of each kind passed.
 
 Seed 584 of two forgetful voters halted with three of five untrusted. Nobody had anything to complain of after one storm, though the
 epoch that trusted its victims again was only in memory, and the next storm began with a power cut. A node now complains until it has stored the epoch that lists it.

@@ -112,3 +112,18 @@ The fixes were made on the way, so only the seeds from 214,000 on ran with all o
 **Seeds 355 and 551 of d43331b** stopped failing as other commits moved the random draws, which proves nothing. Replayed there, 355 is three
 keepers starting during bad reads, and 551 is the snapshot that waited for an absent gateway for ever. 551 passes with b8a68f2 added, and 355
 with a724243 as well. Those fixes shift the faults' timing too, so the scripted tests remain the real evidence.
+
+## Keeping up the pressure
+
+Lulls and lasting cuts were added to the same 64 seeds a core, and seeds with a cut had no unaware rollbacks at all. So fewer faults met busy disks.
+The sweep now has 168 seeds a core, and a test checks that 64 of them have neither. On eight cores:
+
+| Seeds | How many | Faults | Unaware rollbacks |
+|---|---|---|---|
+| 0 to 511, with lulls and cuts switched off | 512 | 5,622 | 65 |
+| those of 0 to 511 that have neither | 222 | 2,487 | 38 |
+| those of 0 to 1,343 that have neither | 550 | 6,008 | 86 |
+| all of 0 to 1,343 | 1,344 | 13,991 | 166 |
+
+Under a cut, rollbacks are now allowed as far as the promises go: the far end counts as one of the two, and three hosts get none.
+Of the first 10,240 seeds, 513 have both a cut and that fault in their plan. They made 143 such rollbacks, and all passed.
