@@ -23,7 +23,7 @@ subset of the commands and faults, and a few episodes of trouble. Then the fault
 
 ## Bugs
 
-Seeds are those of the day, and have shifted since. All but the fifth have a script in `tests/sim/regressions.rs`.
+Seeds are those of the day, and have shifted since. All but the fifth have a script in `tests/sim/regressions`.
 
 | Seed | Seen | Cause, and fix |
 |---|---|---|

@@ -13,6 +13,7 @@ use crate::{lineage, recovery, staging};
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
 const MISSING: &str = "missing copies";
+const NEEDLESS: &str = "needless error";
 /// The rarest of these rules is caught by about one seed in twenty.
 const SEEDS: u64 = 400;
 
@@ -36,9 +37,25 @@ fn a_seed_catches(rule: Rule, expected: &str) {
     run_seed(seed.unwrap_or_else(|| panic!("no seed caught {rule:?}")));
 }
 
-#[test]
-fn commit_on_two() {
-    a_seed_catches(Rule::CommitOnTwo, WRONG);
+/// A test for each rule that needs no script, with what the checks must say when it is broken.
+macro_rules! seeds_catch {
+    ($($test:ident: $rule:ident => $expected:expr,)*) => {$(
+        #[test]
+        fn $test() {
+            a_seed_catches(Rule::$rule, $expected);
+        }
+    )*};
+}
+
+seeds_catch! {
+    commit_on_two: CommitOnTwo => WRONG,
+    ignore_fence: IgnoreFence => WRONG,
+    ignore_author_order: IgnoreAuthorOrder => WRONG,
+    checkpoint_on_one_copy: CheckpointOnOneCopy => MISSING,
+    drop_surplus_unconfirmed: DropSurplusUnconfirmed => MISSING,
+    ignore_snapshot_floor: IgnoreSnapshotFloor => UNREADABLE,
+    ignore_overlap: IgnoreOverlap => WRONG,
+    ignore_staging_horizon: IgnoreStagingHorizon => NEEDLESS,
 }
 
 /// An ordinary power cut keeps each unsynced write by chance, so a few are survived. The other kind never is.
@@ -83,38 +100,13 @@ fn trust_restarted_keeper() {
 }
 
 #[test]
-fn ignore_fence() {
-    a_seed_catches(Rule::IgnoreFence, WRONG);
-}
-
-#[test]
 fn ignore_lease() {
     script_catches(Rule::IgnoreLease, WRONG, || take_over_from(Mishap::Paused, 1));
 }
 
 #[test]
-fn ignore_author_order() {
-    a_seed_catches(Rule::IgnoreAuthorOrder, WRONG);
-}
-
-#[test]
 fn move_without_tail() {
     script_catches(Rule::MoveWithoutTail, WRONG, recovery::two_lost_during_a_move);
-}
-
-#[test]
-fn checkpoint_on_one_copy() {
-    a_seed_catches(Rule::CheckpointOnOneCopy, MISSING);
-}
-
-#[test]
-fn drop_surplus_unconfirmed() {
-    a_seed_catches(Rule::DropSurplusUnconfirmed, MISSING);
-}
-
-#[test]
-fn ignore_snapshot_floor() {
-    a_seed_catches(Rule::IgnoreSnapshotFloor, UNREADABLE);
 }
 
 #[test]
@@ -126,16 +118,6 @@ fn ignore_holds() {
 fn stale_inode_range() {
     script_catches(Rule::StaleInodeRange, WRONG, first_failure);
     a_seed_catches(Rule::StaleInodeRange, WRONG);
-}
-
-#[test]
-fn ignore_overlap() {
-    a_seed_catches(Rule::IgnoreOverlap, WRONG);
-}
-
-#[test]
-fn freeing_staged_objects_early_is_caught() {
-    a_seed_catches(Rule::IgnoreStagingHorizon, "needless error");
 }
 
 #[test]
