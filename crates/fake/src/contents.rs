@@ -1,6 +1,6 @@
-//! What a file holds, as the page cache shows it and as the drive has it.
+//! The bytes of a file, and edits to them, whole or torn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
@@ -9,7 +9,7 @@ use kelpie_env::ALIGNMENT;
 use crate::Random;
 
 pub(crate) const PAGE: u64 = ALIGNMENT as u64;
-const SECTOR: usize = 512;
+pub(crate) const SECTOR: usize = 512;
 static ZEROS: [u8; ALIGNMENT] = [0; ALIGNMENT];
 
 /// By offset. Pages of zeros are left out.
@@ -123,7 +123,7 @@ impl Contents {
         }
     }
 
-    fn apply(&mut self, edit: &Edit) {
+    pub fn apply(&mut self, edit: &Edit) {
         match edit {
             Edit::Write(range, pages) => {
                 self.allocate(range);
@@ -163,7 +163,7 @@ impl Contents {
     }
 
     /// An edit that wasn't synced meets a power cut.
-    fn gamble(&mut self, edit: &Edit, random: &Random) {
+    pub fn gamble(&mut self, edit: &Edit, random: &Random) {
         let size_before = self.size;
         match (random.below(3), edit) {
             (0, _) => {}
@@ -178,66 +178,14 @@ impl Contents {
             _ => self.apply(edit),
         }
     }
-}
 
-pub(crate) struct Inode {
-    pub fingerprint: u64,
-    pub cached: Contents,
-    durable: Contents,
-    /// What leads from `durable` to `cached`, each with its serial number, and whether it was synced by itself.
-    unsynced: VecDeque<(u64, Edit, bool)>,
-}
-
-impl Inode {
-    pub fn new(fingerprint: u64, contents: Contents) -> Self {
-        Self { fingerprint, cached: contents.clone(), durable: contents, unsynced: VecDeque::new() }
-    }
-
-    pub fn edit(&mut self, serial: u64, edit: Edit) {
-        self.cached.apply(&edit);
-        self.unsynced.push_back((serial, edit, false));
-    }
-
-    pub fn sync_before(&mut self, serial: u64) {
-        while let Some((_, edit, _)) =
-            self.unsynced.pop_front_if(|(made, _, is_safe)| *made < serial || *is_safe)
-        {
-            self.durable.apply(&edit);
-        }
-    }
-
-    /// Makes only the last edit before `serial` durable.
-    pub fn sync_last_before(&mut self, serial: u64) {
-        if let Some((.., is_safe)) = self.unsynced.iter_mut().rfind(|(made, ..)| *made < serial) {
-            *is_safe = true;
-        }
-        self.sync_before(0);
-    }
-
-    pub fn drop_cache(&mut self) {
-        for (_, edit, _) in self.unsynced.drain(..).filter(|&(.., is_safe)| is_safe) {
-            self.durable.apply(&edit);
-        }
-        self.cached = self.durable.clone();
-    }
-
-    pub fn lose_cache(&mut self, random: &Random) {
-        if !self.unsynced.is_empty() {
-            for (_, edit, is_safe) in self.unsynced.drain(..) {
-                if is_safe { self.durable.apply(&edit) } else { self.durable.gamble(&edit, random) }
-            }
-            self.cached = self.durable.clone();
-        }
-    }
-
+    /// Does nothing beyond the end of the file.
     pub fn flip_bit(&mut self, offset: u64, bit: u8) {
-        let at = offset - offset % PAGE;
-        for contents in [&mut self.cached, &mut self.durable] {
-            if offset < contents.size {
-                let mut page = contents.read(at, ALIGNMENT).to_vec();
-                page[(offset - at) as usize] ^= 1 << bit;
-                contents.pages.insert(at, page.into());
-            }
+        if offset < self.size {
+            let at = offset - offset % PAGE;
+            let mut page = self.read(at, ALIGNMENT).to_vec();
+            page[(offset - at) as usize] ^= 1 << bit;
+            self.pages.insert(at, page.into());
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A machine's drive, and the faults that a test can give it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,51 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Folder;
 
-use crate::contents::{Contents, Edit, Inode, PAGE};
+use crate::contents::{Contents, Edit, PAGE};
+use crate::directory::{Directory, Names, Renaming};
 use crate::executor::{Executor, Group};
 use crate::folder::Mount;
+use crate::inode::{Inode, SharedInode};
 
 const CAPACITY: u64 = 1 << 40;
 const LATENCY: RangeInclusive<Duration> = Duration::from_micros(20)..=Duration::from_micros(300);
 const BYTES_PER_SECOND: u64 = 2 << 30;
-
-pub(crate) type SharedInode = Rc<RefCell<Inode>>;
-type Names = BTreeMap<String, SharedInode>;
-
-/// An atomic change of names: one is removed, one is added, or both.
-pub(crate) struct Renaming {
-    pub from: Option<String>,
-    pub to: Option<(String, SharedInode)>,
-}
-
-impl Renaming {
-    fn apply(&self, names: &mut Names) {
-        if let Some(name) = &self.from {
-            names.remove(name);
-        }
-        names.extend(self.to.clone());
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Directory {
-    pub cached: Names,
-    durable: Names,
-    unsynced: VecDeque<(u64, Renaming)>,
-}
-
-impl Directory {
-    pub fn change(&mut self, serial: u64, renaming: Renaming) {
-        renaming.apply(&mut self.cached);
-        self.unsynced.push_back((serial, renaming));
-    }
-
-    pub fn sync_before(&mut self, serial: u64) {
-        while let Some((_, renaming)) = self.unsynced.pop_front_if(|(made, _)| *made < serial) {
-            renaming.apply(&mut self.durable);
-        }
-    }
-}
 
 /// How an operation that was under way comes to its end.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -157,18 +121,14 @@ impl Drive {
 
     pub(crate) fn drop_unsynced(&self) {
         let directory = &mut *self.0.directory.borrow_mut();
-        directory.unsynced.clear();
-        directory.cached = directory.durable.clone();
+        directory.lose_cache(|| false);
         directory.cached.values().for_each(|inode| inode.borrow_mut().drop_cache());
     }
 
     pub(crate) fn lose_power(&self) {
         let random = &self.0.executor.random;
         let directory = &mut *self.0.directory.borrow_mut();
-        for (_, renaming) in directory.unsynced.drain(..).filter(|_| random.chance(0.5)) {
-            renaming.apply(&mut directory.durable);
-        }
-        directory.cached = directory.durable.clone();
+        directory.lose_cache(|| random.chance(0.5));
         directory.cached.values().for_each(|inode| inode.borrow_mut().lose_cache(random));
     }
 
@@ -190,9 +150,9 @@ impl Drive {
         let mut names = Names::new();
         for (name, (fingerprint, contents)) in &image.0 {
             let fingerprint = if same_fingerprints { *fingerprint } else { self.0.executor.random.u64() };
-            names.insert(name.clone(), Rc::new(RefCell::new(Inode::new(fingerprint, contents.clone()))));
+            names.insert(name.clone(), Inode::shared(fingerprint, contents.clone()));
         }
-        self.0.directory.replace(Directory { cached: names.clone(), durable: names, ..Directory::default() });
+        self.0.directory.replace(Directory::holding(names));
     }
 
     /// The names, sorted.
@@ -209,20 +169,17 @@ impl Drive {
     /// Creates or replaces a file, durably, padding it with zeros to a whole number of pages.
     pub fn write_file(&self, name: &str, mut bytes: Vec<u8>) {
         bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
-        let mut inode = Inode::new(self.0.executor.random.u64(), Contents::default());
-        inode.edit(0, Edit::write(0, vec![bytes.into()]));
-        inode.sync_before(1);
-        self.rename_durably(&Renaming { from: None, to: Some((name.into(), Rc::new(RefCell::new(inode)))) });
+        let inode = Inode::shared(self.0.executor.random.u64(), Contents::default());
+        inode.borrow_mut().edit(0, Edit::write(0, vec![bytes.into()]));
+        inode.borrow_mut().sync_before(1);
+        self.0
+            .directory
+            .borrow_mut()
+            .change_durably(&Renaming { from: None, to: Some((name.into(), inode)) });
     }
 
     pub fn remove_file(&self, name: &str) {
-        self.rename_durably(&Renaming { from: Some(name.into()), to: None });
-    }
-
-    fn rename_durably(&self, renaming: &Renaming) {
-        let directory = &mut *self.0.directory.borrow_mut();
-        renaming.apply(&mut directory.cached);
-        renaming.apply(&mut directory.durable);
+        self.0.directory.borrow_mut().change_durably(&Renaming { from: Some(name.into()), to: None });
     }
 
     /// Flips a bit of a random byte that isn't zero, in a file whose name starts with `prefix`.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
@@ -52,20 +52,24 @@ impl Group {
 struct ReadyQueue(Mutex<VecDeque<TaskId>>);
 
 impl ReadyQueue {
+    fn queue(&self) -> MutexGuard<'_, VecDeque<TaskId>> {
+        self.0.lock().expect("nothing panics under the lock")
+    }
+
     fn push(&self, id: TaskId) {
-        self.0.lock().expect("nothing panics under the lock").push_back(id);
+        self.queue().push_back(id);
     }
 
     fn pop(&self) -> Option<TaskId> {
-        self.0.lock().expect("nothing panics under the lock").pop_front()
+        self.queue().pop_front()
     }
 
     /// Runs a poll of `polled`, and queues the tasks that it wakes by age, itself last. The order of
     /// waking can't be kept: tokio's `watch` wakes its receivers in an order that no seed controls.
     fn sorting<T>(&self, polled: TaskId, poll: impl FnOnce() -> T) -> T {
-        let before = self.0.lock().expect("nothing panics under the lock").len();
+        let before = self.queue().len();
         let outcome = poll();
-        let mut queue = self.0.lock().expect("nothing panics under the lock");
+        let mut queue = self.queue();
         if queue.len() > before + 1 {
             let mut woken: Vec<_> = queue.drain(before..).collect();
             woken.sort_unstable_by_key(|&id| (id == polled, id));

@@ -1,15 +1,17 @@
 //! A drive as one process sees it. Each operation takes effect at the moment that it completes.
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_env::{File, FileError, Folder, Local};
 
-use crate::contents::{Contents, Edit, Inode, PAGE};
-use crate::drive::{Device, Ending, Renaming, SharedInode};
+use crate::Random;
+use crate::contents::{Contents, Edit, PAGE, SECTOR};
+use crate::directory::Renaming;
+use crate::drive::{Device, Ending};
 use crate::executor::Group;
+use crate::inode::{Inode, SharedInode};
 use crate::promise::Promise;
 
 type Outcome<T> = Local<'static, Result<T, FileError>>;
@@ -58,6 +60,22 @@ impl Mount {
         self.device.directory.borrow_mut().change(self.device.executor.serial(), renaming);
     }
 
+    fn read(&self, inode: &SharedInode, range: Range<u64>) -> Result<Bytes, FileError> {
+        let (device, length) = (&self.device, (range.end - range.start) as usize);
+        self.fault(device.failing_reads.get())?;
+        device.counters.borrow_mut().bytes_read += length as u64;
+        if device.bad_sectors.borrow().iter().any(|(file, at)| Rc::ptr_eq(file, inode) && range.contains(at))
+        {
+            return Err(FileError::Failed("a bad sector".into()));
+        }
+        if device.blank_reads.get() {
+            return Ok(vec![0; length].into());
+        }
+        let (stored, random) = (inode.borrow().cached.read(range.start, length), &device.executor.random);
+        let is_garbled = length > 0 && random.chance(device.garbled_reads.get());
+        Ok(if is_garbled { garble(&stored, random) } else { stored })
+    }
+
     fn edit(&self, inode: &SharedInode, mut edit: Edit, ending: Ending) -> Result<(), FileError> {
         let executor = &self.device.executor;
         let claim = edit.claim();
@@ -87,13 +105,20 @@ impl Mount {
     }
 }
 
+/// Puts noise over some sectors, often the first: what is stored is mostly near the start of a file, and of a page.
+fn garble(stored: &[u8], random: &Random) -> Bytes {
+    let start = (random.below(2) * random.below((stored.len() / SECTOR) as u64)) as usize * SECTOR;
+    let end = stored.len().min(start + (SECTOR << random.below(8)));
+    [&stored[..start], &random.bytes(end - start)[..], &stored[end..]].concat().into()
+}
+
 impl Folder for Mount {
     fn open(&self, name: &str) -> Outcome<Rc<dyn File>> {
         let name = name.to_owned();
         self.perform(0, move |mount, _| {
             let inode = mount.find(&name).unwrap_or_else(|_| {
                 let fingerprint = mount.device.executor.random.u64();
-                let inode = Rc::new(RefCell::new(Inode::new(fingerprint, Contents::default())));
+                let inode = Inode::shared(fingerprint, Contents::default());
                 mount.change(Renaming { from: None, to: Some((name, inode.clone())) });
                 inode
             });
@@ -167,31 +192,7 @@ impl File for OpenFile {
 
     fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {
         let (inode, range) = (self.inode.clone(), aligned(offset, length as u64));
-        self.mount.perform(length as u64, move |mount, _| {
-            mount.fault(mount.device.failing_reads.get())?;
-            mount.device.counters.borrow_mut().bytes_read += length as u64;
-            let (device, random) = (&mount.device, &mount.device.executor.random);
-            if device
-                .bad_sectors
-                .borrow()
-                .iter()
-                .any(|(file, at)| Rc::ptr_eq(file, &inode) && range.contains(at))
-            {
-                return Err(FileError::Failed("a bad sector".into()));
-            }
-            if device.blank_reads.get() {
-                return Ok(vec![0; length].into());
-            }
-            let stored = inode.borrow().cached.read(range.start, length);
-            if length == 0 || device.garbled_reads.get() == 0.0 || !random.chance(device.garbled_reads.get())
-            {
-                return Ok(stored);
-            }
-            // What is stored is mostly near the start of a file, and of a page.
-            let start = (random.below(2) * random.below(length as u64 / 512) * 512) as usize;
-            let end = length.min(start + (512 << random.below(8)));
-            Ok([&stored[..start], &random.bytes(end - start)[..], &stored[end..]].concat().into())
-        })
+        self.mount.perform(length as u64, move |mount, _| mount.read(&inode, range))
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {

@@ -16,9 +16,11 @@
 
 mod clock;
 mod contents;
+mod directory;
 mod drive;
 mod executor;
 mod folder;
+mod inode;
 mod link;
 mod machine;
 mod network;

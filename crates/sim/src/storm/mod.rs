@@ -53,6 +53,13 @@ pub struct Storm {
     pub fixed_kib_s: Option<u64>,
 }
 
+/// How often something else makes an epoch in the middle of a repair.
+#[derive(Clone, Copy, PartialEq)]
+enum Meddling {
+    Never,
+    Thrice,
+}
+
 struct Run {
     storm: Storm,
     cluster: Rc<Cluster>,
@@ -104,9 +111,9 @@ impl Run {
         cluster.rt().spawn(self.clone().watch_epochs());
         cluster.sleep(HEALTHY_TIME).await;
         let healthy_writes = self.take_writes();
-        let host = self.lose(&[LONE_VICTIM], false).await;
+        let host = self.lose(&[LONE_VICTIM], Meddling::Never).await;
         tracing::info!("healthy writes: {healthy_writes}; host: {host}");
-        let rack = self.lose(&rack, true).await;
+        let rack = self.lose(&rack, Meddling::Thrice).await;
         Report {
             healthy_writes,
             host,
@@ -128,7 +135,7 @@ impl Run {
         disks.buffer_unordered(FILLS_AT_ONCE).collect().await
     }
 
-    async fn lose(self: &Rc<Self>, victims: &[usize], meddle: bool) -> Loss {
+    async fn lose(self: &Rc<Self>, victims: &[usize], meddling: Meddling) -> Loss {
         let (cluster, rt) = (&self.cluster, self.cluster.rt());
         let mut bytes_lost = 0;
         let first_epoch = self.metrics(OPERATOR).await.epoch;
@@ -158,7 +165,7 @@ impl Run {
                 copying_time = rt.now() - began;
                 writes_in_repair = (copied >= bytes_lost / 10 * 9).then(|| self.take_writes());
             }
-            if meddle && meddlings < 3 && copied > bytes_lost / 5 * (meddlings + 1) {
+            if meddling == Meddling::Thrice && meddlings < 3 && copied > bytes_lost / 5 * (meddlings + 1) {
                 self.meddle(meddlings).await;
                 meddlings += 1;
             } else if !is_copying && self.status().await.health == Health::Ok {
@@ -230,7 +237,7 @@ impl Run {
     }
 
     async fn bytes_copied(&self) -> u64 {
-        let all = futures::future::join_all((0..self.cluster.size()).map(|index| self.metrics(index))).await;
+        let all = futures::future::join_all(self.cluster.nodes().map(|index| self.metrics(index))).await;
         self.forgotten_bytes.get() + all.iter().map(|it| it.recovery_bytes_copied).sum::<u64>()
     }
 

@@ -95,7 +95,7 @@ fn inherited_staged_writes_can_be_read_while_there_is_no_room_for_a_checkpoint()
         cluster.start(gateway);
         expect_round(&cluster, "disk", 1).await;
 
-        drives.iter().for_each(|drive| drive.set_capacity(1 << 40));
+        drives.iter().for_each(|drive| drive.mend());
         cluster.sleep(secs(30)).await;
         expect_round(&cluster, "disk", 1).await;
         expect_three_copies(&cluster, "disk").await;
