@@ -63,7 +63,7 @@ passed, and 6,629 more of silence with three to five nodes.
 
 **Rounds of a past epoch.** Seed 14660 took 3.9 s to mark a node up in a calm cluster. The first guess was the penalty for flapping. In fact the first three
 voters were each waiting 4 s for calls that a partition had lost, in rounds for an epoch that the fourth had since decided. A round now ends with its epoch.
-After that, seeds 10,000 to 14,999 of silence and 1,500 of each kind passed.
+After that, seeds 10,000 to 23,999 of silence and 1,500 of each kind passed. Only one with more than three hosts (20574) needed `accept-loss`, and the witness excused it.
 
 Seed 584 of two forgetful voters halted with three of five untrusted. Nobody had anything to complain of after one storm, though the
 epoch that trusted its victims again was only in memory, and the next storm began with a power cut. A node now complains until it has stored the epoch that lists it.

@@ -197,7 +197,7 @@ fn the_cluster_converges_even_if_everybody_forgets() {
 /// Each of these ended with half of the voters, or more, having lost or rolled back their folders.
 #[test]
 fn seeds_that_once_halted_agreement() {
-    [359, 409, 555, 1837, 12056, 12427, 13002]
+    [359, 409, 555, 1837, 12056, 12427, 13002, 20574]
         .into_iter()
         .for_each(|seed| weather_out(seed, Weather::Silence));
     [584, 674].into_iter().for_each(|seed| weather_out(seed, Weather::Forgetting));
