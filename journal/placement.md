@@ -7,7 +7,7 @@ way for hosts that die together to lose something.
 **Computed** by `cargo run --release -p kelpie-epoch --example placement`, with equal partitions and one set of names.
 *Join* and *loss* are copies made over the least possible. *Peers* share data with one host, and so share its repair. The last
 two columns are the chance of losing anything when that many random hosts die for good at once: exact for three, and from
-a million draws for six.
+a million draws for six. The ring has since been taken out of that program; commit 66735ee still has it.
 
 | Scheme | Fullest host | Join | Loss | Peers | Replica sets | 3 die | 6 die |
 |---|---|---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-//! Prints the table of `journal/placement.md`: 600 hosts in 30 racks, under several schemes.
+//! Prints the table of `journal/placement.md`: 600 hosts in 30 racks, with several numbers of partitions.
 //!
 //!     cargo run --release -p kelpie-epoch --example placement
 
@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use common::{epoch, fullest, loads, movement};
 use kelpie_epoch::{Epoch, Nodes, View};
-use kelpie_types::{COPIES, NodeId, Partition, Set};
+use kelpie_types::{NodeId, Partition, Set};
 use xxhash_rust::xxh3::xxh3_64;
 
 const HOSTS: u64 = 600;
@@ -20,31 +20,6 @@ const TRIALS: u64 = 1_000_000;
 fn rendezvous(epoch: Epoch, partitions: u32) -> Vec<Nodes> {
     let view = View::new(epoch);
     (0..partitions).map(|partition| view.homes(Partition(partition))).collect()
-}
-
-/// The classic ring: each host has `points` on it, and a partition takes the next three in distinct racks.
-fn ring(epoch: Epoch, partitions: u32, points: u32) -> Vec<Nodes> {
-    let mut ring = Vec::new();
-    for member in &epoch.members {
-        ring.extend(
-            (0..points).map(|point| (xxh3_64(format!("{}/{point}", member.name).as_bytes()), member.id)),
-        );
-    }
-    ring.sort_unstable();
-    let walk = |partition: u32| {
-        let key = xxh3_64(&partition.to_le_bytes());
-        let (before, after) = ring.split_at(ring.partition_point(|&(point, _)| point < key));
-        let mut homes = Nodes::new();
-        for &(_, node) in after.iter().chain(before) {
-            if homes.len() == COPIES {
-                break;
-            } else if homes.iter().all(|other| other.0 % RACKS != node.0 % RACKS) {
-                homes.push(node);
-            }
-        }
-        homes
-    };
-    (0..partitions).map(walk).collect()
 }
 
 /// The share of random groups of six hosts that contain a whole replica set.
@@ -88,9 +63,6 @@ fn main() {
     println!("|---|---|---|---|---|---|---|---|");
     for bits in [14, 16, 17, 18, 20] {
         row(&format!("Rendezvous, 2^{bits} partitions"), |epoch| rendezvous(epoch, 1 << bits));
-    }
-    for points in [128, 1024, 4096] {
-        row(&format!("Ring, {points} points a host, 2^18 partitions"), |epoch| ring(epoch, 1 << 18, points));
     }
     for (hosts, racks, weights) in [(6, 1, 1), (600, 30, 1), (600, 30, 4), (600, 1, 1), (1000, 50, 1)] {
         let mut epoch = epoch(hosts, racks);
