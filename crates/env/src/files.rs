@@ -28,7 +28,8 @@ pub trait File {
     fn read(&self, offset: u64, length: usize) -> Local<'static, Result<Bytes, FileError>>;
     /// Writes `parts` end to end, growing the file if need be. Only their sum must be aligned.
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
-    /// A write that is durable when it ends. Earlier ones may not be, and a failure is as for [`sync`](Self::sync).
+    /// A write that is durable when it ends. Earlier ones may not be,
+    /// and a failure is as for [`sync`](Self::sync).
     fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
     /// Makes durable what had completed before this call. After a failure the contents are unknown,
     /// and a second try may report success falsely: the caller must halt.

@@ -22,6 +22,8 @@ use crate::envelope::Ping;
 use crate::{Call, Peers};
 
 const RELAYS_AT_ONCE: usize = 3;
+/// How often a node is looked at during the silence that would end a call to it.
+const LOOKS_PER_SILENCE: u32 = 4;
 
 /// After any of these, the request may or may not have been carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -147,7 +149,7 @@ impl Peers {
 
     /// Ends when the node has answered nothing at all for `silence`, by the way that calls take now.
     pub async fn until_silent(&self, node: NodeId, silence: Duration) -> CallError {
-        let (way, pause, began) = (self.way_to(node), silence / 4, self.rt().now());
+        let (way, pause, began) = (self.way_to(node), silence / LOOKS_PER_SILENCE, self.rt().now());
         loop {
             self.rt().sleep(pause).await;
             // Calls wait longest when nodes are busiest, so they don't each bring pings of their own.

@@ -98,10 +98,10 @@ impl Peers {
         views
     }
 
-    /// Leave to ask every node for something that those `asked` so far didn't have, while it is kept.
+    /// A permit to ask every node for something that those `asked` so far didn't have.
     ///
-    /// If most of them didn't even answer, the trouble is overload or this node's own link, and a
-    /// call to everybody from each waiting disk would only make that worse.
+    /// There is none if most of them didn't even answer. Then the trouble is overload or this node's own
+    /// link, and a call to everybody from each waiting disk would only make that worse.
     pub fn broadcast(&self, answered: usize, asked: usize) -> Option<SemaphorePermit<'_>> {
         self.0.broadcasts.try_acquire().ok().filter(|_| 2 * answered > asked)
     }

@@ -189,3 +189,43 @@ impl Drop for Timing {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kelpie_fake::World;
+
+    use super::*;
+
+    const NODE: NodeId = NodeId(1);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_slow_call_counts_against_its_own_kind_but_a_slow_ping_against_all() {
+        let world = World::new(0);
+        let promptness = Promptness::new(world.rt());
+        let expected = || [Kind::Append, Kind::Read].map(|kind| promptness.expected(NODE, kind));
+        let _append = promptness.begin(NODE, Kind::Append);
+        world.run_for(SECOND);
+        assert_eq!((expected(), promptness.silence(NODE)), ([SECOND, Duration::ZERO], Duration::ZERO));
+
+        let _ping = promptness.begin(NODE, Kind::Ping);
+        world.run_for(SECOND);
+        assert_eq!((expected(), promptness.silence(NODE)), ([2 * SECOND, SECOND], SECOND));
+
+        promptness.begin(NODE, Kind::Brief).end(true);
+        assert_eq!((expected(), promptness.silence(NODE)), ([2 * SECOND, Duration::ZERO], Duration::ZERO));
+    }
+
+    #[test]
+    fn a_node_that_failed_is_forgiven_while_nobody_calls_it() {
+        let world = World::new(0);
+        let promptness = Promptness::new(world.rt());
+        promptness.begin(NODE, Kind::Read).end(false);
+        assert_eq!(promptness.expected(NODE, Kind::Read), FAILURE_COST);
+        world.run_for(SECOND);
+        assert_eq!(promptness.silence(NODE), SECOND);
+        world.run_for(2 * HALF_LIFE - SECOND);
+        assert_eq!(promptness.silence(NODE), Duration::ZERO);
+        assert_eq!(promptness.expected(NODE, Kind::Read), FAILURE_COST / 4);
+    }
+}

@@ -31,7 +31,8 @@ fn encode_sized<T: Serialize + ?Sized>(value: &T, size: usize) -> Bytes {
     postcard::to_io(value, Vec::with_capacity(size)).expect(INFALLIBLE).into()
 }
 
-/// What [`encode`] would give, in parts. Long fields marked with [`shared`] are parts themselves, and not copied.
+/// What [`encode`] would give, in parts. Long fields marked with [`shared`] are parts themselves,
+/// and not copied.
 pub fn encode_in_parts<T: Serialize + ?Sized>(value: &T) -> SmallVec<[Bytes; 1]> {
     let size = postcard::experimental::serialized_size(value).expect(INFALLIBLE);
     if size < PARTED_SIZE_MIN {

@@ -29,7 +29,7 @@ impl Writer {
         Ok(self.replay())
     }
 
-    /// Step 5. The mark goes with the roster, since no keeper may have one without the other.
+    /// Step 5. The mark is set first, because the briefs that carry the roster carry it too.
     async fn store_roster(&self, mark: Mark, must_store: &[Seat]) -> Result<(), Deposed> {
         let shared = &self.shared;
         {

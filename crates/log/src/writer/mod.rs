@@ -124,6 +124,7 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
+        // With neither tasks nor a turn it was closed, or its takeover failed, and the keepers were told then.
         if !self.tasks.take().is_empty() || !self.is_deposed() {
             drop(self.shared.release());
         }
