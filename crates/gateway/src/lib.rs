@@ -32,7 +32,7 @@ use kelpie_holder::Objects;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
 use kelpie_types::DiskId;
-pub use messages::Description;
+pub use messages::{Description, Settle};
 pub use volume::Handle;
 
 /// How long a request or command waits for the cluster before it fails.

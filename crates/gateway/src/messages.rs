@@ -14,16 +14,17 @@ pub(crate) struct Request {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// With `settle`, a checkpoint is made first, if one can be had in a moment.
-    Describe {
-        settle: bool,
-    },
-    Act {
-        ticket: u64,
-        seen: u64,
-        action: Action,
-    },
+    Describe(Settle),
+    Act { ticket: u64, seen: u64, action: Action },
     Flatten,
+}
+
+/// Whether a disk is to make a checkpoint before it is described.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Settle {
+    No,
+    /// If one can be had in a moment.
+    IfPossible,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -69,3 +69,17 @@ impl Meter {
         by_count.max(by_size)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rate_is_that_of_the_last_whole_window_and_ends_with_the_traffic() {
+        let meter = Meter::new(&kelpie_fake::World::new(1).rt());
+        let at = |windows: u32| Instant::default() + WINDOW * windows;
+        let rate = |windows| meter.per_second(at(windows)).map(|rate| (rate.requests, rate.bytes));
+        (0..10).for_each(|_| meter.count(at(0), 100));
+        assert_eq!([rate(0), rate(1), rate(2)], [None, Some((5, 500)), None]);
+    }
+}

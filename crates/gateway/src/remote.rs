@@ -9,7 +9,7 @@ use kelpie_inode::{Action, Meta, Snapshot};
 use kelpie_types::DiskId;
 
 use crate::Gateway;
-use crate::messages::{Command, Description, Reply, Request};
+use crate::messages::{Command, Description, Reply, Request, Settle};
 
 /// How long a disk's writer is sought before the catalog is asked whether there still is such a disk.
 const SEARCH: Duration = Duration::from_secs(6);
@@ -17,7 +17,7 @@ const RETRY: Duration = Duration::from_millis(100);
 
 impl Gateway {
     async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
-        let changes = !matches!(command, Command::Describe { .. });
+        let changes = !matches!(command, Command::Describe(_));
         let deletes = matches!(command, Command::Act { action: Action::Delete { .. }, .. });
         let (request, rt) = (Request { disk, command }, self.rt());
         let mut maybe_done = false;
@@ -41,10 +41,10 @@ impl Gateway {
     pub async fn describe(
         &self,
         disk: DiskId,
-        settle: bool,
+        settle: Settle,
         deadline: Instant,
     ) -> Result<Description, Error> {
-        match self.command(disk, Command::Describe { settle }, deadline).await? {
+        match self.command(disk, Command::Describe(settle), deadline).await? {
             Reply::Described(description) if description.meta.deleted => Err(Refusal::NoSuchDisk.into()),
             Reply::Described(description) => Ok(*description),
             _ => Err(Error::Unavailable),
@@ -58,14 +58,14 @@ impl Gateway {
         name: &str,
         deadline: Instant,
     ) -> Result<(Meta, Snapshot), Error> {
-        let mut settle = false;
+        let mut settle = Settle::No;
         loop {
             let Description { meta, settled, .. } = self.describe(disk, settle, deadline).await?;
             let snapshot = meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?.clone();
             if snapshot.position <= settled {
                 return Ok((meta, snapshot));
             }
-            settle = true;
+            settle = Settle::IfPossible;
         }
     }
 

@@ -9,8 +9,8 @@ use kelpie_front::{IoError, Refusal};
 use kelpie_inode::Snapshot;
 use kelpie_types::DiskId;
 
-use crate::Gateway;
 use crate::image::{Gathered, Mapped};
+use crate::{Gateway, Settle};
 
 const RETRY: Duration = Duration::from_millis(50);
 /// How long the disk's writer gets to say whether the snapshot still exists.
@@ -60,7 +60,7 @@ impl OpenSnapshot {
     }
 
     async fn is_deleted(&self, gateway: &Gateway) -> bool {
-        match gateway.describe(self.disk, false, gateway.rt().now() + WRITER_PATIENCE).await {
+        match gateway.describe(self.disk, Settle::No, gateway.rt().now() + WRITER_PATIENCE).await {
             Ok(now) => !now.meta.snapshots.iter().any(|other| other.position == self.snapshot.position),
             Err(error) => error == Refusal::NoSuchDisk.into(),
         }

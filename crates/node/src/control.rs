@@ -5,7 +5,7 @@ use kelpie_front::{
     CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Exports, Limits,
     Location, NodeMetrics, Refusal, SnapshotInfo, Status, Ticket, VolumeInfo, check_name, check_size,
 };
-use kelpie_gateway::Handle;
+use kelpie_gateway::{Handle, Settle};
 use kelpie_inode::{Action, Pages};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
@@ -59,7 +59,7 @@ impl Control for Node {
                 disk_seen: 0,
             };
             let Some(found) = found else { return Ok(ticket) };
-            match self.gateway.describe(DiskId(found.id), false, deadline).await {
+            match self.gateway.describe(DiskId(found.id), Settle::No, deadline).await {
                 Ok(description) => {
                     (ticket.disk, ticket.disk_seen) = (Some(found.id), description.meta.recent.count())
                 }
@@ -109,7 +109,7 @@ impl Control for Node {
         let deadline = self.deadline();
         let summary = self.find(name, deadline).await?;
         loop {
-            let description = self.gateway.describe(DiskId(summary.id), true, deadline).await?;
+            let description = self.gateway.describe(DiskId(summary.id), Settle::IfPossible, deadline).await?;
             let meta = &description.meta;
             // The root is freed as soon as there is a newer checkpoint.
             let Some((allocated, shared)) = self.allocation(meta.disk, meta.root).await else { continue };
@@ -130,8 +130,8 @@ impl Control for Node {
 
     async fn snapshots(&self, name: &str) -> Result<Vec<SnapshotInfo>, Error> {
         let deadline = self.deadline();
-        let meta =
-            self.gateway.describe(DiskId(self.find(name, deadline).await?.id), false, deadline).await?.meta;
+        let disk = DiskId(self.find(name, deadline).await?.id);
+        let meta = self.gateway.describe(disk, Settle::No, deadline).await?.meta;
         let describe = |snapshot: &kelpie_inode::Snapshot| SnapshotInfo {
             name: snapshot.name.clone(),
             size: snapshot.size,
@@ -152,7 +152,7 @@ impl Control for Node {
         let mut object = ObjectId { disk, slot: Slot::of_block(block), birth: Position::ZERO };
         // A block that a clone hasn't written is with its ancestor's holders.
         if summary.parent.is_some() {
-            let root = self.gateway.describe(disk, true, deadline).await?.meta.root;
+            let root = self.gateway.describe(disk, Settle::IfPossible, deadline).await?.meta.root;
             object = self.object_with(root, block).await.unwrap_or(object);
         }
         let keepers = self.logs.keepers(disk.into()).await.map_err(|_| Error::Unavailable)?;
@@ -189,7 +189,7 @@ impl Exports for Node {
         let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
         let summary = self.find(name, deadline).await?;
         let Some(snapshot) = snapshot else { return Ok(VolumeInfo { size: summary.size, read_only: false }) };
-        let meta = self.gateway.describe(DiskId(summary.id), false, deadline).await?.meta;
+        let meta = self.gateway.describe(DiskId(summary.id), Settle::No, deadline).await?.meta;
         Ok(VolumeInfo { size: meta.snapshot(snapshot).ok_or(Refusal::NoSuchSnapshot)?.size, read_only: true })
     }
 

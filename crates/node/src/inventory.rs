@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_front::Error;
+use kelpie_gateway::Settle;
 use kelpie_inode::{Census, Meta, Suspect};
 use kelpie_types::{DiskId, ObjectId, Position};
 
@@ -32,7 +33,7 @@ impl Node {
         let (mut unreadable, mut due) = (None, None);
         let give_up = self.rt().now() + WRITE_BACK_PATIENCE;
         loop {
-            let description = self.gateway.describe(disk, true, self.deadline()).await?;
+            let description = self.gateway.describe(disk, Settle::IfPossible, self.deadline()).await?;
             let (as_of, due) = (description.settled, *due.get_or_insert(description.pending));
             // The root is the checkpoint's, and the one that was rolled back to may be named nowhere.
             let is_behind = as_of < due.max(description.meta.rolled_back);

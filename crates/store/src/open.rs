@@ -26,10 +26,47 @@ const SORTED_BYTES_MAX: usize = 48 << 20;
 pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer), OpenError> {
     let log = Log::open(rt.clone(), folder.clone()).await?;
     let data = Pages::open(rt.clone(), folder.clone(), "store-data-", DATA_PAGES_PER_FILE).await?;
-    let (mut index, mut spare, mut totals) = (Index::default(), Spare::default(), Totals::default());
+    let Replayed { index, spare, totals } = replay(&log).await?;
+    // Whatever lies beyond belongs to a batch that was never committed.
+    data.drop_from(totals.frontier).await.ok();
+
+    let shared = Rc::new(Shared {
+        rt,
+        data,
+        log,
+        gauge: Gauge::new(folder),
+        index: RefCell::new(index),
+        maps: Default::default(),
+        watches: Default::default(),
+        jobs: Default::default(),
+        flawed: Default::default(),
+        unreadable: Default::default(),
+        forgotten: Default::default(),
+        long_reads: tokio::sync::Semaphore::new(crate::read::READING_MAX),
+        busy_since: Default::default(),
+        last_read: Default::default(),
+        work: Default::default(),
+    });
+    let mut allocator = Allocator::new(shared.clone(), spare, totals);
+    // Takes the pages that are kept back now, before anything else can fill the drive.
+    allocator.promise(0, Space::Normal).await;
+    Ok((shared.clone(), Writer::new(shared, allocator)))
+}
+
+/// The sum of the log's records.
+#[derive(Default)]
+struct Replayed {
+    index: Index,
+    spare: Spare,
+    totals: Totals,
+}
+
+async fn replay(log: &Log) -> Result<Replayed, OpenError> {
+    let Replayed { mut index, mut spare, mut totals } = Replayed::default();
     let (mut backlog, mut breath) = (Backlog::default(), Breath::default());
     index.replaying = true;
     log.replay(async |address, commit| {
+        // All of a commit is parsed first, so that a malformed one changes nothing.
         let mut records = Vec::new();
         for parsed in Record::parse(address, commit) {
             let Some(parsed) = parsed else { return false };
@@ -56,33 +93,11 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
     })
     .await?;
     backlog.apply(&mut index).await;
+    // Its memory is needed for sorting again.
     drop(backlog);
     index.replaying = false;
     list_all(&mut index).await;
-    // Whatever lies beyond belongs to a batch that was never committed.
-    data.drop_from(totals.frontier).await.ok();
-
-    let shared = Rc::new(Shared {
-        rt,
-        data,
-        log,
-        gauge: Gauge::new(folder),
-        index: RefCell::new(index),
-        maps: Default::default(),
-        watches: Default::default(),
-        jobs: Default::default(),
-        flawed: Default::default(),
-        unreadable: Default::default(),
-        forgotten: Default::default(),
-        long_reads: tokio::sync::Semaphore::new(crate::read::READING_MAX),
-        busy_since: Default::default(),
-        last_read: Default::default(),
-        work: Default::default(),
-    });
-    let mut allocator = Allocator::new(shared.clone(), spare, totals);
-    // Takes the pages that are kept back now, before anything else can fill the drive.
-    allocator.promise(0, Space::Normal).await;
-    Ok((shared.clone(), Writer::new(shared, allocator)))
+    Ok(Replayed { index, spare, totals })
 }
 
 /// Records about copies, held back to be applied in id order. In the log's order, each would miss the

@@ -71,30 +71,8 @@ pub fn merge(
         let before = &map[map::range_of(map, group[0].index)];
         versions.clear();
         versions.extend_from_slice(before);
-        versions.extend(group.iter().zip(0..).map(
-            |(block @ &Block { index, position, floor, ref content }, n)| {
-                let (kind, page, checksum) = match content {
-                    Content::Data(data) => (Kind::Data, INCOMING | n, data.checksum),
-                    Content::Discarded => (Kind::Discarded, 0, 0),
-                    Content::Damaged => (Kind::Damaged, 0, 0),
-                    Content::Staged { checksum, .. } => {
-                        (Kind::Data, staged_page(block).expect("its source was found"), *checksum)
-                    }
-                };
-                Entry { index, position, floor, kind, page, checksum }
-            },
-        ));
-        // The sort is stable, so on a tie the bytes that are already on the drive win.
-        versions.sort_by_key(|entry| Reverse((entry.position, entry.kind)));
-        versions.dedup_by(|older, newer| {
-            let replaced = older.position > newer.floor;
-            if replaced {
-                // It inherits what the older one replaced, or the order of merges would matter.
-                newer.floor = newer.floor.min(older.floor);
-            }
-            replaced
-        });
-        versions.reverse();
+        versions.extend(group.iter().zip(0..).map(|(block, nth)| entry_for(block, nth, &staged_page)));
+        drop_replaced(&mut versions);
         for entry in versions.iter_mut().filter(|entry| entry.page & INCOMING != 0) {
             if let Content::Data(data) = &group[(entry.page & !INCOMING) as usize].content {
                 let replaced =
@@ -112,6 +90,34 @@ pub fn merge(
         difference.add(before, &versions);
     }
     difference
+}
+
+/// The entry for the `nth` of the blocks that have come for one index.
+fn entry_for(block: &Block, nth: u64, staged_page: impl Fn(&Block) -> Option<u64>) -> Entry {
+    let (kind, page, checksum) = match &block.content {
+        Content::Data(data) => (Kind::Data, INCOMING | nth, data.checksum),
+        Content::Discarded => (Kind::Discarded, 0, 0),
+        Content::Damaged => (Kind::Damaged, 0, 0),
+        Content::Staged { checksum, .. } => {
+            (Kind::Data, staged_page(block).expect("its source was found"), *checksum)
+        }
+    };
+    Entry { index: block.index, position: block.position, floor: block.floor, kind, page, checksum }
+}
+
+/// Leaves, in order, those of one index's entries that no other replaces.
+fn drop_replaced(versions: &mut Vec<Entry>) {
+    // The sort is stable, so on a tie the bytes that are already on the drive win.
+    versions.sort_by_key(|entry| Reverse((entry.position, entry.kind)));
+    versions.dedup_by(|older, newer| {
+        let replaced = older.position > newer.floor;
+        if replaced {
+            // It inherits what the older one replaced, or the order of merges would matter.
+            newer.floor = newer.floor.min(older.floor);
+        }
+        replaced
+    });
+    versions.reverse();
 }
 
 /// The entry that a read of `index` at `version` is served from. It may be damaged.

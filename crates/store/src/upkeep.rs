@@ -59,6 +59,7 @@ impl Batch<'_> {
                 let maps = window.iter().map(async |(_, state)| shared.map_of(state.as_ref()?).await);
                 let maps = join_all(maps).await;
                 for ((object, state), map) in window.into_iter().zip(maps) {
+                    // Only the map names its pages. If that is lost, so are they.
                     let map = map.or_else(|| shared.maps.cached(object)).unwrap_or_default();
                     for entry in map.iter().filter(|entry| entry.kind.has_page()) {
                         self.free(Run { start: entry.page, length: 1 });

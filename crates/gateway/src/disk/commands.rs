@@ -12,7 +12,7 @@ use super::Disk;
 use super::handover::Absentee;
 use super::session::Session;
 use crate::Gateway;
-use crate::messages::{Command, Description, Reply, Request};
+use crate::messages::{Command, Description, Reply, Request, Settle};
 
 /// How long a command stays with this node before the caller is sent to look again.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -27,7 +27,7 @@ impl Gateway {
         session.last_use.set(self.rt().now());
         let work = async {
             match request.command {
-                Command::Describe { settle } => disk.describe(&session, settle).await,
+                Command::Describe(settle) => disk.describe(&session, settle).await,
                 Command::Act { ticket, seen, action } => disk.act(&session, ticket, seen, action).await,
                 Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),
             }
@@ -42,10 +42,10 @@ impl Gateway {
 }
 
 impl Disk {
-    async fn describe(&self, session: &Session, settle: bool) -> Result<Reply, Deposed> {
+    async fn describe(&self, session: &Session, settle: Settle) -> Result<Reply, Deposed> {
         // Only the disk's gateway knows whether it has a client.
         self.defer_to_gateway(session).await?;
-        if settle {
+        if settle == Settle::IfPossible {
             self.gateway.rt().timeout(SETTLE_WAIT, session.settle_all()).await.unwrap_or(Ok(()))?;
         }
         session.writer.lease().await?;

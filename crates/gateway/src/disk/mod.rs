@@ -6,7 +6,7 @@
 //!
 //! | For                     | See                                              |
 //! |-------------------------|--------------------------------------------------|
-//! | getting and keeping it  | `takeover`, `handover`, `salvage`                |
+//! | getting and keeping it  | `takeover`, `handover`, `inherit`, `salvage`     |
 //! | guests                  | `client`, `read`, `write`, `staging`, `brake`    |
 //! | operators               | `commands`, `flatten`                            |
 //! | work in the background  | `checkpoint`, `sweep`, `chores`                  |
@@ -19,6 +19,7 @@ mod client;
 mod commands;
 mod flatten;
 mod handover;
+mod inherit;
 mod read;
 mod salvage;
 mod session;

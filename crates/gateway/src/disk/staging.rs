@@ -5,17 +5,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::Range;
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use kelpie_env::{Instant, Pacer, Rt};
 use kelpie_holder::{Staging, Stagings};
-use kelpie_inode::{Folded, Op, Step, slot_runs, stored};
-use kelpie_log::Deposed;
-use kelpie_types::{BLOCK_SIZE, Content, DiskId, ObjectId, Position, Slot};
+use kelpie_inode::{Op, Step, slot_runs, stored};
+use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId, Position, Slot};
 
 use super::session::{Answer, Session};
 use super::write::Writes;
@@ -25,7 +21,6 @@ use crate::Gateway;
 const STAGED_BYTES_MAX: usize = 1 << 20;
 /// Their bytes stay in memory until write-back, which costs little by reference. So it comes after this many.
 const BULK_WRITES_PER_CHECKPOINT: u32 = 8;
-const LOADS_AT_ONCE: usize = 8;
 const BUSY_BURST: Duration = Duration::from_millis(250);
 /// A guest with this many writes under way is waiting for the drives, which staging spares. So each counts as this many.
 const DEEP_QUEUE: usize = 8;
@@ -192,47 +187,6 @@ impl Session {
             position
         };
         pieces.into_iter().map(append).last().unwrap_or_default()
-    }
-
-    /// Fetches the bytes of the staged writes that this session inherited, and says whether it got them all.
-    ///
-    /// Reads may show them at once: the checkpoint may have to wait for room, or for another slot's holders.
-    pub(super) async fn load_inherited(
-        &self,
-        gateway: &Gateway,
-        steps: &[Step],
-        folded: &mut Folded,
-    ) -> bool {
-        let (disk, view, mut inherits) = (folded.meta.disk, gateway.peers.view(), false);
-        for step in steps {
-            if let Some(object) = step.inherited_staging(disk) {
-                // Sent as bytes they would need room a second time, which a full drive hasn't got.
-                let staging = Staging { birth: object.birth, nodes: view.holders(object.partition()) };
-                self.stager.stagings.borrow_mut().insert(step.position, staging);
-                inherits = true;
-            }
-        }
-        if !inherits {
-            return true;
-        }
-        let loads = stream::iter(&mut folded.data).map(async |change| {
-            let is_loaded = gateway.objects.load_staged(Rc::make_mut(change)).await;
-            for block in &change.blocks {
-                if let Content::Data(data) = &block.content {
-                    let number = change.object.slot.block(block.index);
-                    self.dirty.borrow_mut().supply(number, block.position, &data.bytes);
-                }
-            }
-            self.checkpointed.notify();
-            is_loaded
-        });
-        loads.buffer_unordered(LOADS_AT_ONCE).fold(true, async |all, is_loaded| all && is_loaded).await
-    }
-
-    /// Waits until none of `blocks` lacks the bytes of an inherited write. Write-back is fetching them.
-    pub(super) async fn until_present(&self, blocks: Range<u64>) -> Result<(), Deposed> {
-        let is_present = || self.dirty.borrow().within(blocks.clone()).all(|run| !run.absent);
-        self.while_writer(self.checkpointed.until(|| is_present().then_some(()))).await
     }
 
     /// The lowest birth that a record after `through` points to, or ever can.

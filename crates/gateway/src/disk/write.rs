@@ -120,7 +120,7 @@ impl Client {
         }
     }
 
-    /// A session that may take `bytes` more. If no commit is to show that it is still the writer, its lease does.
+    /// A session that may take `bytes` more. A write that is answered at once needs its lease too.
     async fn session_with_room(&self, bytes: u64, answer: Answer) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
