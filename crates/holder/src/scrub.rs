@@ -16,7 +16,8 @@ const SCRUB_RATE_BUSY: u64 = 4 << 20;
 const VISIT_COST: u64 = 64 * BLOCK_SIZE as u64;
 /// One object in this many has its homes asked whether they have it too.
 const SPOT_CHECK_EVERY: u64 = 16;
-/// Write-back that is under way explains a home that is behind. One that stays behind this long has no excuse.
+/// Write-back that is under way explains a home that is behind. One that stays behind this long has
+/// no excuse.
 const LOOKS_MAX: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);

@@ -1,7 +1,7 @@
 //! A disk's state as a pure function of its log.
 //!
 //! [`Meta`] is what a checkpoint carries. It names the root of each inode, live and snapshots, whose
-//! pages are stored as objects. [`fold`] turns records into the next checkpoint, and a [`Census`]
+//! pages are stored as objects. [`fold()`] turns records into the next checkpoint, and a [`Census`]
 //! works out from a checkpoint what is no longer needed. None of it does I/O but through [`Pages`].
 
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]

@@ -30,7 +30,8 @@ const DEMAND_HALF_LIFE: Duration = Duration::from_secs(60);
 /// Merges wait while holes are punched, so few are punched at a time.
 pub const PUNCHES_MAX: usize = 16;
 const PUNCHED_PAGES_MAX: u64 = 8 * MIB;
-/// A punch stops every read of its file. Beside guests they go one by one, with pauses this many times as long.
+/// A punch stops every read of its file. Beside guests they go one by one, with pauses this many
+/// times as long.
 const PAUSE_PER_PUNCH: u32 = 15;
 const GUEST_MEMORY: Duration = Duration::from_secs(16);
 const RUNS_PER_RECORD: usize = 512;

@@ -111,7 +111,8 @@ impl Disk {
             && rt.now() - session.began < ABSENT_GATEWAY_WAIT
             && self.defer_to_gateway(session).await? != Absentee::None
         {
-            // Were the writer to rest, the caller's next try would go to another node and begin the wait again.
+            // Were the writer to rest, the caller's next try would go to another node and begin the
+            // wait again.
             session.writer.lease().await?;
             rt.sleep(SETTLE_WAIT / 4).await;
         }

@@ -22,7 +22,8 @@ const STAGED_BYTES_MAX: usize = 1 << 20;
 /// Their bytes stay in memory until write-back, which costs little by reference. So it comes after this many.
 const BULK_WRITES_PER_CHECKPOINT: u32 = 8;
 const BUSY_BURST: Duration = Duration::from_millis(250);
-/// A guest with this many writes under way is waiting for the drives, which staging spares. So each counts as this many.
+/// A guest with this many writes under way is waiting for the drives, which staging spares. So each
+/// counts as this many.
 const DEEP_QUEUE: usize = 8;
 /// Each committed position has this many births to give. No other session can use that position's.
 const BIRTHS_PER_POSITION: u64 = 1 << 16;
@@ -104,7 +105,8 @@ impl Stager {
         })
     }
 
-    /// Counts a large write, and says whether such writes have lately come faster than the log is left to take.
+    /// Counts a large write, and says whether such writes have lately come faster than the log is
+    /// left to take.
     fn is_busy(&self, bytes: usize, now: Instant) -> bool {
         let rate = self.policy.logged_rate;
         let debt = self.load.charge(0, rate) - now;

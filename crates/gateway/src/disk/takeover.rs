@@ -98,7 +98,8 @@ impl Disk {
         self.replace_or_forget(&session).await;
     }
 
-    /// Fights to get the log back while a guest needs it. Returns once `ended` is no longer the latest session.
+    /// Fights to get the log back while a guest needs it. Returns once `ended` is no longer the
+    /// latest session.
     async fn replace_or_forget(self: &Rc<Self>, ended: &Rc<Session>) {
         let is_latest = || self.session.borrow().as_ref().is_some_and(|latest| Rc::ptr_eq(latest, ended));
         let mut pause = RETRY;

@@ -89,7 +89,8 @@ impl Holder {
         }
     }
 
-    /// Gives up a copy whose map is on bad sectors, once another holder has read all of it from its own drive.
+    /// Gives up a copy whose map is on bad sectors, once another holder has read all of it from its
+    /// own drive.
     async fn drop_if_unreadable(&self, object: ObjectId) -> bool {
         let holders = self.peers.view().holders(object.partition());
         for holder in holders.into_iter().filter(|&node| node != self.peers.me()) {
