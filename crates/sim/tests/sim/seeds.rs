@@ -56,14 +56,16 @@ fn lulls_expose_resting_disks_to_everything() {
     panic!("too few faults, commands, takeovers or refusals met a resting disk: {seen:?}");
 }
 
-/// `accept-loss` made a new epoch, and so forgot which logs had been found hopeless.
+/// `accept-loss` made a new epoch, and so forgot which logs had been found hopeless. The seed has shifted
+/// since, and what catches that now is the script in `regressions` of a log that its keepers have forgotten.
 #[test]
-fn seed_1099_salvages_a_log_found_hopeless_in_an_earlier_epoch() {
+fn a_seed_that_once_left_a_hopeless_log_unsalvaged() {
     assert!(run_seed(1099).work.faults > 0);
 }
 
 /// With agreement halted, `status` never asked a node that was marked down, and showed it as silent.
+/// These have shifted too, and `regressions` has a script for that.
 #[test]
-fn seeds_in_which_a_node_that_is_down_answers_before_a_loss_is_accepted() {
+fn seeds_that_once_showed_a_returned_node_as_silent() {
     assert!([1_031_041, 1_051_980].into_iter().all(|seed| run_seed(seed).work.faults > 0));
 }
