@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use kelpie_api::{Client, ClientError, Fault, Key, Reply, Request, Run, Server};
 use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Error, Health, Refusal};
 use kelpie_pretend::Pretend;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const SECRET: &[u8] = b"correct horse battery staple";
 const CREATE: DiskCommand = DiskCommand::Create { size: 1 << 20, cache: CacheMode::Writethrough };
@@ -136,6 +137,9 @@ async fn a_forged_or_missing_reply_leaves_the_outcome_unknown() {
 
 #[tokio::test]
 async fn idle_strangers_cannot_lock_the_operator_out() {
+    // Both ends of each connection are in this process, which makes more than the usual 1,024 open files.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let (_node, _server, address) = start();
     let strangers: Vec<_> = (0..520).map(|_| TcpStream::connect(&address).unwrap()).collect();
     assert!(client(&address).disks().await.is_ok());
