@@ -112,7 +112,26 @@ fn a_failed_import_leaves_no_disk_or_says_that_it_did() {
     assert!(rig.run(1, "disk import in a").contains("no space"));
     assert!(rig.node.state().disks.keys().eq(["taken"]));
     rig.node.state().failures = vec![Error::Unknown];
-    assert!(rig.run(3, "disk import in a").contains("kelpie disk delete a"));
+    assert!(rig.run(3, "disk import in a").contains("safe to repeat"));
+}
+
+#[test]
+fn an_import_that_is_cut_off_never_takes_the_name_and_can_be_repeated() {
+    let rig = Rig::new();
+    let (name, image) = ("a".repeat(128), vec![1; 3 << 20]);
+    fs::write(rig.path("in"), &image).unwrap();
+    rig.node.state().write_failure = Some(IoError::TimedOut);
+    rig.node.state().delete_failure = Some(Error::Unavailable);
+    rig.run(3, &format!("disk import in {name}"));
+    assert!(!rig.node.state().disks.contains_key(&name));
+    assert_eq!(rig.node.state().disks.len(), 1, "a draft is left");
+
+    rig.node.state().write_failure = None;
+    rig.node.state().delete_failure = None;
+    rig.run(0, &format!("disk import in {name}"));
+    assert!(rig.node.state().disks.keys().eq([&name]));
+    assert_eq!(rig.json(&format!("disk show {name} --json"))["parent"], Value::Null);
+    assert!(rig.run(0, &format!("disk export {name} -")).as_bytes() == image);
 }
 
 #[test]

@@ -14,6 +14,9 @@ impl Control for Pretend {
 
     async fn execute(&self, disk: &str, command: DiskCommand, _: Ticket) -> Result<(), Error> {
         let mut state = self.state();
+        if let (DiskCommand::Delete { .. }, Some(error)) = (&command, &state.delete_failure) {
+            return Err(error.clone());
+        }
         state.failures.pop().map_or_else(|| Ok(state.apply(disk, command)?), Err)
     }
 

@@ -37,6 +37,7 @@ pub struct State {
     pub administered: Vec<ClusterCommand>,
     /// What the next disk commands fail with, last first.
     pub failures: Vec<Error>,
+    pub delete_failure: Option<Error>,
     pub write_failure: Option<IoError>,
     /// Disk commands that took effect.
     pub executed: u64,
@@ -67,6 +68,7 @@ impl Pretend {
             report: CheckReport::default(),
             administered: Vec::new(),
             failures: Vec::new(),
+            delete_failure: None,
             write_failure: None,
             executed: 0,
         })));
@@ -122,11 +124,14 @@ impl State {
         };
         check_size(size)?;
         self.executed += 1;
+        // Snapshots have no contents of their own here, so a clone gets what its parent has now.
+        let source = parent.as_ref().map(|parent| &self.disks[&parent.disk]);
+        let (sectors, flushed) =
+            source.map_or((BTreeMap::new(), true), |disk| (disk.sectors.clone(), disk.flushed));
         let summary =
             DiskSummary { name: name.into(), id: 256 + self.executed, size, cache, parent, created: 0 };
-        let (limits, snapshots, sectors) = Default::default();
-        self.disks
-            .insert(name.into(), Disk { summary, limits, snapshots, sectors, clients: 0, flushed: true });
+        let (limits, snapshots) = Default::default();
+        self.disks.insert(name.into(), Disk { summary, limits, snapshots, sectors, clients: 0, flushed });
         Ok(())
     }
 }

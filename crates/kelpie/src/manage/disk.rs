@@ -147,7 +147,7 @@ impl Command {
     }
 }
 
-async fn flatten(client: &Client, name: &str) -> Result {
+pub async fn flatten(client: &Client, name: &str) -> Result {
     let mut disk = client.disk(name).await?;
     let total = disk.shared;
     let bar = bytes_bar("Flattening", total);

@@ -11,7 +11,7 @@ use kelpie_api::{CHUNK_SIZE, Client, Reply, Request, Run, Session};
 use kelpie_front::Refusal;
 use tempfile::NamedTempFile;
 
-use super::import::nonzero_ranges;
+use super::image::nonzero_ranges;
 use crate::error::{Context, Error, Result};
 use crate::output::{Output, bytes_bar, note};
 use crate::signals::stop_request;

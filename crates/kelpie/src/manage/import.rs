@@ -1,43 +1,85 @@
 //! `kelpie disk import`. Holes and blocks of zeros are neither sent nor stored.
+//!
+//! The name must never stand for part of an image, however the command ends. So the image goes into a
+//! draft disk, and one step then gives it the name: cloning the draft. The clone is flattened, since it
+//! would otherwise keep all of the draft's space for as long as it lived.
 
-use std::fs::File;
-use std::io::{self, Seek, SeekFrom};
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::pin::pin;
 
-use bytes::Bytes;
-use kelpie_api::{CHUNK_SIZE, Client, Request, Run};
-use kelpie_front::{CacheMode, DiskCommand, SECTOR_SIZE, Ticket, check_size};
+use kelpie_api::{CHUNK_SIZE, Client, Request};
+use kelpie_front::{CacheMode, DiskCommand, Refusal, SECTOR_SIZE, check_size};
 
+use super::disk::flatten;
+use super::image::Image;
 use crate::error::{Context, Error, Result};
 use crate::output::{Output, bytes_bar, note};
 use crate::signals::stop_request;
 use crate::units::Size;
 
-const BLOCK_SIZE: usize = kelpie_front::BLOCK_SIZE as usize;
-
-struct Image<'a> {
-    path: &'a Path,
-    file: File,
-    length: u64,
-}
+/// Leaves room in a name for the rest of a draft's.
+const DRAFT_STEM_MAX: usize = 96;
+const DRAFT_ID_DIGITS: usize = 16;
+const DRAFT_SNAPSHOT: &str = "image";
 
 pub async fn run(client: &Client, path: &Path, name: &str, cache: CacheMode, output: Output) -> Result {
     let image = Image::open(path).on("read", path)?;
     let size = image.length.next_multiple_of(SECTOR_SIZE);
     check_size(size).on("import", path)?;
-    let stop = stop_request()?;
-    client.change(name, DiskCommand::Create { size, cache }).await.map_err(|error| {
-        if error.may_have_happened() { left_behind(name, &error.into()) } else { error.into() }
-    })?;
-    let created = client.ticket(name).await.map_err(|error| left_behind(name, &error.into()))?;
-    match fill(client, name, &image, stop).await {
-        Ok(()) => output.done(format!("Imported {} as {name}, {}.", path.display(), Size(size))),
-        Err(error) if undo(client, name, created).await => {
-            Err(Error::failed(format!("{error}; no disk was made")))
+    let ticket = client.ticket(name).await?;
+    discard_old_drafts(client, name).await;
+    if ticket.disk.is_some() {
+        return Err(Refusal::NameTaken.into());
+    }
+
+    // Each attempt has a draft of its own, so that two can never write to the same one.
+    let draft = format!("{}{:0DRAFT_ID_DIGITS$x}", draft_prefix(name), ticket.id);
+    let mut stop = pin!(stop_request()?);
+    client.change(&draft, DiskCommand::Create { size, cache }).await?;
+    let published = async {
+        fill(client, &draft, &image, &mut stop).await?;
+        publish(client, &draft, name).await
+    };
+    match (published.await, discard(client, &draft).await) {
+        (Ok(()), Ok(())) => {}
+        (Ok(()), Err(error)) => note(format_args!("The draft {draft} is left, and can be deleted: {error}")),
+        (Err(error), Ok(())) => return Err(error),
+        (Err(error), Err(_)) => {
+            let left = format!("The draft {draft} may be left. Repeating this command deletes it.");
+            return Err(Error::Unfinished(format!("{error}\n{left}")));
         }
-        Err(error) => Err(left_behind(name, &error)),
+    }
+
+    let flattened = tokio::select! {
+        flattened = flatten(client, name) => flattened,
+        () = stop => Err(Error::failed("interrupted")),
+    };
+    if let Err(error) = flattened {
+        note(format_args!("{name} is whole, but `kelpie disk flatten {name}` is still to be done: {error}"));
+    }
+    output.done(format!("Imported {} as {name}, {}.", path.display(), Size(size)))
+}
+
+fn draft_prefix(name: &str) -> String {
+    format!("{name:.DRAFT_STEM_MAX$}.importing-")
+}
+
+/// It only frees space, so a failure is left for the next attempt. A draft that is being filled has a
+/// client, and so is spared.
+async fn discard_old_drafts(client: &Client, name: &str) {
+    let prefix = draft_prefix(name);
+    let is_id = |id: &str| id.len() == DRAFT_ID_DIGITS && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    for disk in client.disks().await.unwrap_or_default() {
+        if disk.name.strip_prefix(&prefix).is_some_and(is_id) {
+            let _ = discard(client, &disk.name).await;
+        }
+    }
+}
+
+async fn discard(client: &Client, draft: &str) -> Result {
+    match client.change(draft, DiskCommand::Delete { with_snapshots: true }).await {
+        Err(error) if error.refusal() != Some(&Refusal::NoSuchDisk) => Err(error.into()),
+        _ => Ok(()),
     }
 }
 
@@ -62,65 +104,8 @@ async fn fill(client: &Client, name: &str, image: &Image<'_>, stop: impl Future<
     outcome
 }
 
-/// Deletes the half-made disk, but never another that has taken its name since.
-async fn undo(client: &Client, name: &str, created: Ticket) -> bool {
-    match client.ticket(name).await {
-        Ok(now) if now.disk == created.disk => {
-            client.execute(name, DiskCommand::Delete { with_snapshots: false }, now).await.is_ok()
-        }
-        other => other.is_ok(),
-    }
-}
-
-fn left_behind(name: &str, error: &Error) -> Error {
-    Error::Unfinished(format!(
-        "{error}\nAn incomplete disk may be left: run `kelpie disk delete {name}` first."
-    ))
-}
-
-impl<'a> Image<'a> {
-    fn open(path: &'a Path) -> io::Result<Self> {
-        let mut file = File::open(path)?;
-        let mut magic = [0; 4];
-        file.read_at(&mut magic, 0)?;
-        if &magic == b"QFI\xfb" {
-            note(
-                "This looks like qcow2, but is imported as it is. `qemu-img convert -O raw` makes it bootable.",
-            );
-        }
-        // Unlike metadata, this also works for block devices.
-        Ok(Self { path, length: file.seek(SeekFrom::End(0))?, file })
-    }
-
-    /// The start of the first chunk, from `offset` on, that isn't known to be a hole.
-    fn next_data(&self, offset: u64) -> Option<u64> {
-        let data = match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset)) {
-            Ok(data) => data.max(offset),
-            Err(rustix::io::Errno::NXIO) => return None,
-            Err(_) => offset,
-        };
-        (data < self.length).then_some(data - data % CHUNK_SIZE as u64)
-    }
-
-    fn read(&self, offset: u64) -> io::Result<Vec<Run>> {
-        let length = (self.length - offset).min(CHUNK_SIZE as u64) as usize;
-        let mut chunk = vec![0; length.next_multiple_of(SECTOR_SIZE as usize)];
-        self.file.read_exact_at(&mut chunk[..length], offset)?;
-        let chunk = Bytes::from(chunk);
-        let run = |range: Range<usize>| Run { offset: offset + range.start as u64, data: chunk.slice(range) };
-        Ok(nonzero_ranges(&chunk).into_iter().map(run).collect())
-    }
-}
-
-/// The longest stretches of blocks that aren't all zeros.
-pub(super) fn nonzero_ranges(bytes: &[u8]) -> Vec<Range<usize>> {
-    let mut ranges: Vec<Range<usize>> = Vec::new();
-    for (start, block) in (0..).step_by(BLOCK_SIZE).zip(bytes.chunks(BLOCK_SIZE)) {
-        match ranges.last_mut() {
-            _ if *block == [0; BLOCK_SIZE][..block.len()] => {}
-            Some(last) if last.end == start => last.end += block.len(),
-            _ => ranges.push(start..start + block.len()),
-        }
-    }
-    ranges
+async fn publish(client: &Client, draft: &str, name: &str) -> Result {
+    client.change(draft, DiskCommand::CreateSnapshot { snapshot: DRAFT_SNAPSHOT.into() }).await?;
+    let clone = DiskCommand::Clone { parent: draft.into(), snapshot: DRAFT_SNAPSHOT.into(), cache: None };
+    Ok(client.change(name, clone).await?)
 }

@@ -5,6 +5,7 @@ mod check;
 mod cluster;
 mod disk;
 mod export;
+mod image;
 mod import;
 mod limit;
 mod member;

@@ -89,4 +89,8 @@ fn an_ext4_image_comes_out_of_another_node_identical_and_clean() {
     cluster.via(4, "disk export by-api exported");
     cluster.shell("cmp in exported && e2fsck -fn exported");
     assert!(number(&cluster.run("disk show by-api")["allocated"]) < 32 * MIB, "holes were filled in");
+    assert!(cluster.run("disk show by-api")["parent"].is_null());
+    assert_eq!(cluster.names("disk list"), ["by-api", "by-nbd"]);
+    cluster.await_checkpoints();
+    cluster.await_three_copies_and_no_more();
 }
