@@ -24,10 +24,15 @@ impl Output {
     }
 
     /// Reports a change. Failing to print must not make it look as if nothing had changed.
+    pub fn show_changed<T: Serialize>(self, value: &T, for_people: impl FnOnce(&T) -> String) -> Result {
+        let _ = self.show(value, for_people);
+        Ok(())
+    }
+
+    /// Reports a change that has nothing to show but a sentence.
     pub fn done(self, message: impl Display) -> Result {
         let message = message.to_string();
-        let _ = self.show(&serde_json::json!({"done": true, "message": message}), |_| message.clone());
-        Ok(())
+        self.show_changed(&serde_json::json!({"done": true, "message": message}), |_| message.clone())
     }
 }
 

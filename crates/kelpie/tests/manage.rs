@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use kelpie_api::Server;
-use kelpie_front::{ClusterCommand, Error, IoError, NodeState, NodeStatus};
+use kelpie_front::{ClusterCommand, Error, Health, IoError, NodeState, NodeStatus};
 use kelpie_pretend::Pretend;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -32,12 +32,17 @@ impl Rig {
         self.dir.path().join(name)
     }
 
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kelpie"));
+        command.current_dir(&self.dir).env("KELPIE_API", &self.address).env("KELPIE_SECRET_FILE", "secret");
+        command.args(line.split(' '));
+        command
+    }
+
     /// Checks the exit status, and returns stdout after a success and stderr after a failure.
     #[track_caller]
     fn run(&self, code: i32, line: &str) -> String {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kelpie"));
-        command.current_dir(&self.dir).env("KELPIE_API", &self.address).env("KELPIE_SECRET_FILE", "secret");
-        let output = command.args(line.split(' ')).output().unwrap();
+        let output = self.command(line).output().unwrap();
         let [stdout, stderr] =
             [output.stdout, output.stderr].map(|text| String::from_utf8_lossy(&text).into_owned());
         assert_eq!(output.status.code(), Some(code), "{line}: {stdout}{stderr}");
@@ -67,6 +72,22 @@ fn exit_statuses_tell_outcomes_apart() {
     rig.node.state().failures = vec![Error::Unknown, Error::Unavailable];
     rig.run(1, "disk delete a");
     assert!(rig.run(3, "disk delete a").contains("safe to repeat"));
+}
+
+#[test]
+fn a_change_that_cannot_be_printed_still_counts_as_done() {
+    let rig = Rig::new();
+    rig.node.state().status.health = Health::Unavailable;
+    for (line, code) in [
+        ("disk create a --size 1M", 0),
+        ("disk limit a --iops 5", 0),
+        ("cluster accept-loss --yes", 0),
+        ("disk list", 1),
+    ] {
+        let full = fs::File::options().write(true).open("/dev/full").unwrap();
+        assert_eq!(rig.command(line).stdout(full).output().unwrap().status.code(), Some(code), "{line}");
+    }
+    assert_eq!(rig.node.state().disks["a"].limits.iops, Some(5));
 }
 
 #[test]

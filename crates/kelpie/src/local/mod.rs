@@ -90,7 +90,7 @@ pub async fn up(up: Up, output: Output) -> Result {
         return Err(error);
     }
     drop(lock);
-    let _ = output.show(&launch.manifest, |manifest| welcome(manifest, &dir, &up));
+    output.show_changed(&launch.manifest, |manifest| welcome(manifest, &dir, &up))?;
     if up.detach {
         return Ok(());
     }

@@ -41,13 +41,15 @@ async fn accept_loss(client: &Client, yes: bool, output: Output) -> Result {
         return Err(Error::failed("no node is known to be missing, so there is no loss to accept"));
     }
     let mut stakes = stakes(&lost, &status.stranded);
-    if yes {
-        client.administer(ClusterCommand::AcceptLoss { lost: lost.clone() }).await?;
-        stakes.push("Done. Run `kelpie check`, and have the guests check their filesystems.".into());
+    let report = json!({"done": yes, "lost": lost, "stranded": status.stranded});
+    if !yes {
+        output.show(&report, |_| stakes.join("\n"))?;
+        let advice = "If any of those nodes can be started, do that instead; if not, add --yes";
+        return Err(Error::failed(format!("nothing was done. {advice}")));
     }
-    output.show(&json!({"done": yes, "lost": lost, "stranded": status.stranded}), |_| stakes.join("\n"))?;
-    let advice = "nothing was done. If any of those nodes can be started, do that instead; if not, add --yes";
-    if yes { Ok(()) } else { Err(Error::failed(advice)) }
+    client.administer(ClusterCommand::AcceptLoss { lost }).await?;
+    stakes.push("Done. Run `kelpie check`, and have the guests check their filesystems.".into());
+    output.show_changed(&report, |_| stakes.join("\n"))
 }
 
 /// What would be given up, a sentence to a line.

@@ -28,10 +28,12 @@ pub struct Change {
 pub async fn run(client: &Client, name: &str, change: Change, output: Output) -> Result {
     let old = client.disk(name).await?.limits;
     let limits = change.apply(old);
-    if limits != old {
-        client.change(name, DiskCommand::SetLimits { limits }).await?;
+    let for_people = |limits: &Limits| format!("Limits on {name}: {}.", describe(limits));
+    if limits == old {
+        return output.show(&limits, for_people);
     }
-    output.show(&limits, |limits| format!("Limits on {name}: {}.", describe(limits)))
+    client.change(name, DiskCommand::SetLimits { limits }).await?;
+    output.show_changed(&limits, for_people)
 }
 
 impl Change {
