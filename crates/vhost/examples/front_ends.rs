@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, BufMut};
+use bytes::BufMut;
+use kelpie_nbd_wire::transmission::{Command, Request, SimpleReply};
 use vhost::vhost_user::Frontend;
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -42,11 +43,7 @@ struct Nbd {
 impl Nbd {
     fn connect(socket: &str, export: &str) -> Self {
         let mut stream = UnixStream::connect(socket).unwrap();
-        let [flags, export_name, length] = [3, 1, export.len() as u32].map(u32::to_be_bytes);
-        stream
-            .write_all(&[&flags[..], b"IHAVEOPT", &export_name, &length, export.as_bytes()].concat())
-            .unwrap();
-        stream.read_exact(&mut [0; 28]).unwrap();
+        kelpie_nbd_wire::client::open(&mut stream, export).unwrap();
         Self { stream: BufReader::with_capacity(1 << 20, stream), queued: Vec::new(), reading: false }
     }
 }
@@ -54,23 +51,23 @@ impl Nbd {
 impl Link for Nbd {
     fn queue(&mut self, slot: u16, write: bool, offset: u64) {
         self.reading = !write;
-        self.queued.put_u32(0x2560_9513);
-        self.queued.put_u32(write.into());
-        self.queued.put_u64(slot.into());
-        self.queued.put_u64(offset);
-        self.queued.put_u32(BLOCK as u32);
+        let command = if write { Command::Write } else { Command::Read };
+        self.queued.extend(
+            Request { flags: 0, command, cookie: slot.into(), offset, length: BLOCK as u32 }.encode(),
+        );
         self.queued.put_bytes(0x5a, if write { BLOCK as usize } else { 0 });
     }
 
     fn exchange(&mut self, answered: &mut Vec<u16>) {
         self.stream.get_ref().write_all(&self.queued).unwrap();
         self.queued.clear();
-        let mut reply = [0; 16 + BLOCK as usize];
-        let reply = if self.reading { &mut reply[..] } else { &mut reply[..16] };
+        let mut reply = [0; SimpleReply::SIZE + BLOCK as usize];
+        let reply = if self.reading { &mut reply[..] } else { &mut reply[..SimpleReply::SIZE] };
         while answered.is_empty() || self.stream.buffer().len() >= reply.len() {
             self.stream.read_exact(reply).unwrap();
-            assert_eq!((&reply[4..]).get_u32(), 0, "a request failed");
-            answered.push((&reply[8..]).get_u64() as u16);
+            let SimpleReply { errno, cookie } = reply.first_chunk().and_then(SimpleReply::decode).unwrap();
+            assert_eq!(errno, 0, "a request failed");
+            answered.push(cookie as u16);
         }
     }
 }
