@@ -94,6 +94,8 @@ pub struct Counts {
     pub nodes_gave_up: u64,
     /// The longest that a request waited, leaving out time for which its own gateway was paused or dead.
     pub longest_stall_ms: u64,
+    /// The longest from the end of a fault until health was seen to be `ok`, with no other fault between.
+    pub longest_recovery_ms: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -116,6 +116,12 @@ fn count(index: &Index, counts: &mut Counts) {
             }
         }
     }
+    for (fault, felt) in index.faults.iter().filter(|(_, felt)| felt.end != NEVER) {
+        if !index.faults.iter().any(|(next, _)| next.span.end > fault.span.end && next.span.start < felt.end)
+        {
+            counts.longest_recovery_ms = counts.longest_recovery_ms.max((felt.end - fault.span.end) / 1000);
+        }
+    }
     counts.read_mib = (sectors_read * SECTOR as u64) >> 20;
     counts.written_mib = (sectors_written * SECTOR as u64) >> 20;
     for event in index.events {

@@ -2,6 +2,8 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -37,7 +39,8 @@ impl<'a> Cluster<'a> {
         network::build(MACHINES).map_err(|error| Error::NoNamespaces(error.into()))?;
         let binary = &trial.options.kelpie;
         let secret = Command::new(binary).arg("secret").output().map_err(at(binary))?;
-        fs::write(trial.secret_file(), secret.stdout).map_err(at(&trial.secret_file()))?;
+        let file = File::options().write(true).create_new(true).mode(0o600).open(trial.secret_file());
+        file.and_then(|mut file| file.write_all(&secret.stdout)).map_err(at(&trial.secret_file()))?;
         let in_memory = trial.options.data.is_none() || trial.scenario.fills_drives();
         let drives = (0..MACHINES).map(|node| Drive::new(trial.drives().join(name(node)), in_memory));
         let processes = (0..MACHINES).map(|_| None).collect();

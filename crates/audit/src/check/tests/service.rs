@@ -163,3 +163,11 @@ fn a_run_that_missed_the_path_it_was_meant_for_fails() {
     story.events.push(Event::Tally("staged".into(), 1));
     story.passes();
 }
+
+#[test]
+fn recovery_is_timed_from_the_last_fault() {
+    let (mut story, _) = attached();
+    story.fault(FaultKind::Kill, "n1", span(1, 2)).fault(FaultKind::Kill, "n2", span(20, 30));
+    story.events.extend([Event::Healthy(37 * SECOND), Event::Healthy(90 * SECOND)]);
+    assert_eq!(check(&story.events, 0).counts.longest_recovery_ms, 7000);
+}
