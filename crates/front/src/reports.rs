@@ -205,6 +205,14 @@ pub struct NodeMetrics {
     pub dirty_bytes: u64,
     /// Bytes of guests' writes that went straight to their holders.
     pub staged_bytes: u64,
+    /// Times that a log's records were late, and more keepers were asked.
+    pub hedged_appends: u64,
+    /// Times that a holder was late with a read, and another was asked.
+    pub hedged_reads: u64,
+    /// Times that an idle disk let its lease lapse.
+    pub lease_rests: u64,
+    /// Requests of a busy disk that waited, for a quiet one's sake.
+    pub fairness_waits: u64,
     pub cached_bytes: u64,
     pub cache_hits: u64,
     pub cache_misses: u64,
@@ -220,6 +228,8 @@ pub struct NodeMetrics {
     pub scrubbed_bytes: u64,
     /// Bytes of requests and replies sent to other nodes.
     pub peer_bytes_sent: u64,
+    /// Calls that this node passed on, between two that can't reach each other.
+    pub relayed_calls: u64,
     /// Calls made to other nodes, by kind.
     pub peer_calls: BTreeMap<String, u64>,
 }

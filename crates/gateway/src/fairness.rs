@@ -29,6 +29,7 @@ pub(crate) struct Fairness {
     depth: Cell<u32>,
     last_look: Cell<Instant>,
     quiet_until: Cell<Instant>,
+    waits: Cell<u64>,
 }
 
 /// One disk's requests.
@@ -63,7 +64,13 @@ impl Fairness {
             depth: DEPTH_MAX.into(),
             last_look: Cell::default(),
             quiet_until: Cell::default(),
+            waits: Cell::new(0),
         })
+    }
+
+    /// How many requests have been held back.
+    pub fn waits(&self) -> u64 {
+        self.waits.get()
     }
 
     /// Requests of one disk are let in in the order that they came.
@@ -88,6 +95,7 @@ impl Fairness {
         admission._permit = match queue.permits.try_acquire_many(share) {
             Ok(permit) => Some(permit),
             Err(_) => {
+                self.waits.update(|waits| waits + 1);
                 let turn = self.rt.timeout(WAIT_MAX, queue.permits.acquire_many(share));
                 Box::pin(turn).await.ok().and_then(Result::ok)
             }
@@ -125,7 +133,9 @@ mod tests {
             fairness.last_look.set(now);
             let admissions: Vec<_> = (0..40).map(|_| fairness.admit(&busy, now).now_or_never()).collect();
             assert!(fairness.admit(&quiet, now).now_or_never().is_some());
-            admissions.iter().flatten().count()
+            let admitted = admissions.iter().flatten().count();
+            assert_eq!(fairness.waits(), 40 - admitted as u64);
+            admitted
         })
     }
 

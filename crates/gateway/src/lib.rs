@@ -114,6 +114,8 @@ impl Gateway {
         metrics.traffic = self.traffic.borrow().clone();
         metrics.attached_disks = self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
         metrics.staged_bytes = self.staged_bytes.get();
+        metrics.hedged_reads = self.objects.hedged_reads();
+        metrics.fairness_waits = self.fairness.waits();
         metrics.dirty_bytes = self.budget.used();
         self.cache.measure(metrics);
     }

@@ -61,6 +61,8 @@ struct Inner {
     silences: RefCell<Silences>,
     abandoned: Hints<Abandonment>,
     renewals: Rc<Renewals>,
+    hedges: Cell<u64>,
+    rests: Cell<u64>,
 }
 
 impl Logs {
@@ -74,7 +76,19 @@ impl Logs {
             owner_hints: Hints::new(),
             silences: RefCell::default(),
             abandoned: Hints::new(),
+            hedges: Cell::new(0),
+            rests: Cell::new(0),
         }))
+    }
+
+    /// How often one of this node's writers found its records late, and turned to more keepers.
+    pub fn hedges(&self) -> u64 {
+        self.0.hedges.get()
+    }
+
+    /// How often one of this node's writers let its lease lapse.
+    pub fn rests(&self) -> u64 {
+        self.0.rests.get()
     }
 
     fn peers(&self) -> &Peers {

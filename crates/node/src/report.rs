@@ -114,6 +114,9 @@ impl Node {
             recovery_bytes_copied: holder.bytes_copied,
             scrubbed_bytes: holder.scrubbed_bytes,
             peer_bytes_sent: self.peers.bytes_sent(),
+            relayed_calls: self.peers.calls_relayed(),
+            hedged_appends: self.logs.hedges(),
+            lease_rests: self.logs.rests(),
             peer_calls: self.peers.calls_sent(),
             ..NodeMetrics::default()
         };

@@ -79,6 +79,7 @@ impl Peers {
         self.notice_epoch(header.epoch, header.from);
         self.notice_kind(header.kind);
         if header.kind == Kind::Relay as u8 {
+            self.count_relay();
             return self.relay(request.slice_ref(body));
         }
         let Some(handler) = self.0.handlers.wire(header.kind) else {

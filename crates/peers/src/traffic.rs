@@ -12,6 +12,7 @@ use crate::{Kind, Peers};
 pub(crate) struct Traffic {
     bytes_sent: Cell<u64>,
     calls_sent: RefCell<Map<Kind, u64>>,
+    calls_relayed: Cell<u64>,
     last_append: Cell<Instant>,
 }
 
@@ -27,6 +28,11 @@ impl Peers {
         calls.iter().map(|(kind, &count)| (format!("{kind:?}").to_lowercase(), count)).collect()
     }
 
+    /// How many calls this node has passed on for others.
+    pub fn calls_relayed(&self) -> u64 {
+        self.0.traffic.calls_relayed.get()
+    }
+
     /// When this node last sent or received a log's records, which background work should yield to.
     pub fn last_append(&self) -> Instant {
         self.0.traffic.last_append.get()
@@ -38,6 +44,10 @@ impl Peers {
 
     pub(crate) fn count_call(&self, kind: Kind) {
         *self.0.traffic.calls_sent.borrow_mut().entry(kind).or_default() += 1;
+    }
+
+    pub(crate) fn count_relay(&self) {
+        self.0.traffic.calls_relayed.update(|count| count + 1);
     }
 
     pub(crate) fn notice_kind(&self, kind: u8) {

@@ -5,6 +5,7 @@ mod read;
 mod stage;
 mod write_back;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -31,11 +32,17 @@ pub struct Objects {
     peers: Peers,
     /// Bounds, in KiB, the write-back that this node has on the network.
     outflow: Rc<Semaphore>,
+    hedged_reads: Rc<Cell<u64>>,
 }
 
 impl Objects {
     pub fn new(peers: Peers) -> Self {
-        Self { peers, outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)) }
+        Self { peers, outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)), hedged_reads: Rc::default() }
+    }
+
+    /// How often a holder was late with a read, and another was asked.
+    pub fn hedged_reads(&self) -> u64 {
+        self.hedged_reads.get()
     }
 
     /// Tells the holders what they can free. Any that miss it find out by their own audits.

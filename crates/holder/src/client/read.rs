@@ -83,6 +83,7 @@ impl Objects {
                 Ok(Some(Err(ReadError::Gone))) => return Err(ReadError::Gone),
                 Ok(None) => return Err(ReadError::Unavailable),
                 Err(_) if next.is_none() => return Err(ReadError::Unavailable),
+                Err(_) if untried.len() > 0 => self.hedged_reads.update(|count| count + 1),
                 Ok(Some(Err(ReadError::Unavailable))) | Err(_) => {}
             }
         }

@@ -170,7 +170,7 @@ impl Round<'_> {
 
     /// Sends one message, and waits for as long as the node is neither slow nor silent.
     async fn merge(&self, node: NodeId, changes: Vec<Rc<Change>>) -> Result<(), NotStored> {
-        let (Objects { peers, outflow }, terms) = (self.objects, self.terms);
+        let (Objects { peers, outflow, .. }, terms) = (self.objects, self.terms);
         let weight: usize = changes.iter().map(|change| change.weight()).sum();
         self.keep_pace(weight as u64).await;
         let room = outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;

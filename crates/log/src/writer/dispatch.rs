@@ -127,6 +127,7 @@ impl Shared {
                 self.rt().sleep_until(sent_at + delay).await;
                 continue;
             }
+            self.logs.0.hedges.update(|count| count + 1);
             let uncommitted = self.state.borrow().tail.uncommitted();
             // A member that is late with the oldest record is no use for the later ones either.
             let mut late: Option<Bits> = None;

@@ -186,6 +186,7 @@ impl Shared {
         let wish = if !state.may_extend(now) {
             Wish::Hear
         } else if state.rest.begin_if_due(now) {
+            self.logs.0.rests.update(|count| count + 1);
             Wish::Rest
         } else {
             Wish::Extend
