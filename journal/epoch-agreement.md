@@ -72,5 +72,9 @@ epoch that trusted its victims again was only in memory, and the next storm bega
 `rolled_back_voters_wait_for_the_one_that_remembers` fail with two epochs numbered 6. The random test alone missed the second in
 100 seeds, so it is weak evidence for safety in rare interleavings. There is no exhaustive model of this protocol.
 
+The witness speaks only after a halt. So giving up the seats of voters that are merely down, or marking nodes out after a third of the wait, each failed
+just one of the three random tests, the second not until seed 85. Every epoch is now held to the rules for seats, and both fail all three by seed 3.
+Never filling a seat again failed all three already. Unbroken, 1,600 seeds of each kind passed.
+
 **A trap in replay.** With tokio's `rt` feature on, as it is in any build of the whole workspace, `watch` wakes its receivers in
 an order drawn from an unseeded generator. Two runs of one seed differed. The fake executor now sorts the tasks that one poll wakes.

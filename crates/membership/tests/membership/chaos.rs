@@ -8,7 +8,7 @@ use kelpie_membership::Request;
 use kelpie_types::NodeId;
 
 use crate::cluster::{Cluster, secs};
-use crate::witness::{Cuts, Witness};
+use crate::witness::{Cuts, Witness, check_seats};
 
 fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("MEMBERSHIP_SEEDS") else { return 0..100 };
@@ -124,11 +124,10 @@ impl Storm {
     }
 
     /// The one halt that is by design: two of three voters have lost their folders, and there were
-    /// only three because no other host was to be had. Gives how long it waited for the cluster to settle by itself.
+    /// only three because no other host was to be had. Gives the time that has gone by.
     fn call_the_operator_if_due(&self, seed: u64, limit: Duration) -> Duration {
         let (cluster, began) = (&self.cluster, self.cluster.world.elapsed());
-        let waited =
-            cluster.until(limit + secs(1), |it| it.is_settled() || it.world.elapsed() - began >= limit);
+        cluster.until(limit + secs(1), |it| it.is_settled() || it.world.elapsed() - began >= limit);
         let joined = cluster.running().into_iter().filter(|&index| cluster.outcome(index) == Some(Ok(())));
         let newest = joined.max_by_key(|&index| cluster.view(index).number).expect("some node has a folder");
         let voters = cluster.view(newest).voters.clone();
@@ -139,7 +138,7 @@ impl Storm {
             assert_eq!(excuse, Ok(()), "seed {seed}: there should have been more than three voters");
             assert_eq!(cluster.request(newest, Request::AcceptLoss { lost }), Ok(()));
         }
-        waited
+        cluster.world.elapsed() - began
     }
 }
 
@@ -176,6 +175,7 @@ fn weather_out(seed: u64, weather: Weather) {
         storm.cluster.settle(secs(45) - waited);
         storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());
         assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");
+        assert_eq!(check_seats(&storm.cluster), Ok(()), "seed {seed}");
     }
 }
 

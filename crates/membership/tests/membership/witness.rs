@@ -12,6 +12,9 @@ use kelpie_types::{Life, NodeId};
 
 use crate::cluster::{Cluster, Seen, secs};
 
+/// How many voters `docs/epochs.md` has at most, and at least once there is more than one.
+const SEATS: usize = 5;
+const SEATS_LEAST: usize = 3;
 /// What `docs/epochs.md` gives a node that answers to get itself marked up.
 const FAIR_CHANCE: Duration = secs(5);
 /// What it has a weak election wait for silent voters.
@@ -127,6 +130,40 @@ impl Witness {
         }
         Ok(())
     }
+}
+
+/// Holds every epoch so far to the rules for seats, whether or not breaking one has led to a halt.
+pub fn check_seats(cluster: &Cluster) -> Result<(), String> {
+    let history = cluster.history.borrow();
+    let epochs: Vec<_> = history.epochs.values().collect();
+    for Seen { view, .. } in &epochs {
+        let up = view.members.iter().filter(|member| member.state == State::Up).count();
+        if up >= SEATS_LEAST && view.voters.len() < up.min(SEATS) {
+            return Err(format!("epoch {} has {up} up and {} voters", view.number, view.voters.len()));
+        }
+    }
+    // After a fork, an epoch need not follow from the one that was noted before it.
+    if !history.forks.is_empty() {
+        return Ok(());
+    }
+    for (index, pair) in epochs.windows(2).enumerate() {
+        let (before, after) = (&pair[0].view, &pair[1].view);
+        // An operator's `accept-loss` skips numbers, and waits for nobody.
+        if after.number != before.number + 1 {
+            continue;
+        }
+        let is_out = |view: &View, node| view.member(node).is_some_and(|it| it.state == State::Out);
+        let vacated = before.voters.iter().filter(|&&voter| is_out(after, voter)).count();
+        if after.voters.len() + vacated < before.voters.len() {
+            return Err(format!("epoch {} gave up the seat of a voter that isn't out", after.number));
+        }
+        for gone in after.members.iter().filter(|it| is_out(after, it.id) && !is_out(before, it.id)) {
+            let host =
+                cluster.hosts.iter().find(|host| host.config.name == gone.name).expect("it has a host");
+            fall(&epochs[..index + 2], &gone.name, host.config.repair_after)?;
+        }
+    }
+    Ok(())
 }
 
 /// When a node that has no seat in the last of `epochs` was last marked down. It must not have been up since,
