@@ -53,6 +53,19 @@ The first found ceilings under 1 MB/s while the disks were being filled on a sta
 the 9 MB/s or so that they allowed themselves, and some began 20 s late. The likely reason, not traced, is that a source finishes each batch
 with all its targets before it begins the next.
 
+## A measure that outlived its use
+
+**Problem.** On a busy machine the audit saw a repair crawl at 64 KB/s, the lowest rate, for over two minutes, while guests moved 90 MB/s.
+Other repairs of the same size, at the same moment, took seconds.
+
+**Cause.** Our first guess was the ceiling, since two slow repairs lasted 70 s, which is about its first two holds. A log of every chunk in six
+trials showed no ceiling at all. Targets allowed themselves the full rate, and one source held back every chunk. That source had once fetched a single
+chunk of two blocks, at a bad moment. It went by that measure as a source too, and only fetching corrects a measure, which it had no more reason to do.
+Those six trials showed the mechanism at a few MB/s; none fell as far as the first.
+
+**Choice.** A source goes by its own measure only while that rests on 32 chunks from the last 10 s. Otherwise it goes by the target's. In the simulator, a node
+that once fetched over a slow link kept a later repair from finishing in 15 s, and now doesn't (`a_slow_moment_long_ago_does_not_make_a_slow_source`).
+
 ## The first simulated storms
 
 These were written down in d6c56c0, just after the first pacing (b48ab72) and before the second. The commit that ran wasn't noted,

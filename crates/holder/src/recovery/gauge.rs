@@ -6,20 +6,29 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kelpie_env::Instant;
 use kelpie_types::BLOCK_SIZE;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const SAMPLES: usize = 32;
 const PROBE_EVERY: u64 = 8;
+/// Even at the lowest rate, recovery renews all its samples in less than this.
+const CURRENT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Gauge {
     /// Round trips of single blocks.
     light: VecDeque<Duration>,
-    /// Bytes and round trips of larger chunks.
-    heavy: VecDeque<(u64, Duration)>,
+    heavy: VecDeque<HeavyChunk>,
     asked: u64,
     speed: Option<u64>,
+}
+
+/// A chunk of more than one block.
+struct HeavyChunk {
+    arrived: Instant,
+    bytes: u64,
+    round_trip: Duration,
 }
 
 fn remember<T>(samples: &mut VecDeque<T>, sample: T) {
@@ -33,25 +42,32 @@ impl Gauge {
         self.speed
     }
 
+    /// The speed, if it rests on a full set of recent samples. Only fetching corrects a wrong measure, so
+    /// this is the one to use for anything else.
+    pub fn current_speed(&self, now: Instant) -> Option<u64> {
+        let oldest = self.heavy.get(SAMPLES - 1)?;
+        self.speed.filter(|_| now - oldest.arrived < CURRENT_FOR)
+    }
+
     /// How much to ask for next. Chunks at most double, so one lucky sample can't flood a slow link.
     pub fn next_chunk(&mut self, wanted: u64) -> u64 {
         self.asked += 1;
         if self.light.is_empty() || self.asked.is_multiple_of(PROBE_EVERY) {
             return BLOCK;
         }
-        wanted.min(2 * self.heavy.iter().map(|&(bytes, _)| bytes).max().unwrap_or(BLOCK))
+        wanted.min(2 * self.heavy.iter().map(|chunk| chunk.bytes).max().unwrap_or(BLOCK))
     }
 
-    pub fn record(&mut self, bytes: u64, round_trip: Duration) {
+    pub fn record(&mut self, now: Instant, bytes: u64, round_trip: Duration) {
         match bytes {
             0 => return,
             1..=BLOCK => remember(&mut self.light, round_trip),
-            _ => remember(&mut self.heavy, (bytes, round_trip)),
+            _ => remember(&mut self.heavy, HeavyChunk { arrived: now, bytes, round_trip }),
         }
         let mut light = Vec::from(self.light.clone());
         light.sort_unstable();
         let Some(&floor) = light.get(light.len().saturating_sub(1) / 2) else { return };
-        let speed = |&(bytes, round_trip): &(u64, Duration)| {
+        let speed = |&HeavyChunk { bytes, round_trip, .. }: &HeavyChunk| {
             (bytes - BLOCK) * 1_000_000 / (round_trip.saturating_sub(floor).as_micros() as u64).max(1)
         };
         let mut speeds: Vec<_> = self.heavy.iter().map(speed).collect();
@@ -71,7 +87,7 @@ mod tests {
         for round in 0..500 {
             let bytes = gauge.next_chunk(128 << 10);
             let transfer = Duration::from_secs_f64(bytes as f64 / link as f64);
-            gauge.record(bytes, distance + transfer + noise * (round * 37 % 101) / 101);
+            gauge.record(Instant::default(), bytes, distance + transfer + noise * (round * 37 % 101) / 101);
         }
         gauge.speed().unwrap()
     }
@@ -82,6 +98,18 @@ mod tests {
             let speed = judge(10_000_000, distance, Duration::from_millis(1));
             assert!((9_000_000..11_000_000).contains(&speed), "{speed}");
         }
+    }
+
+    #[test]
+    fn a_measure_is_current_only_with_many_recent_samples() {
+        let (mut gauge, now) = (Gauge::default(), Instant::default());
+        gauge.record(now, BLOCK, Duration::from_millis(1));
+        for _ in 0..SAMPLES {
+            assert_eq!(gauge.current_speed(now), None);
+            gauge.record(now, 2 * BLOCK, Duration::from_millis(2));
+        }
+        assert_eq!(gauge.current_speed(now), Some(1000 * BLOCK));
+        assert_eq!(gauge.current_speed(now + CURRENT_FOR), None);
     }
 
     #[test]

@@ -66,15 +66,16 @@ impl Intake {
         self.bytes_copied.get()
     }
 
-    pub(super) fn gauged_speed(&self) -> Option<u64> {
-        self.gauge.borrow().speed()
+    /// What this node's fetches say of its link, while there are enough of them to say anything.
+    pub(super) fn current_speed(&self) -> Option<u64> {
+        self.gauge.borrow().current_speed(self.rt.now())
     }
 
     /// A ceiling may be far too low for a while, so it slows only the fetches of the node that found it.
     fn speed(&self) -> Option<u64> {
         // It is only what guests and other nodes' fetches left over, so recovery may have half, not a third.
         let ceiling = self.ceiling.borrow().speed(self.rt.now()).map(|speed| speed * SHARE / 2);
-        self.gauged_speed().into_iter().chain(ceiling).min()
+        self.gauge.borrow().speed().into_iter().chain(ceiling).min()
     }
 
     pub(super) fn count(&self, bytes: u64) {
@@ -84,7 +85,7 @@ impl Intake {
     fn record_chunk(&self, bytes: u64, round_trip: Duration, rate: u64) {
         self.count(bytes);
         self.ceiling.borrow_mut().record(self.rt.now(), bytes, round_trip, rate, |hold| self.rt.jitter(hold));
-        self.gauge.borrow_mut().record(bytes, round_trip);
+        self.gauge.borrow_mut().record(self.rt.now(), bytes, round_trip);
         self.chunks.update(|chunks| chunks + 1);
         let chunks = self.chunks.get();
         if chunks.is_multiple_of(CHUNKS_PER_STEP) && chunks / CHUNKS_PER_STEP < FETCHES_AT_ONCE {

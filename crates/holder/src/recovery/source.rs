@@ -17,7 +17,7 @@ impl Holder {
         export: Export,
     ) -> Result<(kelpie_store::Export, Duration), ReadError> {
         // This node's own link or drive may be slower than those of the target's other sources.
-        let speed = export.speed.into_iter().chain(self.intake.gauged_speed()).min();
+        let speed = export.speed.into_iter().chain(self.intake.current_speed()).min();
         let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace(speed) };
         // With room for the blocks' headers, or a chunk of two would be a chunk of one.
         let bytes_max = pace.chunk_bytes.min(export.bytes_max.into()) as usize + BLOCK_SIZE / 2;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kelpie_env::race;
 use kelpie_fake::Machine;
 use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
@@ -184,4 +185,45 @@ pub fn two_lost_during_a_move() {
 #[test]
 fn a_move_keeps_three_copies_of_the_tail() {
     two_lost_during_a_move();
+}
+
+#[test]
+fn a_slow_moment_long_ago_does_not_make_a_slow_source() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        for slot in 0..40 {
+            guest.write(slot * SLOT, block(1).repeat(128)).await.unwrap();
+        }
+        cluster.sleep(QUIET).await;
+        // Node 4 misses a few writes, and fetches them over a link that is slow for the moment.
+        cluster.machine(4).kill();
+        for slot in 0..10 {
+            guest.write(slot * SLOT, block(2).repeat(4)).await.unwrap();
+        }
+        cluster.sleep(2 * QUIET).await;
+        cluster.machine(4).set_bandwidth(Some(100 << 10));
+        cluster.start(4);
+        cluster.until_healthy(RECOVERY).await;
+        cluster.machine(4).set_bandwidth(None);
+        cluster.sleep(secs(60)).await;
+
+        // Recovery is paced only on nodes that guests need.
+        let keep_busy = async {
+            loop {
+                for slot in 0..40 {
+                    read_number(&guest, slot * SLOT + 8 * BLOCK as u64).await;
+                }
+                write_slots(&guest, 1, 3).await;
+                cluster.sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let repair = async {
+            cluster.destroy(3);
+            cluster.start(3);
+            cluster.sleep(secs(5)).await;
+            let status = cluster.until_healthy(secs(10)).await;
+            assert!(status.nodes.iter().any(|node| node.bytes_copied > 8 << 20), "{status:?}");
+        };
+        race(keep_busy, repair).await;
+    });
 }
