@@ -3,6 +3,7 @@
 //! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
 //! from `intake` through `piece` to `outbox`, within the memory that `budget` allows.
 
+mod backlog;
 mod budget;
 mod handshake;
 mod inbox;

@@ -53,11 +53,16 @@ impl Part {
 pub struct Outbox {
     agreement: Agreement,
     parts: VecDeque<Part>,
+    bytes_sent: u64,
 }
 
 impl Outbox {
     pub fn new(agreement: Agreement) -> Self {
-        Self { agreement, parts: VecDeque::new() }
+        Self { agreement, parts: VecDeque::new(), bytes_sent: 0 }
+    }
+
+    pub fn bytes_sent(&self) -> u64 {
+        self.bytes_sent
     }
 
     pub fn push(
@@ -182,6 +187,7 @@ impl Outbox {
             }
             self.advance(count, account);
             sent += count;
+            self.bytes_sent += count as u64;
         }
         self.parts.shrink_to(IDLE_PARTS_MAX);
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)

@@ -6,6 +6,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kelpie_front::Exports;
 use kelpie_turns::Polling;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -15,6 +16,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
+use crate::backlog::Backlog;
 use crate::budget::{Account, Budget};
 use crate::handshake::{Encryption, Handshake, Outcome};
 use crate::inbox::{Inbox, Spare};
@@ -62,6 +64,7 @@ pub struct Server<E> {
     /// Connections by age. Dropping a sender dismisses its connection.
     negotiating: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
     transmitting: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
+    backlogs: RefCell<BTreeMap<u64, Rc<Backlog>>>,
     next_id: Cell<u64>,
     stopping: watch::Sender<bool>,
     /// Each connection holds a receiver, so that `stop` can wait for the last.
@@ -79,6 +82,7 @@ impl<E> Drop for Seat<'_, E> {
     fn drop(&mut self) {
         self.server.negotiating.borrow_mut().remove(&self.id);
         self.server.transmitting.borrow_mut().remove(&self.id);
+        self.server.backlogs.borrow_mut().remove(&self.id);
     }
 }
 
@@ -92,6 +96,7 @@ impl<E: Exports> Server<E> {
             listings: Semaphore::new(LISTINGS_MAX),
             negotiating: RefCell::default(),
             transmitting: RefCell::default(),
+            backlogs: RefCell::default(),
             next_id: Cell::new(0),
             stopping: watch::Sender::new(false),
             alive: watch::Sender::new(()),
@@ -211,14 +216,20 @@ impl<E: Exports> Server<E> {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         outcome: Outcome<E::Volume>,
         seat: Seat<'_, E>,
-        dismissal: Dismissal,
+        mut dismissal: Dismissal,
     ) -> Result<(), Hangup> {
         if let Outcome::Open { volume, export, agreement } = outcome {
             let sender = self.negotiating.borrow_mut().remove(&seat.id).ok_or(Hangup::NoRoom)?;
             self.transmitting.borrow_mut().insert(seat.id, sender);
             debug!(export, "an NBD client connected");
-            let (inbox, account) = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()));
-            transmit(&mut stream, volume, agreement, inbox, account, dismissal, self.options.polling).await?;
+            let clearances =
+                join_all(self.backlogs.borrow().values().filter_map(|old| old.clearance(&export)));
+            unless_dismissed(&mut dismissal, async { Ok(clearances.await) }).await?;
+            let backlog = Rc::new(Backlog::new(export));
+            self.backlogs.borrow_mut().insert(seat.id, backlog.clone());
+            let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()));
+            transmit(&mut stream, volume, agreement, memory, &backlog, dismissal, self.options.polling)
+                .await?;
         }
         // Closing on unread input resets the connection, which could destroy the last replies.
         let farewell = async {

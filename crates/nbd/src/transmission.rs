@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use crate::Hangup;
+use crate::backlog::{Backlog, Turn};
 use crate::budget::Account;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Next};
@@ -35,8 +36,8 @@ pub async fn transmit(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     volume: impl Volume,
     agreement: Agreement,
-    inbox: Inbox,
-    account: Account,
+    (inbox, account): (Inbox, Account),
+    backlog: &Backlog,
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
@@ -47,6 +48,7 @@ pub async fn transmit(
         running: FuturesUnordered::new(),
         outbox: Outbox::new(agreement),
         account,
+        backlog,
         dismissal,
         linger: None,
         for_client: Vigil::new(polling, CLIENT_POLL_MAX),
@@ -66,6 +68,7 @@ struct Connection<'a, S, V, F> {
     running: FuturesUnordered<F>,
     outbox: Outbox,
     account: Account,
+    backlog: &'a Backlog,
     dismissal: Dismissal,
     linger: Option<Pin<Box<Sleep>>>,
     for_client: Vigil,
@@ -89,9 +92,16 @@ where
         let stopped_at = self.start_pieces(cx, run)?;
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
+        let was_sent = self.outbox.bytes_sent();
         let all_sent = self.outbox.poll_send(cx, self.stream, &mut self.account)?.is_ready();
         let some_finished = self.running.len() < was_running;
 
+        self.backlog.note(Turn {
+            is_full: matches!(stopped_at, Poll::Ready(Next::Full)),
+            is_running: !self.running.is_empty(),
+            has_replied: self.outbox.bytes_sent() > was_sent,
+            all_sent,
+        });
         self.keep_vigil(cx, some_finished, all_sent);
         match stopped_at {
             Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),

@@ -72,3 +72,47 @@ fn a_full_server_drops_its_oldest_handshake() {
         assert_eq!(first.ask(FLUSH, 0, 0, 0).await.errno, 0);
     });
 }
+
+#[test]
+fn a_vanished_clients_backlog_never_lands_on_its_successors_writes() {
+    const PIECE: u64 = 64 << 10;
+    run(Options { memory: 0, ..Options::default() }, async |rig| {
+        let mut old = rig.open("disk", false).await;
+        rig.disk.hold(0..1);
+        old.send(&[request(WRITE, 0, 0, 2 * PIECE), vec![7; 2 * PIECE as usize]].concat()).await;
+        old.send(&request(FLUSH, 0, 0, 0)).await;
+        drop(old);
+        settle().await;
+
+        let mut new = rig.open("disk", false).await;
+        new.send(&[request(WRITE, 0, PIECE, 1), vec![9]].concat()).await;
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        rig.disk.hold(0..0);
+        assert_eq!(new.reply(0).await.errno, 0);
+        rig.disk.until_clients(1).await;
+        assert_eq!(rig.disk.contents(PIECE, 1), [9]);
+    });
+}
+
+#[test]
+fn a_backlog_holds_a_newcomer_up_only_until_its_client_proves_to_be_there() {
+    run(Options { memory: 0, ..Options::default() }, async |rig| {
+        let mut busy = rig.open("disk", false).await;
+        rig.disk.hold(0..SIZE);
+        // Each takes the connection's whole allowance.
+        for index in 0..4 {
+            busy.send(&request(CACHE, 0, index * MIB, 64 << 10)).await;
+        }
+        settle().await;
+        assert_eq!(rig.open("disk@snap", false).await.ask(READ, 0, 0, 512).await.errno, 0);
+
+        let mut new = rig.open("disk", false).await;
+        new.send(&request(FLUSH, 0, 0, 0)).await;
+        for replies in 1..=2 {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            assert!(!rig.disk.calls().contains(&Call::Flush));
+            rig.disk.hold(replies * MIB..SIZE);
+        }
+        assert_eq!(new.reply(0).await.errno, 0);
+    });
+}

@@ -1,0 +1,22 @@
+# Writes that a dead NBD client left queued
+
+**The problem.** A connection that has used its allowance stops reading, so it can't see its client hang up. If the client came
+back through the same node, its new writes started at once and the old ones after them, on top. Found by reading the code, and
+shown by `a_vanished_clients_backlog_never_lands_on_its_successors_writes`. On three real nodes over TCP, with two
+paused while one client queued 540 writes and closed and another wrote one of those blocks, the answered write was lost in 3 trials of 3.
+With the wait below it was kept in 3 of 3.
+
+**Options.**
+
+- *Ask the socket whether its peer has gone* (thought about only). Over TCP the FIN waits behind the unread data, and a polite
+  client closes its half while it still wants answers.
+- *Close older connections when a new one comes* (thought about only). Multi-conn forbids it.
+- *Have the newcomer wait* (built). It starts nothing while a connection to the same disk that was out of room may be dead. The doubt
+  ends when that one closes, catches up, is waiting to write, or has sent two replies 250 ms apart: the first would have drawn a reset.
+
+**The price.** A connection opened beside a saturated one waits about that long, once, or for as long as the disk is stalled.
+
+**What it doesn't cover.** A connection that was open already, and a client's host that goes silent and sends no reset.
+
+**A wrong guess.** The first test passed on the old code: the end of the stream came straight after the queued write, and was
+read before that write had begun. It takes a backlog that fills the connection a second time.
