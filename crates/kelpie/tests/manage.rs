@@ -156,6 +156,20 @@ fn an_import_that_is_cut_off_never_takes_the_name_and_can_be_repeated() {
 }
 
 #[test]
+fn a_failed_export_leaves_its_destination_alone_or_says_that_it_did_not() {
+    let rig = Rig::new();
+    fs::write(rig.path("in"), [1; 4096]).unwrap();
+    rig.run(0, "disk import in a");
+    fs::write(rig.path("backup"), "precious").unwrap();
+    std::os::unix::fs::symlink("backup", rig.path("link")).unwrap();
+    rig.node.state().read_failure = Some(IoError::TimedOut);
+    rig.run(1, "disk export a backup");
+    rig.run(1, "disk export missing link");
+    assert_eq!(fs::read(rig.path("backup")).unwrap(), b"precious");
+    assert!(rig.run(3, "disk export a link").contains("incomplete"));
+}
+
+#[test]
 fn check_fails_on_losses_but_not_on_leaks() {
     let rig = Rig::new();
     rig.run(0, "disk create a --size 1M");

@@ -39,6 +39,7 @@ pub struct State {
     pub failures: Vec<Error>,
     pub delete_failure: Option<Error>,
     pub write_failure: Option<IoError>,
+    pub read_failure: Option<IoError>,
     /// Disk commands that took effect.
     pub executed: u64,
 }
@@ -70,6 +71,7 @@ impl Pretend {
             failures: Vec::new(),
             delete_failure: None,
             write_failure: None,
+            read_failure: None,
             executed: 0,
         })));
         let listener = TcpListener::bind(address).expect("the address is free");

@@ -48,6 +48,7 @@ impl Volume for Handle {
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
+        self.node.state().read_failure.map_or(Ok(()), Err)?;
         self.with(offset, length as u64, |disk| {
             let sector = |at| disk.sectors.get(&at).cloned().unwrap_or(Bytes::from_static(&[0; 512]));
             (offset..offset + length as u64).step_by(SECTOR_SIZE as usize).map(sector).collect()

@@ -39,10 +39,7 @@ pub async fn run(client: &Client, export: &str, path: &Path, output: Output) -> 
         ));
     }
     let stop = stop_request()?;
-    let outcome = tokio::select! {
-        outcome = copy(&mut session, path) => outcome,
-        () = stop => Err(Error::failed("interrupted")),
-    };
+    let outcome = save(&mut session, path, stop).await;
     session.close().await;
     let size = Size(outcome?);
     if is_stdout(path) {
@@ -52,9 +49,23 @@ pub async fn run(client: &Client, export: &str, path: &Path, output: Output) -> 
     }
 }
 
-async fn copy(session: &mut Session, path: &Path) -> Result<u64> {
+async fn save(session: &mut Session, path: &Path, stop: impl Future<Output = ()>) -> Result<u64> {
+    let destination = Destination::open(path).on("write", path)?;
+    let is_in_place = matches!(destination, Destination::Stream { .. });
+    let outcome = tokio::select! {
+        outcome = copy(session, destination, path) => outcome,
+        () = stop => Err(Error::failed("interrupted")),
+    };
+    match outcome {
+        Err(error) if is_in_place => {
+            Err(Error::Unfinished(format!("{error}\nWhat was written to {} is incomplete.", path.display())))
+        }
+        outcome => outcome,
+    }
+}
+
+async fn copy(session: &mut Session, mut destination: Destination, path: &Path) -> Result<u64> {
     let confused = || Error::failed("the node's reply does not fit the request; are both the same version?");
-    let mut destination = Destination::open(path).on("write", path)?;
     let Reply::Size(size) = session.call(Request::Size).await? else { return Err(confused()) };
     let bar = bytes_bar("Exporting", size);
     let mut offset = 0;
