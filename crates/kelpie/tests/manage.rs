@@ -217,6 +217,18 @@ fn the_tree_keeps_clones_of_deleted_relatives() {
 }
 
 #[test]
+fn a_flatten_that_has_begun_never_says_that_nothing_changed() {
+    let rig = Rig::new();
+    let story = "disk create a --size 1M; snapshot create a@s; disk clone a@s b";
+    story.split("; ").for_each(|line| _ = rig.run(0, line));
+    rig.node.state().failures = vec![Error::Unavailable];
+    rig.run(1, "disk flatten b");
+    let executed = rig.node.state().executed;
+    rig.node.state().unavailable_from = Some(executed + 1);
+    rig.run(3, "disk flatten b");
+}
+
+#[test]
 fn changing_one_limit_keeps_the_others() {
     let rig = Rig::new();
     rig.run(0, "disk create a --size 1M");

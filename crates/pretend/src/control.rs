@@ -31,6 +31,10 @@ impl Control for Pretend {
     }
 
     async fn disk(&self, disk: &str) -> Result<DiskDetails, Error> {
+        let executed = self.state().executed;
+        if self.state().unavailable_from.is_some_and(|from| executed >= from) {
+            return Err(Error::Unavailable);
+        }
         self.with(disk, |disk| {
             let DiskSummary { name, id, size, cache, parent, .. } = disk.summary.clone();
             DiskDetails {

@@ -40,6 +40,8 @@ pub struct State {
     pub delete_failure: Option<Error>,
     pub write_failure: Option<IoError>,
     pub read_failure: Option<IoError>,
+    /// Once `executed` has reached this, no disk can be shown.
+    pub unavailable_from: Option<u64>,
     /// Disk commands that took effect.
     pub executed: u64,
 }
@@ -72,6 +74,7 @@ impl Pretend {
             delete_failure: None,
             write_failure: None,
             read_failure: None,
+            unavailable_from: None,
             executed: 0,
         })));
         let listener = TcpListener::bind(address).expect("the address is free");

@@ -7,7 +7,7 @@ use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, che
 
 use super::snapshot::SnapshotName;
 use super::{export, import, limit, tree};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, headed, table};
 use crate::units::{Size, date};
 
@@ -151,9 +151,14 @@ pub async fn flatten(client: &Client, name: &str) -> Result {
     let mut disk = client.disk(name).await?;
     let total = disk.shared;
     let bar = bytes_bar("Flattening", total);
+    let unfinished =
+        |error| Error::Unfinished(format!("{error}\nFlattening was begun, and is safe to repeat."));
+    let mut has_begun = false;
     while disk.parent.is_some() {
-        client.change(name, DiskCommand::Flatten).await?;
-        disk = client.disk(name).await?;
+        let step = client.change(name, DiskCommand::Flatten).await;
+        step.map_err(|error| if has_begun { unfinished(error) } else { error.into() })?;
+        has_begun = true;
+        disk = client.disk(name).await.map_err(unfinished)?;
         bar.set_position(total.saturating_sub(disk.shared));
     }
     Ok(())
