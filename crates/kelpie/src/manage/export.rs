@@ -60,6 +60,23 @@ async fn save(session: &mut Session, path: &Path, stop: impl Future<Output = ()>
         Err(error) if is_in_place => {
             Err(Error::Unfinished(format!("{error}\nWhat was written to {} is incomplete.", path.display())))
         }
+        Ok(size) if !is_in_place => sync_name(path).map(|()| size).map_err(|error| {
+            Error::Unfinished(format!("{} is whole, but its folder can't be synced: {error}", path.display()))
+        }),
+        outcome => outcome,
+    }
+}
+
+/// Until then a power cut could take the new file away, or bring the old one back.
+fn sync_name(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    match File::open(folder).and_then(|folder| folder.sync_all()) {
+        // Nothing can be done about a folder that is only for writing, or a file system that syncs none.
+        Err(error)
+            if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput) =>
+        {
+            Ok(())
+        }
         outcome => outcome,
     }
 }
