@@ -105,6 +105,8 @@ impl Scenario {
     pub fn evidence(self) -> &'static [&'static str] {
         match self {
             Scenario::Ambush | Scenario::Awakening => &["faults on cue"],
+            Scenario::Limp => &["kelpie_hedged_appends_total", "kelpie_hedged_reads_total"],
+            Scenario::Detour => &["kelpie_relayed_calls_total"],
             _ => &[],
         }
     }
