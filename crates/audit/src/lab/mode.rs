@@ -70,6 +70,7 @@ impl Mode {
         match self {
             Mode::Staged => &["kelpie_staged_bytes_total"],
             Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
+            Mode::Hogs => &["kelpie_fairness_waits_total"],
             Mode::Drowsy => &["kelpie_lease_rests_total"],
             Mode::Chores => &["disk import"],
             _ => &[],

@@ -112,6 +112,12 @@ impl Nemesis<'_> {
         Ok(())
     }
 
+    /// A request whose clock starts late, as at the back of a deep queue, can't hide in a pause this long.
+    pub(super) fn eclipse(&mut self) -> Result<()> {
+        let spared = self.victims(2, self.gateways());
+        self.pause(&self.others(&spared), 36_000..=38_000)
+    }
+
     pub(super) fn tide(&mut self) -> Result<()> {
         let mut side = self.victims(2, self.gateways());
         // The first lasts until repair has begun, at the default --repair-after.

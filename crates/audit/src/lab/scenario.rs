@@ -20,6 +20,8 @@ pub enum Scenario {
     Outage,
     /// Outage and all from `older` on, in random order, some with another node cut off meanwhile
     Shuffle,
+    /// All but two gateways are paused for longer than a request may stall
+    Eclipse,
     /// A partition heals during repair, and comes back, twice
     Tide,
     /// Every node is restarted in turn while links stay cut
@@ -79,9 +81,9 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    pub const ORDERS: [Scenario; 10] = {
+    pub const ORDERS: [Scenario; 11] = {
         use Scenario::*;
-        [Tide, Detour, Relapse, Succession, Boomerang, Rebound, Ambush, Awakening, Limp, Drain]
+        [Eclipse, Tide, Detour, Relapse, Succession, Boomerang, Rebound, Ambush, Awakening, Limp, Drain]
     };
 
     /// Between them, the scenarios use every mode.
@@ -92,7 +94,7 @@ impl Scenario {
             Scenario::Detour => Mode::Unpolled,
             Scenario::Relapse => Mode::Staged,
             Scenario::Boomerang => Mode::Clones,
-            Scenario::Rebound => Mode::Deep,
+            Scenario::Eclipse | Scenario::Rebound => Mode::Deep,
             Scenario::Ambush => Mode::Chores,
             Scenario::Awakening => Mode::Drowsy,
             Scenario::Limp => Mode::Serial,
@@ -141,6 +143,7 @@ impl Nemesis<'_> {
             }
             Scenario::Shuffle => self.shuffle(),
             Scenario::Medley => self.medley(),
+            Scenario::Eclipse => self.eclipse(),
             Scenario::Tide => self.tide(),
             Scenario::Detour => self.detour(),
             Scenario::Relapse => self.relapse(),
