@@ -21,7 +21,6 @@ mod volume;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use disk::Disk;
 pub use disk::StagingPolicy;
@@ -35,8 +34,6 @@ use kelpie_types::DiskId;
 pub use messages::{Description, Settle};
 pub use volume::Handle;
 
-/// How long a request or command waits for the cluster before it fails.
-pub const PATIENCE: Duration = Duration::from_secs(25);
 const CACHE_SIZE_MIN: u64 = 1 << 20;
 
 pub struct Gateway {

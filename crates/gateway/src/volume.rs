@@ -6,14 +6,14 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::Instant;
 use kelpie_front::{
-    CacheMode, Error, Extent, Histogram, IoError, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
+    CacheMode, Error, Extent, Histogram, IoError, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
 };
 use kelpie_types::{BLOCK_SIZE, DiskId};
 
+use crate::Gateway;
 use crate::disk::{Client, Data};
 use crate::image::{BLOCK, blocks_of, extents};
 use crate::snapshot::OpenSnapshot;
-use crate::{Gateway, PATIENCE};
 
 pub struct Handle {
     gateway: Rc<Gateway>,

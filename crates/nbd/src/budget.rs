@@ -31,6 +31,11 @@ impl Account {
         Self { budget, held: 0 }
     }
 
+    /// An empty account with the same budget.
+    pub fn sibling(&self) -> Self {
+        Self::new(self.budget.clone())
+    }
+
     pub fn held(&self) -> usize {
         self.held
     }

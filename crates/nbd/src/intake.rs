@@ -179,6 +179,7 @@ impl Current {
             length,
             cost,
             verdict: None,
+            deadline: None,
         })
     }
 }

@@ -12,6 +12,7 @@ mod listener;
 mod option;
 mod outbox;
 mod piece;
+mod read_ahead;
 mod request;
 mod server;
 mod tls;

@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::{BufMut, Bytes};
-use kelpie_front::{Extent, Volume};
+use kelpie_front::{Deadline, Extent, Volume};
 use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
 use kelpie_nbd_wire::transmission::{Command, Request};
+use tokio::time::timeout_at;
 
 use crate::request::Failure;
 
@@ -27,6 +28,8 @@ pub struct Piece {
     pub cost: usize,
     /// Unset if this is the request's only piece.
     pub verdict: Option<Verdict>,
+    /// Set if it queued through an outage.
+    pub deadline: Option<Deadline>,
 }
 
 pub struct Finished {
@@ -38,7 +41,16 @@ pub struct Finished {
 impl Piece {
     /// `input` is a write's payload, or the reason to refuse the request.
     pub async fn run(self, volume: &impl Volume, input: Result<Bytes, Failure>) -> Finished {
-        let result = self.execute(volume, input).await;
+        let result = match (self.verdict.as_ref().and_then(|verdict| verdict.get()), self.deadline) {
+            // Its request has failed already, and is only waiting to be answered.
+            (Some(failure), _) => Err(failure),
+            (None, None) => self.execute(volume, input).await,
+            (None, Some(Deadline { at, error })) => {
+                Box::pin(timeout_at(at.into(), self.execute(volume, input)))
+                    .await
+                    .unwrap_or(Err(error.into()))
+            }
+        };
         Finished { piece: self, result }
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{IoError, Volume};
+use kelpie_front::{IoError, LastTimeout, Volume};
 use kelpie_turns::{Polling, Vigil, yield_turn};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
@@ -20,6 +20,7 @@ use crate::inbox::Inbox;
 use crate::intake::{Intake, Next};
 use crate::outbox::Outbox;
 use crate::piece::{Finished, Piece};
+use crate::read_ahead::ReadAhead;
 use crate::request::{Agreement, Failure};
 
 /// How long a closing connection waits for a client that isn't taking its replies.
@@ -42,7 +43,8 @@ pub async fn transmit(
     polling: Polling,
 ) -> Result<(), Hangup> {
     let mut connection = Connection {
-        stream,
+        input: ReadAhead::new(stream, account.sibling()),
+        last_timeout: LastTimeout::default(),
         volume: &volume,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
@@ -61,7 +63,8 @@ pub async fn transmit(
 
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
 struct Connection<'a, S, V, F> {
-    stream: &'a mut S,
+    input: ReadAhead<'a, S>,
+    last_timeout: LastTimeout,
     volume: &'a V,
     intake: Intake,
     /// It first polls its futures in the order given, so requests start in the order received.
@@ -93,7 +96,7 @@ where
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
         let was_sent = self.outbox.bytes_sent();
-        let all_sent = self.outbox.poll_send(cx, self.stream, &mut self.account)?.is_ready();
+        let all_sent = self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready();
         let some_finished = self.running.len() < was_running;
 
         self.backlog.note(Turn {
@@ -107,6 +110,7 @@ where
             Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
+            Poll::Ready(Next::Full) if !self.running.is_empty() => self.input.watch(cx),
             _ => {}
         }
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
@@ -122,12 +126,15 @@ where
         let stopped_at = loop {
             match self.intake.poll_next(
                 cx,
-                self.stream,
+                &mut self.input,
                 self.volume,
                 &mut self.account,
                 self.running.len(),
             )? {
-                Poll::Ready(Next::Piece(piece, input)) => self.running.push(run(piece, self.volume, input)),
+                Poll::Ready(Next::Piece(mut piece, input)) => {
+                    piece.deadline = self.input.queued_since().and_then(|at| self.last_timeout.deadline(at));
+                    self.running.push(run(piece, self.volume, input));
+                }
                 other => break other,
             }
         };
@@ -147,7 +154,11 @@ where
                     yield_turn(cx);
                 }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
-                _ => {}
+                Err(Failure::Volume(error)) => {
+                    self.last_timeout.note(error, tokio::time::Instant::now().into_std())
+                }
+                Err(_) => {}
+                Ok(_) => self.input.note_success(),
             }
             self.outbox.push(finished, &mut self.account)?;
         }

@@ -9,7 +9,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_front::{
-    BLOCK_SIZE, CacheMode, Error, Exports, Extent, IoError, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+    BLOCK_SIZE, CacheMode, Error, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume,
+    VolumeInfo,
 };
 use tokio::sync::watch;
 
@@ -77,6 +78,7 @@ pub struct RamDisk {
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
     refusal: RefCell<Option<Error>>,
+    is_out: Cell<bool>,
 }
 
 impl RamDisk {
@@ -97,6 +99,11 @@ impl RamDisk {
     /// Requests that start in `offsets` fail.
     pub fn fail(&self, offsets: Range<u64>, error: IoError) {
         self.failure.replace(Some((offsets, error)));
+    }
+
+    /// From now on, requests time out as they do when a cluster can't be reached.
+    pub fn begin_outage(&self) {
+        self.is_out.set(true);
     }
 
     pub fn refuse_clients(&self, error: Option<Error>) {
@@ -152,6 +159,10 @@ impl RamDisk {
 
     async fn admit(&self, call: Call, offset: u64, length: u64) -> Result<(), IoError> {
         self.calls.send_modify(|calls| calls.push(call));
+        if self.is_out.get() {
+            tokio::time::sleep(PATIENCE).await;
+            return Err(IoError::TimedOut);
+        }
         self.held.subscribe().wait_for(|held| !held.contains(&offset)).await.expect("the sender is in self");
         if let Some((offsets, error)) = &*self.failure.borrow()
             && offsets.contains(&offset)

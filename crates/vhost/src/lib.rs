@@ -13,6 +13,7 @@ mod control;
 mod folder;
 mod inflight;
 mod memory;
+mod queued;
 mod request;
 mod resize;
 mod ring;

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
-use kelpie_front::{BLOCK_SIZE, IoError, SECTOR_SIZE, Volume};
+use kelpie_front::{BLOCK_SIZE, Deadline, IoError, LastTimeout, SECTOR_SIZE, Volume};
+use tokio::time::{Instant, timeout_at};
 use tracing::debug;
 use virtio_bindings::virtio_blk::*;
 
@@ -40,6 +41,9 @@ pub struct Request<V> {
     pub memory: Rc<RefCell<Memory>>,
     pub export: Rc<str>,
     pub unsaved: Rc<Unsaved>,
+    /// Set if it queued through an outage.
+    pub deadline: Option<Deadline>,
+    pub last_timeout: Rc<RefCell<LastTimeout>>,
     /// For a guest that doesn't know about flushing.
     pub fua: bool,
 }
@@ -48,7 +52,7 @@ impl<V: Volume> Request<V> {
     /// Returns how many bytes it gave the guest.
     pub async fn run(mut self) -> Result<u32, Hangup> {
         let room = self.chain.writable.length();
-        let status = match self.execute().await {
+        let status = match self.execute_in_time().await {
             Ok(()) => VIRTIO_BLK_S_OK,
             // An error would break the guest, but the node's next life answers what this one doesn't.
             Err(Failure::Volume(IoError::ShuttingDown)) => return Err(Hangup::ShuttingDown),
@@ -60,6 +64,19 @@ impl<V: Volume> Request<V> {
         let told =
             self.chain.status.is_some_and(|at| self.memory.borrow().write(at, &[status as u8]).is_ok());
         Ok((room - self.chain.writable.length() + u64::from(told)).try_into().unwrap_or(u32::MAX))
+    }
+
+    async fn execute_in_time(&mut self) -> Result<(), Failure> {
+        let result = match self.deadline {
+            None => self.execute().await,
+            Some(Deadline { at, error }) => {
+                Box::pin(timeout_at(at.into(), self.execute())).await.unwrap_or(Err(error.into()))
+            }
+        };
+        if let Err(Failure::Volume(error)) = result {
+            self.last_timeout.borrow_mut().note(error, Instant::now().into_std());
+        }
+        result
     }
 
     async fn execute(&mut self) -> Result<(), Failure> {

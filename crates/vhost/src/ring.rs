@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Write;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use tokio::io::unix::AsyncFd;
 use tracing::warn;
@@ -15,6 +16,7 @@ use crate::chain::Chain;
 use crate::config::QUEUE_SIZE_MAX;
 use crate::inflight::Record;
 use crate::memory::Memory;
+use crate::queued::Queued;
 use crate::{Hangup, watch};
 
 pub struct Ring {
@@ -26,11 +28,20 @@ pub struct Ring {
     record: Option<Record>,
     /// Heads that an earlier life took and didn't answer.
     inherited: VecDeque<u16>,
+    queued: Queued,
     running: usize,
     /// There are answers that the guest hasn't been told of.
     untold: bool,
     /// The guest corrupted it, and must reset the device.
     broken: bool,
+}
+
+/// A request that has been taken from a ring.
+pub struct Taken {
+    pub head: u16,
+    pub chain: Chain,
+    /// Unset if it never had to wait there for long.
+    pub queued_since: Option<Instant>,
 }
 
 impl Ring {
@@ -43,6 +54,7 @@ impl Ring {
             call: None,
             record: None,
             inherited: VecDeque::new(),
+            queued: Queued::default(),
             running: 0,
             untold: false,
             broken: false,
@@ -73,7 +85,7 @@ impl Ring {
             self.inherited = record.recover(used_index).into();
             self.queue.set_next_avail(used_index.wrapping_add(self.inherited.len() as u16));
         }
-        self.record = record;
+        (self.record, self.queued) = (record, Queued::default());
         // The last life may have died between an answer and its interrupt.
         self.interrupt();
         Ok(())
@@ -118,13 +130,22 @@ impl Ring {
     }
 
     /// Once this returns nothing, the guest will kick for its next request.
-    pub fn take(&mut self, memory: &Memory) -> Option<(u16, Chain)> {
+    pub fn take(&mut self, memory: &Memory) -> Option<Taken> {
         let head = self.inherited.pop_front().or_else(|| self.take_new(memory))?;
         self.running += 1;
-        Some((
-            head,
-            Chain::read(&memory.guest, GuestAddress(self.queue.desc_table()), self.queue.size(), head),
-        ))
+        let chain =
+            Chain::read(&memory.guest, GuestAddress(self.queue.desc_table()), self.queue.size(), head);
+        Some(Taken { head, chain, queued_since: self.queued.take() })
+    }
+
+    /// Notes the time for the requests that are waiting to be taken.
+    pub fn note_queue(&mut self, memory: &Memory, now: Instant) {
+        if self.is_started()
+            && let Ok(offered) = self.queue.avail_idx(&memory.guest, Ordering::Acquire)
+        {
+            let new = offered.0.wrapping_sub(self.queue.next_avail()).min(self.queue.size());
+            self.queued.note(self.inherited.len() + usize::from(new), now);
+        }
     }
 
     fn take_new(&mut self, memory: &Memory) -> Option<u16> {

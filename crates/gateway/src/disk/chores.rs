@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use kelpie_catalog::Listing;
+use kelpie_front::PATIENCE;
 use kelpie_holder::Garbage;
 use kelpie_inode::{Action, Op};
 use kelpie_log::Deposed;
@@ -11,7 +12,7 @@ use kelpie_types::Position;
 
 use super::Disk;
 use super::session::Session;
-use crate::{Gateway, PATIENCE};
+use crate::Gateway;
 
 /// How long a writer with no client stays, in case another command follows.
 const LINGER: Duration = Duration::from_secs(2);

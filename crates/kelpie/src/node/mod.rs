@@ -102,7 +102,7 @@ async fn serve_guests(
         ending = ending => ending,
     };
 
-    tracing::info!("stopping");
+    tracing::info!("stopping, once the requests under way are answered and cached writes are saved");
     drop(keep_vhost);
     let ((), dismissed) = tokio::join!(nbd.stop(), vhost);
     Ok((ending, dismissed.doing("dismiss the guests")))

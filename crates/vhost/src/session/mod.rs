@@ -11,20 +11,19 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{Exports, Volume};
+use kelpie_front::{Exports, LastTimeout, Volume};
 use kelpie_turns::yield_turn;
 use tokio::net::UnixStream;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 
 use crate::attachment::Attachment;
-use crate::chain::Chain;
 use crate::control::Control;
 use crate::inflight::Records;
 use crate::memory::Memory;
 use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::resize::DiskSize;
-use crate::ring::Ring;
+use crate::ring::{Ring, Taken};
 use crate::unsaved::Unsaved;
 use crate::{Hangup, Stop};
 
@@ -56,6 +55,7 @@ struct Session<E: Exports> {
     running: FuturesUnordered<LocalBoxFuture<'static, Finished>>,
     /// Of the requests that are running.
     cost: u64,
+    last_timeout: Rc<RefCell<LastTimeout>>,
     size: DiskSize,
     chores: Interval,
     unsaved: Rc<Unsaved>,
@@ -87,6 +87,7 @@ pub async fn run<E: Exports>(
         next_ring: 0,
         running: FuturesUnordered::new(),
         cost: 0,
+        last_timeout: Rc::default(),
         size: DiskSize::new(info.size),
         chores,
         unsaved: Rc::default(),
@@ -129,6 +130,8 @@ impl<E: Exports> Session<E> {
             if let Some(volume) = self.attachment.volume() {
                 self.size.update(volume.info().size);
             }
+            let now = Instant::now().into_std();
+            self.rings.iter_mut().for_each(|ring| ring.note_queue(&self.memory.borrow(), now));
             // So that a guest that has gone quiet without a flush can outlive the node.
             if self.unsaved.any() && self.saving.is_terminated() {
                 self.saving = self.save().fuse();
@@ -173,15 +176,15 @@ impl<E: Exports> Session<E> {
             self.next_ring = (ring + 1) % self.rings.len();
             let taken = self.rings[ring].take(&self.memory.borrow());
             empty_in_a_row += 1;
-            if let Some((head, chain)) = taken {
-                self.start_request(ring, head, chain);
+            if let Some(taken) = taken {
+                self.start_request(ring, taken);
                 empty_in_a_row = 0;
             }
         }
         true
     }
 
-    fn start_request(&mut self, ring: usize, head: u16, chain: Chain) {
+    fn start_request(&mut self, ring: usize, Taken { head, chain, queued_since }: Taken) {
         let cost = COST_PER_REQUEST + PIECE_SIZE_MAX.min(chain.readable.length() + chain.writable.length());
         self.cost += cost;
         let request = Request {
@@ -190,6 +193,8 @@ impl<E: Exports> Session<E> {
             memory: self.memory.clone(),
             export: self.export.clone(),
             unsaved: self.unsaved.clone(),
+            deadline: queued_since.and_then(|at| self.last_timeout.borrow().deadline(at)),
+            last_timeout: self.last_timeout.clone(),
             fua: !self.agreed(VIRTIO_BLK_F_FLUSH),
         };
         self.running

@@ -143,3 +143,20 @@ fn a_corrupt_ring_is_ignored_until_it_is_reset() {
         assert_eq!(driver.answer().await, (0, OK, 1));
     });
 }
+
+#[test]
+fn in_an_outage_requests_in_the_ring_are_timed_from_when_they_were_offered() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+        disk.begin_outage();
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        // Only eight of them fit at once.
+        (0..20).for_each(|index| driver.submit(3 * index, IN, 0, MIB));
+        for _ in 0..20 {
+            assert_eq!(driver.answer().await.1, IOERR);
+            assert!((25..=26).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+        }
+    });
+}

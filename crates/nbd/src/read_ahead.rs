@@ -1,0 +1,106 @@
+//! Finding out when requests came, on a connection that has no room to start them.
+//!
+//! A request's time limit runs from its arrival, which a socket doesn't record. So once a connection has been
+//! stuck for a second, what its client sends is moved into memory as it comes, with the time. That takes
+//! an allowance of its own. Whatever is beyond that is timed from when there is room to read it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use kelpie_turns::yield_turn;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::time::{Sleep, sleep};
+
+use crate::budget::Account;
+
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+const CHUNK_SIZE_MAX: usize = 32 << 10;
+/// Stands for a chunk's bookkeeping, so that tiny ones are bounded too.
+const CHUNK_OVERHEAD: usize = 64;
+
+pub struct ReadAhead<'a, S> {
+    pub stream: &'a mut S,
+    account: Account,
+    chunks: VecDeque<Chunk>,
+    /// It ended the reading ahead, and comes after the chunks. The end of the stream is no error.
+    end: Option<io::Result<()>>,
+    queued_since: Option<Instant>,
+    /// Runs while the connection is full, from when a request last succeeded.
+    stuck: Option<Pin<Box<Sleep>>>,
+}
+
+struct Chunk {
+    arrived: Instant,
+    bytes: Bytes,
+    cost: usize,
+}
+
+impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
+    pub fn new(stream: &'a mut S, account: Account) -> Self {
+        Self { stream, account, chunks: VecDeque::new(), end: None, queued_since: None, stuck: None }
+    }
+
+    /// By when all that has been read from this had arrived, if the last of it had to queue.
+    pub fn queued_since(&self) -> Option<Instant> {
+        self.queued_since
+    }
+
+    pub fn note_success(&mut self) {
+        self.stuck = None;
+    }
+
+    /// For each turn in which the connection is full, and gets nothing done.
+    pub fn watch(&mut self, cx: &mut Context<'_>) {
+        if self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_pending() {
+            return;
+        }
+        let now = tokio::time::Instant::now().into_std();
+        self.queued_since.get_or_insert(now);
+        if self.end.is_some() || self.account.held() + CHUNK_SIZE_MAX > self.account.allowance() {
+            return;
+        }
+        let mut space = vec![0; CHUNK_SIZE_MAX - CHUNK_OVERHEAD];
+        let mut buffer = ReadBuf::new(&mut space);
+        match Pin::new(&mut *self.stream).poll_read(cx, &mut buffer) {
+            Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
+                let cost = buffer.filled().len() + CHUNK_OVERHEAD;
+                assert!(self.account.try_take(cost), "there was room for a whole chunk");
+                let bytes = Bytes::copy_from_slice(buffer.filled());
+                self.chunks.push_back(Chunk { arrived: now, bytes, cost });
+                yield_turn(cx);
+            }
+            Poll::Ready(end) => self.end = Some(end),
+            Poll::Pending => {}
+        }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        if let Some(chunk) = this.chunks.front_mut() {
+            let length = chunk.bytes.len().min(buffer.remaining());
+            buffer.put_slice(&chunk.bytes[..length]);
+            chunk.bytes.advance(length);
+            this.queued_since = Some(chunk.arrived);
+            if let Some(spent) = this.chunks.pop_front_if(|chunk| chunk.bytes.is_empty()) {
+                this.account.give_back(spent.cost);
+            }
+            return Poll::Ready(Ok(()));
+        }
+        if let Some(end) = this.end.take() {
+            return Poll::Ready(end);
+        }
+        ready!(Pin::new(&mut *this.stream).poll_read(cx, buffer))?;
+        this.queued_since = None;
+        Poll::Ready(Ok(()))
+    }
+}

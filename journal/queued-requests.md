@@ -1,0 +1,20 @@
+# The time limit of a request that has to queue
+
+**The problem.** Two promises pull against each other: a request fails only after 25 s, and none waits over 30 s. The gateway timed a request
+from when it got it, and a front end hands over only about 8 MiB at once. In an outage the rest got their turn as the first failed, and waited
+25 s more. The audit saw it over vhost-user at depth 384: in an outage of 39 s, 225 of 1,152 requests waited to its end. It didn't see it over NBD,
+but a test on a paused clock did. There one write of 32 MiB took several times 25 s, since its pieces went on after the first had failed.
+
+**Options.**
+
+- *Fail the whole queue when the first request times out* (thought about only). One that came a moment ago would fail early.
+- *Hand everything to the gateway* (thought about only). Memory would be the guest's to choose.
+- *Find out when each request came* (built). A vhost-user session looks at its rings once a second. An NBD connection that has been stuck for a
+  second reads ahead into a second allowance, and notes the time. A request that queued through a timeout then gets what is left of its 25 s, to within a second.
+
+The timeout is a condition because a queue can also be due to the operator's limits on a disk, and that is no reason to fail.
+
+**The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
+
+**What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances, 16 MiB at most, is timed from when there is room to read it.
+A node can't time what it hasn't received.
