@@ -63,3 +63,47 @@ alarm, by repeating a delete that had succeeded as though it were a new command.
 Afterwards `stop`, `blackout`, `split` and `gateway` were each run four times on 3d51343, which has all those fixes but
 bda8d21. All 16 trials passed: 1,837,055 requests and 49 faults in 711 s, with a longest stall of 12.6 s. The faults' timing
 is not repeatable, so that is weak evidence. The stronger is that each of the five fixes has a script in `crates/sim/tests/sim`.
+
+## The second front end, the fast paths and new orders
+
+**The problem.** The audit spoke only NBD, at one depth, and nothing showed that it ever reached the paths added for speed.
+
+**A driver of our own.** It is written from the vhost-user and virtio specifications. The `vhost` crate (only thought about) is the one
+that Kelpie's side uses, so a misreading would have been shared. It kicks and waits exactly as the device asks, so a lost wake-up is a stall.
+
+**A reconnection continues the session.** Treating it as a new one (only thought about) would have excused lost `writeback` writes,
+which is just what vhost-user promises never to hide. The price is one freedom: a write in flight across a restart may land twice.
+An attach, which vhost-user has no message for, is one read; a migration is recorded as the flush that it promises to be. Imports
+and exports are recorded as sessions too, so they needed no rules of their own.
+
+**Orders need cues.** A command takes milliseconds, so a fault at a random time seldom meets one. Guests and operators now announce
+what they are about to do, and the fault follows after a random delay.
+
+**A rule that was too lenient.** Any fault anywhere excused the loss of cached writes, and a later session on the same gateway was
+never held to them. Now only harm to that gateway, a cut, or three disturbed nodes does.
+
+**That the new checks can fail.** Each trial had 40 s of load, all of it over vhost-user.
+
+| Flaw | Scenario | Rules that fired |
+|---|---|---|
+| The driver wipes the record of what is in flight when it reconnects | `rebound`, twice | `Protocol` |
+| `IgnoreLease` | `boomerang`, `awakening` | `Fenced`, `Exclusive`, `Settled` and others |
+| `IgnoreVersion` | `limp` | `Saved`, `Settled`, `SnapshotPoint` |
+| `IgnoreOverlap` | `calm`, at depth 384 | the same three |
+
+`HiddenLoss`, and the rules for migration, growth and writes to snapshots, have failed only on hand-written histories.
+
+**That the fast paths are reached.** On 30f379e, in trials of 25 s: `limp` hedged 1,555 and 2,545 appends, and 762 and 1,163 reads;
+`detour` relayed 1,429 and 3,147 calls; `drowsy` rested 26 and 35 leases; `hogs` held back 179,925 and 293,782 requests. A trial
+now fails if its own counter stays at zero. Polling has no counter. With `record --depth 1` over NBD, `perf stat` counted 1,296,673 and 683,726
+calls of `epoll_wait` with a timeout of zero in 5 s, against 91,396 and 97,051 with polling off. At a load average of 90 the
+two hardly differed, so `serial` tests polling only on a quiet machine.
+
+| Found in the honest build | Scenario |
+|---|---|
+| An import that was cut off left a half-filled disk under its name, and the repeat said only that the name was taken ([fixed](import.md) in 292a13f). | `ambush`, three trials of four |
+| On an overloaded machine, repair now and then fell to 64 KB/s and stayed there for minutes (see 40d86e8). | `relapse` |
+| Over vhost-user, requests at the back of a deep queue got no error after 25 s, and waited as long as the outage lasted. | `outage` at depth 384 |
+
+The last nearly hid in the 2 s of slack, since an `outage` lasts 28 to 33 s: it first showed as a stall of 31.1 s in a trial that passed.
+`eclipse` was added for it, and failed four times in four.
