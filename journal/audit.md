@@ -106,4 +106,6 @@ two hardly differed, so `serial` tests polling only on a quiet machine.
 | Over vhost-user, requests at the back of a deep queue got no error after 25 s, and waited as long as the outage lasted. | `outage` at depth 384 |
 
 The last nearly hid in the 2 s of slack, since an `outage` lasts 28 to 33 s: it first showed as a stall of 31.1 s in a trial that passed.
-`eclipse` was added for it, and failed four times in four.
+`eclipse` was added for it, and failed four times in four. It still failed twice in four after the fix (f9814dd), and the guess that a queue
+was being starved was wrong: those guests had begun to migrate, and a stopped ring's requests belong to the destination. So some of the
+first four may have been false alarms too.
