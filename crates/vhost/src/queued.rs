@@ -23,6 +23,10 @@ impl Queued {
         }
     }
 
+    pub fn oldest(&self) -> Option<Instant> {
+        self.groups.front().map(|group| group.seen)
+    }
+
     /// The oldest request is being taken. Says since when it has waited, if it was ever seen waiting.
     pub fn take(&mut self) -> Option<Instant> {
         let group = self.groups.front_mut()?;

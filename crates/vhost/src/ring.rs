@@ -131,11 +131,20 @@ impl Ring {
 
     /// Once this returns nothing, the guest will kick for its next request.
     pub fn take(&mut self, memory: &Memory) -> Option<Taken> {
-        let head = self.inherited.pop_front().or_else(|| self.take_new(memory))?;
+        let Some(head) = self.inherited.pop_front().or_else(|| self.take_new(memory)) else {
+            // The ring has been stopped, or its guest took the requests back.
+            self.queued = Queued::default();
+            return None;
+        };
         self.running += 1;
         let chain =
             Chain::read(&memory.guest, GuestAddress(self.queue.desc_table()), self.queue.size(), head);
         Some(Taken { head, chain, queued_since: self.queued.take() })
+    }
+
+    /// When its first request was seen waiting, if it has been.
+    pub fn queued_since(&self) -> Option<Instant> {
+        self.queued.oldest()
     }
 
     /// Notes the time for the requests that are waiting to be taken.

@@ -167,6 +167,12 @@ impl<E: Exports> Session<E> {
     /// Returns whether it took all that there were.
     fn take_requests(&mut self) -> bool {
         let limit = COST_MAX.min(self.cost + COST_PER_TURN);
+        // Or in an outage, one ring's new requests would take the room that another's old ones wait for.
+        while self.cost < limit
+            && let Some(ring) = self.longest_queued_ring()
+        {
+            self.take_from(ring);
+        }
         let mut empty_in_a_row = 0;
         while empty_in_a_row < self.rings.len() {
             if self.cost >= limit {
@@ -174,14 +180,20 @@ impl<E: Exports> Session<E> {
             }
             let ring = self.next_ring;
             self.next_ring = (ring + 1) % self.rings.len();
-            let taken = self.rings[ring].take(&self.memory.borrow());
-            empty_in_a_row += 1;
-            if let Some(taken) = taken {
-                self.start_request(ring, taken);
-                empty_in_a_row = 0;
-            }
+            empty_in_a_row = if self.take_from(ring) { 0 } else { empty_in_a_row + 1 };
         }
         true
+    }
+
+    fn longest_queued_ring(&self) -> Option<usize> {
+        let queued = self.rings.iter().enumerate().filter_map(|(at, ring)| Some((ring.queued_since()?, at)));
+        queued.min().map(|(_, ring)| ring)
+    }
+
+    /// Returns whether it had a request.
+    fn take_from(&mut self, ring: usize) -> bool {
+        let taken = self.rings[ring].take(&self.memory.borrow());
+        taken.map(|taken| self.start_request(ring, taken)).is_some()
     }
 
     fn start_request(&mut self, ring: usize, Taken { head, chain, queued_since }: Taken) {

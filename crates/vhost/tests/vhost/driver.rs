@@ -39,6 +39,7 @@ pub const USED: u64 = 0x3000;
 pub const HEADERS: u64 = 0x4000;
 pub const STATUSES: u64 = 0x5000;
 pub const DATA: u64 = 0x10_000;
+const RING_STRIDE: u64 = 0x6000;
 /// Where QEMU supposedly has the guest's memory.
 const HOST_BASE: u64 = 1 << 40;
 const LOG_ALL: u64 = 1 << 26;
@@ -52,6 +53,8 @@ pub struct Driver {
     frontend: Option<Frontend>,
     inflight: Option<(VhostUserInflight, Arc<File>)>,
     kick: Arc<EventFd>,
+    /// A second ring's structures lie `RING_STRIDE` after the first's.
+    ring: usize,
     offered: u16,
     seen: u16,
 }
@@ -63,10 +66,32 @@ impl Driver {
         let range = (GuestAddress(0), MEMORY_SIZE as usize, Some(FileOffset::from_arc(file.clone(), 0)));
         let memory = GuestMemoryMmap::from_ranges_with_files([range]).unwrap();
         let kick = Arc::new(EventFd::new(EFD_NONBLOCK).unwrap());
-        let mut driver = Self { memory, file, frontend: None, inflight: None, kick, offered: 0, seen: 0 };
+        let mut driver =
+            Self { memory, file, frontend: None, inflight: None, kick, ring: 0, offered: 0, seen: 0 };
         driver.connect(socket).await;
         driver.start_ring().await;
         driver
+    }
+
+    /// Drives another ring of the same device.
+    pub async fn second_ring(&self) -> Self {
+        let driver = Self {
+            memory: self.memory.clone(),
+            file: self.file.clone(),
+            frontend: self.frontend.clone(),
+            inflight: None,
+            kick: Arc::new(EventFd::new(EFD_NONBLOCK).unwrap()),
+            ring: 1,
+            offered: 0,
+            seen: 0,
+        };
+        driver.start_ring().await;
+        driver
+    }
+
+    /// Where this ring has what the first has at `address`.
+    fn own(&self, address: u64) -> u64 {
+        address + self.ring as u64 * RING_STRIDE
     }
 
     /// The front end blocks, and the back end needs this thread.
@@ -79,14 +104,14 @@ impl Driver {
     }
 
     pub async fn connect(&mut self, socket: &Path) {
-        self.frontend = Some(Frontend::connect(socket, 1).unwrap());
+        self.frontend = Some(Frontend::connect(socket, 2).unwrap());
         let (file, inflight) = (self.file.clone(), self.inflight.take());
         let talk = move |mut frontend: Frontend| {
             frontend.set_features(frontend.get_features()? & !LOG_ALL)?;
             let protocol = frontend.get_protocol_features()?;
             frontend.set_protocol_features(protocol)?;
             frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
-            let fresh = frontend.get_inflight_fd(&VhostUserInflight::new(0, 0, 1, RING_SIZE))?;
+            let fresh = frontend.get_inflight_fd(&VhostUserInflight::new(0, 0, 2, RING_SIZE))?;
             let (shape, records) = inflight.unwrap_or((fresh.0, Arc::new(fresh.1)));
             frontend.set_inflight_fd(&shape, records.as_raw_fd())?;
             frontend.set_mem_table(&[VhostUserMemoryRegionInfo {
@@ -103,20 +128,20 @@ impl Driver {
 
     /// From the used index, as QEMU does after losing its back end.
     pub async fn start_ring(&self) {
-        let (kick, base) = (self.kick.clone(), self.used_index());
+        let (ring, kick, base) = (self.ring, self.kick.clone(), self.used_index());
         let addresses = VringConfigData {
             queue_max_size: RING_SIZE,
             queue_size: RING_SIZE,
-            desc_table_addr: HOST_BASE + TABLE,
-            used_ring_addr: HOST_BASE + USED,
-            avail_ring_addr: HOST_BASE + AVAILABLE,
+            desc_table_addr: HOST_BASE + self.own(TABLE),
+            used_ring_addr: HOST_BASE + self.own(USED),
+            avail_ring_addr: HOST_BASE + self.own(AVAILABLE),
             ..VringConfigData::default()
         };
         self.control(move |frontend| {
-            frontend.set_vring_num(0, RING_SIZE)?;
-            frontend.set_vring_base(0, base)?;
-            frontend.set_vring_addr(0, &addresses)?;
-            frontend.set_vring_kick(0, &kick)
+            frontend.set_vring_num(ring, RING_SIZE)?;
+            frontend.set_vring_base(ring, base)?;
+            frontend.set_vring_addr(ring, &addresses)?;
+            frontend.set_vring_kick(ring, &kick)
         })
         .await;
     }
@@ -162,17 +187,20 @@ impl Driver {
 
     /// Each head has its own header and status byte.
     pub fn prepare(&self, head: u16, kind: u32, sector: u64) -> (Raw, Raw) {
-        let (header, status) = (HEADERS + u64::from(head) * 16, STATUSES + u64::from(head));
+        let (header, status) =
+            (self.own(HEADERS) + u64::from(head) * 16, self.own(STATUSES) + u64::from(head));
         self.put(header, &[u64::from(kind).to_le_bytes(), sector.to_le_bytes()].concat());
         self.put(status, &[UNTOUCHED]);
         ((header, 16, NEXT, head + 1), (status, 1, WRITABLE, 0))
     }
 
     pub fn offer(&mut self, head: u16, descriptors: &[Raw]) {
-        self.put_descriptors(TABLE + u64::from(head) * 16, descriptors);
-        self.put(AVAILABLE + 4 + u64::from(self.offered % RING_SIZE) * 2, &head.to_le_bytes());
+        self.put_descriptors(self.own(TABLE) + u64::from(head) * 16, descriptors);
+        self.put(self.own(AVAILABLE) + 4 + u64::from(self.offered % RING_SIZE) * 2, &head.to_le_bytes());
         self.offered = self.offered.wrapping_add(1);
-        self.memory.store(self.offered.to_le(), GuestAddress(AVAILABLE + 2), Ordering::SeqCst).unwrap();
+        self.memory
+            .store(self.offered.to_le(), GuestAddress(self.own(AVAILABLE) + 2), Ordering::SeqCst)
+            .unwrap();
         self.kick.write(1).unwrap();
     }
 
@@ -184,16 +212,16 @@ impl Driver {
     }
 
     pub fn used_index(&self) -> u16 {
-        u16::from_le(self.memory.load(GuestAddress(USED + 2), Ordering::Acquire).unwrap())
+        u16::from_le(self.memory.load(GuestAddress(self.own(USED) + 2), Ordering::Acquire).unwrap())
     }
 
     /// The next answer's head, status and length.
     pub async fn answer(&mut self) -> (u16, u8, u32) {
         until(|| self.used_index() != self.seen).await;
-        let entry = GuestAddress(USED + 4 + u64::from(self.seen % RING_SIZE) * 8);
+        let entry = GuestAddress(self.own(USED) + 4 + u64::from(self.seen % RING_SIZE) * 8);
         let [head, length] = self.memory.read_obj::<[u32; 2]>(entry).unwrap().map(u32::from_le);
         self.seen = self.seen.wrapping_add(1);
-        (head as u16, self.get(STATUSES + u64::from(head), 1)[0], length)
+        (head as u16, self.get(self.own(STATUSES) + u64::from(head), 1)[0], length)
     }
 
     pub async fn ask(&mut self, kind: u32, sector: u64, length: u64) -> u8 {

@@ -160,3 +160,24 @@ fn in_an_outage_requests_in_the_ring_are_timed_from_when_they_were_offered() {
         }
     });
 }
+
+#[test]
+fn in_an_outage_one_rings_new_requests_do_not_hold_up_anothers_old_ones() {
+    run(async |node, disk| {
+        let mut first = Driver::start(&node.socket("disk").await).await;
+        let mut second = first.second_ring().await;
+        assert_eq!(second.ask(FLUSH, 0, 0).await, OK);
+        disk.begin_outage();
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        (0..20).for_each(|index| first.submit(3 * index, IN, 0, MIB));
+        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        (0..20).for_each(|index| second.submit(3 * index, IN, 0, MIB));
+        for (driver, due) in [(&mut first, 25..=26), (&mut second, 45..=46)] {
+            for _ in 0..20 {
+                assert_eq!(driver.answer().await.1, IOERR);
+                assert!(due.contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+            }
+        }
+    });
+}
