@@ -3,7 +3,7 @@
 **The problem.** Two promises pull against each other: a request fails only after 25 s, and none waits over 30 s. The gateway timed a request
 from when it got it, and a front end hands over only about 8 MiB at once. In an outage the rest got their turn as the first failed, and waited
 25 s more. The audit saw it over vhost-user at depth 384: in an outage of 39 s, 225 of 1,152 requests waited to its end. It didn't see it over NBD,
-but a test on a paused clock did. There one write of 32 MiB took several times 25 s, since its pieces went on after the first had failed.
+but a test on a paused clock did. There one write of 32 MiB took 125 s, since its pieces went on after the first had failed.
 
 **Options.**
 
@@ -13,6 +13,11 @@ but a test on a paused clock did. There one write of 32 MiB took several times 2
   second reads ahead into a second allowance, and notes the time. A request that queued through a timeout then gets what is left of its 25 s, to within a second.
 
 The timeout is a condition because a queue can also be due to the operator's limits on a disk, and that is no reason to fail.
+
+**A wrong guess that found a bug.** Two of four audits still failed, always on one ring of several. We blamed the rings' strict turns, by which one ring's new requests
+get the room that another's old ones wait for. That is real, and a test shows it, so requests that have been seen waiting now go first. But then six of ten audits failed.
+A log of each request taken showed that the guest had begun to migrate, which stops its rings one by one, and nothing may be taken from a stopped ring. The audit had gone on
+counting what was left there as waiting for the node. It now stops that clock when it asks for the ring to stop, and checks that all that was taken has been answered.
 
 **The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
 

@@ -49,6 +49,7 @@ pub enum Event {
     Snapshot(Snapshot),
     Attach(Attach),
     Interruption(Interruption),
+    Shelving(Shelving),
     Detach(Detach),
     Request(Request),
     Command(Command),
@@ -128,6 +129,14 @@ pub enum Admission {
     Unknown,
     /// The export was never asked for.
     Unreachable,
+}
+
+/// A request that the node hadn't taken when the guest had its queue stopped. The protocol forbids taking it
+/// afterwards, so from `at` on it isn't waiting for that node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shelving {
+    pub request: Id,
+    pub at: Micros,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

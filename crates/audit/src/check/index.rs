@@ -60,6 +60,8 @@ pub struct Index<'a> {
     pub faults_known: bool,
     /// Each fault, with the span from its start until the cluster was next healthy.
     pub faults: Vec<(&'a Fault, Span)>,
+    /// When each shelved request was.
+    pub shelved: HashMap<Id, Micros>,
     /// In order of start.
     attaches: HashMap<Target, Vec<&'a Attach>>,
 }
@@ -80,6 +82,7 @@ impl<'a> Index<'a> {
                 Event::Interruption(gap) => {
                     index.sessions.entry(gap.session).and_modify(|s| s.interruptions.push(gap.span));
                 }
+                Event::Shelving(shelving) => _ = index.shelved.insert(shelving.request, shelving.at),
                 Event::Request(request) => {
                     index.sessions.entry(request.session).and_modify(|s| s.requests.push(request));
                 }

@@ -127,7 +127,8 @@ fn first_chance_of_fencing(index: &Index, session: &Session) -> Micros {
 }
 
 fn stall(index: &Index, session: &Session, request: &Request) -> Micros {
-    let span = request.span;
+    let shelved = index.shelved.get(&request.id).filter(|_| matches!(request.reply, Reply::Unanswered));
+    let span = shelved.map_or(request.span, |&at| Span { end: at.max(request.span.start), ..request.span });
     if span.length() < SECOND / 10 {
         return span.length();
     }

@@ -182,7 +182,10 @@ impl Session {
 
     /// Ends the session as the source of a live migration, and stays connected while `arrive` runs.
     pub fn migrate<T>(&self, arrive: impl FnOnce() -> T) -> T {
-        let stopped = matches!(&self.link, Link::Vhost(device) if device.stop_for_migration().is_ok());
+        let journal = &self.recorder.journal;
+        let (now, shelve) = (|| journal.now(), |shelving| journal.log(Event::Shelving(shelving)));
+        let stopped =
+            matches!(&self.link, Link::Vhost(device) if device.stop_for_migration(now, shelve).is_ok());
         // Time for the last answers to be recorded. A guest that has seen an error isn't migrated.
         sleep_ms(50);
         if !stopped || self.failed() || self.contact() != Contact::Unbroken {
@@ -190,7 +193,6 @@ impl Session {
             return arrive();
         }
         // The source has promised what a flush would.
-        let journal = &self.recorder.journal;
         let (id, span, reply) = (journal.new_id(), journal.since(journal.now()), Reply::Done(Vec::new()));
         journal.log(Event::Request(Request { id, session: self.id, op: Op::FLUSH, span, reply }));
         self.end(Ending::Migrated);

@@ -65,6 +65,21 @@ fn a_request_that_the_next_life_forgets_is_a_stall() {
 }
 
 #[test]
+fn a_request_in_a_stopped_queue_waits_only_until_the_stop() {
+    for (stopped, reply, excused) in
+        [(30, Reply::Unanswered, true), (40, Reply::Unanswered, false), (30, Reply::Error(1), false)]
+    {
+        let mut story = Story::new(false);
+        let session = story.attach("n0", 0);
+        story.know_faults().fault(FaultKind::Pause, "n1", span(1, 50));
+        story.request(session, Op::FLUSH, span(1, 50), reply);
+        let Some(&Event::Request(Request { id: request, .. })) = story.events.last() else { unreachable!() };
+        story.events.push(Event::Shelving(Shelving { request, at: stopped * SECOND }));
+        if excused { story.passes() } else { story.breaks(Rule::Stall) }
+    }
+}
+
+#[test]
 fn a_healthy_node_does_not_interrupt() {
     let mut story = Story::new(false);
     let session = story.attach("n0", 0);

@@ -105,6 +105,11 @@ impl Queue {
         true
     }
 
+    /// Those whose answers haven't been reaped.
+    pub fn in_flight(&self) -> impl Iterator<Item = Id> {
+        self.in_flight.iter().flatten().map(|&(id, _)| id)
+    }
+
     fn chain(&self, table: u64, first: u16, buffers: &[(u64, usize, u16)]) {
         let last = first + buffers.len() as u16 - 1;
         for (index, &(at, length, flags)) in (first..).zip(buffers) {
