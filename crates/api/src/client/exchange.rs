@@ -9,6 +9,7 @@ use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HOST, UPGRADE};
 use hyper::http::response::Parts;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,10 @@ use crate::transfer::PROTOCOL;
 /// For connecting and getting a nonce, which a running node gives at once.
 const GREETING_LIMIT: Duration = Duration::from_secs(8);
 pub(super) const REPLY_LIMIT: Duration = Duration::from_secs(30);
+/// A host that loses power closes nothing, and its next life answers greetings as if it were still at work.
+/// Only a packet on the old connection finds that out.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(PROBE_PERIOD).with_interval(PROBE_PERIOD);
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
 const REPLY_SIZE_MAX: usize = 256 << 20;
 
 pub(super) type Connection = SendRequest<Full<Bytes>>;
@@ -116,8 +121,7 @@ impl Client {
             {
                 return Ok(greeted);
             }
-            let stream = TcpStream::connect(&self.address).await?;
-            stream.set_nodelay(true)?;
+            let stream = connect(&self.address).await?;
             let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
             tokio::spawn(driver.with_upgrades());
             self.fetch_nonce(connection).await
@@ -164,10 +168,31 @@ impl Client {
     }
 }
 
+async fn connect(address: &str) -> std::io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(stream)
+}
+
 /// What a reply that isn't a success says went wrong.
 fn fault_in(head: &Parts, body: &[u8]) -> Fault {
     match serde_json::from_slice::<Failure>(body) {
         Ok(failure) => failure.error,
         Err(_) => Fault::Malformed { why: format!("{} {}", head.status, String::from_utf8_lossy(body)) },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_that_waits_is_probed() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let socket = SockRef::from(&stream);
+        assert!(socket.keepalive().unwrap());
+        assert_eq!(socket.tcp_keepalive_time().unwrap(), PROBE_PERIOD);
     }
 }
