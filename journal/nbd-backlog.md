@@ -16,7 +16,11 @@ With the wait below it was kept in 3 of 3.
 
 **The price.** A connection opened beside a saturated one waits about that long, once, or for as long as the disk is stalled.
 
-**What it doesn't cover.** A connection that was open already, and a client's host that goes silent and sends no reset.
+**A connection that was open already** doesn't wait. For its sake, one that has been stuck for a second [reads ahead](queued-requests.md), and drops its
+queue if the stream ends without a goodbye. That is when a multi-conn client would give up on one socket and retry on another.
+
+**What neither covers,** for a connection that was open already: a queue that is still moving, or is longer than the read-ahead. Nor does anything cover a client's
+host that goes silent and sends no reset, if its packets arrive later. NBD gives a server no way to tell such a write from a new one.
 
 **A wrong guess.** The first test passed on the old code: the end of the stream came straight after the queued write, and was
 read before that write had begun. It takes a backlog that fills the connection a second time.

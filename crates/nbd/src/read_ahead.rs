@@ -3,6 +3,8 @@
 //! A request's time limit runs from its arrival, which a socket doesn't record. So once a connection has been
 //! stuck for a second, what its client sends is moved into memory as it comes, with the time. That takes
 //! an allowance of its own. Whatever is beyond that is timed from when there is room to read it.
+//!
+//! Reading ahead also finds a client that has vanished, before its queued writes can land on later ones.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,10 +13,12 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_turns::yield_turn;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
+use crate::Hangup;
 use crate::budget::Account;
 
 const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -26,8 +30,7 @@ pub struct ReadAhead<'a, S> {
     pub stream: &'a mut S,
     account: Account,
     chunks: VecDeque<Chunk>,
-    /// It ended the reading ahead, and comes after the chunks. The end of the stream is no error.
-    end: Option<io::Result<()>>,
+    last_bytes: LastBytes,
     queued_since: Option<Instant>,
     /// Runs while the connection is full, from when a request last succeeded.
     stuck: Option<Pin<Box<Sleep>>>,
@@ -39,9 +42,33 @@ struct Chunk {
     cost: usize,
 }
 
+/// The end of all that the client has sent so far.
+#[derive(Default)]
+struct LastBytes([u8; Request::SIZE]);
+
+impl LastBytes {
+    fn extend(&mut self, bytes: &[u8]) {
+        let new = bytes.len().min(Request::SIZE);
+        self.0.copy_within(new.., 0);
+        self.0[Request::SIZE - new..].copy_from_slice(&bytes[bytes.len() - new..]);
+    }
+
+    /// A client that has said goodbye still wants its requests carried out.
+    fn are_farewell(&self) -> bool {
+        Request::decode(&self.0).is_some_and(|request| request.command == Command::Disconnect)
+    }
+}
+
 impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
     pub fn new(stream: &'a mut S, account: Account) -> Self {
-        Self { stream, account, chunks: VecDeque::new(), end: None, queued_since: None, stuck: None }
+        Self {
+            stream,
+            account,
+            chunks: VecDeque::new(),
+            last_bytes: LastBytes::default(),
+            queued_since: None,
+            stuck: None,
+        }
     }
 
     /// By when all that has been read from this had arrived, if the last of it had to queue.
@@ -54,14 +81,14 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
     }
 
     /// For each turn in which the connection is full, and gets nothing done.
-    pub fn watch(&mut self, cx: &mut Context<'_>) {
+    pub fn watch(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
         if self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_pending() {
-            return;
+            return Ok(());
         }
         let now = tokio::time::Instant::now().into_std();
         self.queued_since.get_or_insert(now);
-        if self.end.is_some() || self.account.held() + CHUNK_SIZE_MAX > self.account.allowance() {
-            return;
+        if self.account.held() + CHUNK_SIZE_MAX > self.account.allowance() {
+            return Ok(());
         }
         let mut space = vec![0; CHUNK_SIZE_MAX - CHUNK_OVERHEAD];
         let mut buffer = ReadBuf::new(&mut space);
@@ -70,12 +97,14 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
                 let cost = buffer.filled().len() + CHUNK_OVERHEAD;
                 assert!(self.account.try_take(cost), "there was room for a whole chunk");
                 let bytes = Bytes::copy_from_slice(buffer.filled());
+                self.last_bytes.extend(&bytes);
                 self.chunks.push_back(Chunk { arrived: now, bytes, cost });
                 yield_turn(cx);
             }
-            Poll::Ready(end) => self.end = Some(end),
-            Poll::Pending => {}
+            Poll::Ready(_) if !self.last_bytes.are_farewell() => return Err(Hangup::Left),
+            Poll::Ready(_) | Poll::Pending => {}
         }
+        Ok(())
     }
 }
 
@@ -96,10 +125,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, S> {
             }
             return Poll::Ready(Ok(()));
         }
-        if let Some(end) = this.end.take() {
-            return Poll::Ready(end);
-        }
+        let earlier = buffer.filled().len();
         ready!(Pin::new(&mut *this.stream).poll_read(cx, buffer))?;
+        this.last_bytes.extend(&buffer.filled()[earlier..]);
         this.queued_since = None;
         Poll::Ready(Ok(()))
     }

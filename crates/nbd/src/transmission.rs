@@ -110,7 +110,7 @@ where
             Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
-            Poll::Ready(Next::Full) if !self.running.is_empty() => self.input.watch(cx),
+            Poll::Ready(Next::Full) if !self.running.is_empty() => self.input.watch(cx)?,
             _ => {}
         }
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))

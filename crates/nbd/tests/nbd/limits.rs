@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kelpie_nbd::Options;
 use kelpie_ramdisk::Call;
+use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 
 use crate::client::*;
@@ -77,8 +78,7 @@ fn a_full_server_drops_its_oldest_handshake() {
     });
 }
 
-#[test]
-fn a_vanished_clients_backlog_never_lands_on_its_successors_writes() {
+fn replace_a_vanished_client(stall: Duration) {
     const PIECE: u64 = 64 << 10;
     run(Options { memory: 0, ..Options::default() }, async |rig| {
         let mut old = rig.open("disk", false).await;
@@ -90,12 +90,35 @@ fn a_vanished_clients_backlog_never_lands_on_its_successors_writes() {
 
         let mut new = rig.open("disk", false).await;
         new.send(&[request(WRITE, 0, PIECE, 1), vec![9]].concat()).await;
-        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        tokio::time::sleep(stall).await;
         rig.disk.hold(0..0);
         assert_eq!(new.reply(0).await.errno, 0);
         rig.disk.until_clients(1).await;
         assert_eq!(rig.disk.contents(PIECE, 1), [9]);
     });
+}
+
+#[test]
+fn a_vanished_clients_backlog_never_lands_on_its_successors_writes() {
+    // The shorter stall ends before the old connection reads ahead.
+    [Duration::from_millis(500), Duration::from_secs(10)].into_iter().for_each(replace_a_vanished_client);
+}
+
+#[test]
+fn a_stuck_connection_drops_its_backlog_if_its_client_vanishes_but_not_if_it_says_goodbye() {
+    for (farewell, landed) in [(vec![], 0), (request(DISC, 0, 0, 0), 7)] {
+        run(Options::default(), async |rig| {
+            let mut old = rig.open("disk", false).await;
+            rig.disk.hold(0..1);
+            let crowd = [request(WRITE, 0, 0, 512), vec![7; 512]].concat().repeat(1000);
+            old.send(&[crowd.clone(), request(WRITE, 0, MIB, 1), vec![7], crowd, farewell].concat()).await;
+            old.stream.shutdown().await.unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            rig.disk.hold(0..0);
+            old.rest().await;
+            assert_eq!(rig.disk.contents(MIB, 1), [landed]);
+        });
+    }
 }
 
 #[test]
@@ -113,7 +136,7 @@ fn a_backlog_holds_a_newcomer_up_only_until_its_client_proves_to_be_there() {
         let mut new = rig.open("disk", false).await;
         new.send(&request(FLUSH, 0, 0, 0)).await;
         for replies in 1..=2 {
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
             assert!(!rig.disk.calls().contains(&Call::Flush));
             rig.disk.hold(replies * MIB..SIZE);
         }
