@@ -109,3 +109,6 @@ The last nearly hid in the 2 s of slack, since an `outage` lasts 28 to 33 s: it 
 `eclipse` was added for it, and failed four times in four. It still failed twice in four after the fix (f9814dd), and the guess that a queue
 was being starved was wrong: those guests had begun to migrate, and a stopped ring's requests belong to the destination. So some of the
 first four may have been false alarms too.
+
+Stopping those requests' clocks left nothing to time the stop itself, and a stop that left taken requests unanswered only ended the session.
+Now the first is a `Stall` if it comes over 30 s after the last answer, and the second breaks `Protocol`.

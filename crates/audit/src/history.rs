@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result, at};
 use crate::sector::Value;
 
-const MAGIC: &[u8] = b"kelpie-audit history 4\n";
+const MAGIC: &[u8] = b"kelpie-audit history 5\n";
 
 /// Microseconds since the recorder started.
 pub type Micros = u64;
@@ -49,6 +49,7 @@ pub enum Event {
     Snapshot(Snapshot),
     Attach(Attach),
     Interruption(Interruption),
+    RingStop(RingStop),
     Shelving(Shelving),
     Detach(Detach),
     Request(Request),
@@ -129,6 +130,13 @@ pub enum Admission {
     Unknown,
     /// The export was never asked for.
     Unreachable,
+}
+
+/// From when a guest asked for one of its queues to stop, until the node replied or the guest gave up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RingStop {
+    pub session: Id,
+    pub span: Span,
 }
 
 /// A request that the node hadn't taken when the guest had its queue stopped. The protocol forbids taking it

@@ -93,6 +93,7 @@ impl<'a> Index<'a> {
                 | Event::FinalRead(..)
                 | Event::Tally(..)
                 | Event::Needed(_)
+                | Event::RingStop(_)
                 | Event::Verified => {}
             }
         }

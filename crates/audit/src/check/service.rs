@@ -4,7 +4,7 @@ use super::index::{Index, Session};
 use super::report::{Report, Rule, seconds};
 use crate::history::{
     Admission, Attach, Command, Ending, Event, Fault, FaultKind, Front, IncidentKind, Micros, Reply, Request,
-    SECOND, Span, Target,
+    RingStop, SECOND, Span, Target,
 };
 
 /// Allowed on top of each promised time, since the recorder shares its machine with the nodes.
@@ -23,6 +23,7 @@ pub fn check(index: &Index, report: &mut Report) {
     for event in index.events {
         match event {
             Event::Attach(attach) if attach.front != Front::Transfer => check_attach(index, attach, report),
+            Event::RingStop(stop) if index.faults_known => check_ring_stop(index, stop, report),
             Event::Command(command) => check_command(index, command, report),
             Event::Incident(incident) => {
                 let rule = match incident.kind {
@@ -129,6 +130,25 @@ fn first_chance_of_fencing(index: &Index, session: &Session) -> Micros {
 fn stall(index: &Index, session: &Session, request: &Request) -> Micros {
     let shelved = index.shelved.get(&request.id).filter(|_| matches!(request.reply, Reply::Unanswered));
     let span = shelved.map_or(request.span, |&at| Span { end: at.max(request.span.start), ..request.span });
+    time_present(index, session, span)
+}
+
+/// Shelved requests wait for this. It may take as long as the requests under way, which are timed themselves,
+/// and then as long as a flush.
+fn check_ring_stop(index: &Index, &RingStop { session: id, span }: &RingStop, report: &mut Report) {
+    let Some(session) = index.sessions.get(&id) else { return };
+    let answered = session.requests.iter().filter(|request| !matches!(request.reply, Reply::Unanswered));
+    let answers = answered.map(|request| request.span.end).filter(|end| *end < span.end);
+    let start = answers.fold(span.start, Micros::max);
+    if time_present(index, session, Span { start, ..span }) > LONGEST_STALL {
+        let (name, start, end) = (index.name(session.attach.target), seconds(span.start), seconds(span.end));
+        report
+            .breach(Rule::Stall, || format!("{name}: session {id} waited {start}..{end} for a ring to stop"));
+    }
+}
+
+/// For how much of `span` the session's node was neither paused nor away.
+fn time_present(index: &Index, session: &Session, span: Span) -> Micros {
     if span.length() < SECOND / 10 {
         return span.length();
     }

@@ -183,12 +183,18 @@ impl Session {
     /// Ends the session as the source of a live migration, and stays connected while `arrive` runs.
     pub fn migrate<T>(&self, arrive: impl FnOnce() -> T) -> T {
         let journal = &self.recorder.journal;
-        let (now, shelve) = (|| journal.now(), |shelving| journal.log(Event::Shelving(shelving)));
-        let stopped =
-            matches!(&self.link, Link::Vhost(device) if device.stop_for_migration(now, shelve).is_ok());
+        let stop = match &self.link {
+            Link::Vhost(device) => device.stop_for_migration(journal, self.id),
+            Link::Nbd(_) => Err(io::ErrorKind::Unsupported.into()),
+        };
+        if let Err(error) = &stop
+            && error.kind() == io::ErrorKind::InvalidData
+        {
+            journal.incident(IncidentKind::BadProtocol, format!("{} sent {error}", self.node));
+        }
         // Time for the last answers to be recorded. A guest that has seen an error isn't migrated.
         sleep_ms(50);
-        if !stopped || self.failed() || self.contact() != Contact::Unbroken {
+        if stop.is_err() || self.failed() || self.contact() != Contact::Unbroken {
             self.close();
             return arrive();
         }

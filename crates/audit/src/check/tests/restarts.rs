@@ -80,6 +80,18 @@ fn a_request_in_a_stopped_queue_waits_only_until_the_stop() {
 }
 
 #[test]
+fn a_queue_stops_within_the_time_of_a_flush_after_the_last_answer() {
+    for (stopped, paused, in_time) in [(55, "n1", true), (60, "n1", false), (60, "n0", true)] {
+        let mut story = Story::new(false);
+        let session = story.attach("n0", 0);
+        story.know_faults().fault(FaultKind::Pause, paused, span(1, 70));
+        story.request(session, Op::FLUSH, span(1, 27), Reply::Error(1));
+        story.events.push(Event::RingStop(RingStop { session, span: span(2, stopped) }));
+        if in_time { story.passes() } else { story.breaks(Rule::Stall) }
+    }
+}
+
+#[test]
 fn a_healthy_node_does_not_interrupt() {
     let mut story = Story::new(false);
     let session = story.attach("n0", 0);

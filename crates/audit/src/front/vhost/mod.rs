@@ -18,7 +18,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 
 use super::{Answer, invalid};
-use crate::history::{Admission, Id, Micros, Op, Shelving};
+use crate::history::{Admission, Event, Id, Journal, Op, RingStop, Shelving};
 use crate::sector::Pattern;
 use control::{Control, Message, pair};
 use queue::{AVAILABLE, Dialect, ENTRIES, Queue, REGION_BYTES, SLOTS, USED};
@@ -145,8 +145,8 @@ impl Device {
     }
 
     /// The source's part in a live migration: the rings stop while dirty pages are being logged.
-    /// `shelve` is told of the requests left in each, and of when the node was asked to stop it.
-    pub fn stop_for_migration(&self, now: impl Fn() -> Micros, shelve: impl Fn(Shelving)) -> io::Result<()> {
+    /// Records how long each took, and the requests left in it.
+    pub fn stop_for_migration(&self, journal: &Journal, session: Id) -> io::Result<()> {
         let control = self.control();
         let log = File::from(memfd_create("dirty pages", MemfdFlags::CLOEXEC)?);
         log.set_len(DIRTY_LOG_BYTES)?;
@@ -156,13 +156,15 @@ impl Device {
         // QEMU waits for as long as it takes, and saving may take as long as any request.
         control.0.set_read_timeout(Some(STOP_TIMEOUT))?;
         for (index, queue) in (0..).zip(&self.queues) {
-            let at = now();
-            let (state, _) = control.ask(Message::GetVringBase, &[index])?;
+            let at = journal.now();
+            let reply = control.ask(Message::GetVringBase, &[index]);
+            journal.log(Event::RingStop(RingStop { session, span: journal.since(at) }));
+            let (state, _) = reply?;
             let queue = queue.lock().unwrap();
             if state != [pair(index as u32, queue.used_index().into())] {
-                return Err(invalid("a ring stopped before all that was taken from it had been answered"));
+                return Err(invalid("word that a ring had stopped, with requests taken and not answered"));
             }
-            queue.in_flight().for_each(|request| shelve(Shelving { request, at }));
+            queue.in_flight().for_each(|request| journal.log(Event::Shelving(Shelving { request, at })));
         }
         Ok(())
     }
