@@ -11,8 +11,10 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [lost-data](lost-data.md) | noticing objects that have no copy |
 | [broken-links](broken-links.md) | going round a cut, but never for a lease |
 | [commands](commands.md) | tickets make a command safe to repeat |
+| [catalog](catalog.md) | names in sixteen shards, each on a log |
 | [import](import.md) | a name never stands for part of an image |
 | [resting-leases](resting-leases.md) | idle disks cost no messages, and overload makes no more work |
+| [smaller-choices](smaller-choices.md) | formats, stalled drives, flattening, limits and scrubbing |
 | [epoch-agreement](epoch-agreement.md), [failure-detection](failure-detection.md), [placement](placement.md) | membership |
 
 | One node | |
