@@ -19,6 +19,10 @@ get the room that another's old ones wait for. That is real, and a test shows it
 A log of each request taken showed that the guest had begun to migrate, which stops its rings one by one, and nothing may be taken from a stopped ring. The audit had gone on
 counting what was left there as waiting for the node. It now stops that clock when it asks for the ring to stop, and checks that all that was taken has been answered.
 
+**A review found three more faults,** by reading. The limit was fixed when a request was taken, so one that got its turn just before the first timeout escaped it. Its own errors
+counted as timeouts, so on a throttled disk they could have gone on for ever. And a connection that gave way in the middle of what it had read ahead seemed to have caught up, which
+reopened [the dead client's backlog](nbd-backlog.md). Each now has a test.
+
 **The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
 
 **What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances, 16 MiB at most, is timed from when there is room to read it.

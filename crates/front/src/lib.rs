@@ -6,12 +6,12 @@
 
 mod control;
 mod names;
-mod patience;
 mod reports;
 mod volume;
 
 pub use control::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use names::{check_export_name, check_name, check_size};
-pub use patience::{Deadline, LastTimeout, PATIENCE};
 pub use reports::*;
-pub use volume::{BLOCK_SIZE, Exports, Extent, IoError, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo};
+pub use volume::{
+    BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo,
+};

@@ -1,5 +1,7 @@
 //! Guest I/O.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::{CacheMode, Error};
@@ -10,6 +12,8 @@ pub const SECTOR_SIZE: u64 = 512;
 pub const BLOCK_SIZE: u64 = kelpie_types::BLOCK_SIZE as u64;
 /// The longest read or write. Zeroing has no limit.
 pub const REQUEST_SIZE_MAX: usize = 32 << 20;
+/// How long a request or command waits for the cluster before it fails.
+pub const PATIENCE: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IoError {
@@ -26,6 +30,13 @@ pub enum IoError {
     TimedOut,
     #[error("the node is shutting down")]
     ShuttingDown,
+}
+
+impl IoError {
+    /// Whether the request waited for all of [`PATIENCE`].
+    pub fn is_timeout(self) -> bool {
+        matches!(self, Self::TimedOut | Self::NoSpace)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,8 +15,8 @@ const RESET_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// What one turn of a connection came to.
 pub struct Turn {
-    /// It stopped taking requests for want of room.
-    pub is_full: bool,
+    /// It stopped taking requests for want of room, or to give way.
+    pub is_behind: bool,
     pub is_running: bool,
     pub has_replied: bool,
     /// If not, it is waiting to write, and so would hear of a reset.
@@ -50,13 +50,13 @@ impl Backlog {
         })
     }
 
-    pub fn note(&self, Turn { is_full, is_running, has_replied, all_sent }: Turn) {
-        self.is_in_doubt.set(is_full && all_sent);
+    pub fn note(&self, Turn { is_behind, is_running, has_replied, all_sent }: Turn) {
+        self.is_in_doubt.set(is_behind && all_sent);
         let mut newcomers = self.newcomers.borrow_mut();
         if newcomers.is_empty() {
             return;
         }
-        let (now, has_caught_up) = (Instant::now(), !is_full && !is_running);
+        let (now, has_caught_up) = (Instant::now(), !is_behind && !is_running);
         if has_caught_up || !all_sent {
             newcomers.clear();
         } else if has_replied {

@@ -24,21 +24,28 @@ pub struct Inbox {
     spare: Spare,
     buffer: Vec<u8>,
     consumed: usize,
-    reads_left: u32,
+    turn: Turn,
+}
+
+#[derive(Default)]
+struct Turn {
+    reads: u32,
+    has_yielded: bool,
 }
 
 impl Inbox {
     pub fn new(spare: Spare) -> Self {
-        Self { spare, buffer: Vec::new(), consumed: 0, reads_left: READS_PER_TURN }
+        Self { spare, buffer: Vec::new(), consumed: 0, turn: Turn::default() }
     }
 
-    pub fn end_turn(&mut self) {
-        self.reads_left = READS_PER_TURN;
+    /// Says whether it gave way with more to read, in which case another turn follows.
+    pub fn end_turn(&mut self) -> bool {
         if self.unread().is_empty() && self.buffer.capacity() > 0 {
             self.buffer.clear();
             self.consumed = 0;
             self.spare.set(std::mem::take(&mut self.buffer));
         }
+        std::mem::take(&mut self.turn).has_yielded
     }
 
     pub fn poll_array<const N: usize>(
@@ -68,7 +75,7 @@ impl Inbox {
             match length - payload.len() {
                 0 => return Poll::Ready(Ok(())),
                 missing @ DIRECT_SIZE_MIN.. => {
-                    ready!(poll_read(cx, stream, payload, missing, &mut self.reads_left))?
+                    ready!(poll_read(cx, stream, payload, missing, &mut self.turn))?
                 }
                 _ => ready!(self.poll_refill(cx, stream))?,
             }
@@ -112,7 +119,7 @@ impl Inbox {
         }
         self.buffer.drain(..std::mem::take(&mut self.consumed));
         let room = BUFFER_SIZE - self.buffer.len();
-        poll_read(cx, stream, &mut self.buffer, room, &mut self.reads_left)
+        poll_read(cx, stream, &mut self.buffer, room, &mut self.turn)
     }
 }
 
@@ -121,13 +128,14 @@ fn poll_read(
     stream: &mut (impl AsyncRead + Unpin),
     onto: &mut Vec<u8>,
     at_most: usize,
-    reads_left: &mut u32,
+    turn: &mut Turn,
 ) -> Poll<Result<(), Hangup>> {
-    if *reads_left == 0 {
+    if turn.reads == READS_PER_TURN {
+        turn.has_yielded = true;
         yield_turn(cx);
         return Poll::Pending;
     }
-    *reads_left -= 1;
+    turn.reads += 1;
     let count = ready!(pin!(stream.read_buf(&mut onto.limit(at_most))).poll(cx))?;
     Poll::Ready(if count == 0 { Err(Hangup::Left) } else { Ok(()) })
 }

@@ -179,7 +179,7 @@ impl Current {
             length,
             cost,
             verdict: None,
-            deadline: None,
+            queued_since: None,
         })
     }
 }

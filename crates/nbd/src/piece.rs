@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::{BufMut, Bytes};
-use kelpie_front::{Deadline, Extent, Volume};
+use kelpie_front::{Extent, IoError, Volume};
 use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
 use kelpie_nbd_wire::transmission::{Command, Request};
-use tokio::time::timeout_at;
+use kelpie_turns::Outage;
+use tokio::time::Instant;
 
 use crate::request::Failure;
 
@@ -28,8 +29,8 @@ pub struct Piece {
     pub cost: usize,
     /// Unset if this is the request's only piece.
     pub verdict: Option<Verdict>,
-    /// Set if it queued through an outage.
-    pub deadline: Option<Deadline>,
+    /// Set if it had to wait while the connection was stuck.
+    pub queued_since: Option<Instant>,
 }
 
 pub struct Finished {
@@ -40,18 +41,34 @@ pub struct Finished {
 
 impl Piece {
     /// `input` is a write's payload, or the reason to refuse the request.
-    pub async fn run(self, volume: &impl Volume, input: Result<Bytes, Failure>) -> Finished {
-        let result = match (self.verdict.as_ref().and_then(|verdict| verdict.get()), self.deadline) {
+    pub async fn run(
+        self,
+        volume: &impl Volume,
+        outage: &Outage<IoError>,
+        input: Result<Bytes, Failure>,
+    ) -> Finished {
+        let result = match (self.verdict.as_ref().and_then(|verdict| verdict.get()), self.queued_since) {
             // Its request has failed already, and is only waiting to be answered.
             (Some(failure), _) => Err(failure),
-            (None, None) => self.execute(volume, input).await,
-            (None, Some(Deadline { at, error })) => {
-                Box::pin(timeout_at(at.into(), self.execute(volume, input)))
-                    .await
-                    .unwrap_or(Err(error.into()))
-            }
+            (None, None) => self.attempt(volume, outage, input).await,
+            (None, Some(since)) => Box::pin(outage.limit(since, self.attempt(volume, outage, input))).await,
         };
         Finished { piece: self, result }
+    }
+
+    async fn attempt(
+        &self,
+        volume: &impl Volume,
+        outage: &Outage<IoError>,
+        input: Result<Bytes, Failure>,
+    ) -> Result<Vec<Bytes>, Failure> {
+        let result = self.execute(volume, input).await;
+        match result {
+            Ok(_) => outage.note_success(),
+            Err(Failure::Volume(error)) if error.is_timeout() => outage.note_timeout(error),
+            Err(_) => {}
+        }
+        result
     }
 
     async fn execute(

@@ -10,13 +10,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_turns::yield_turn;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Hangup;
 use crate::budget::Account;
@@ -85,7 +85,7 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         if self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_pending() {
             return Ok(());
         }
-        let now = tokio::time::Instant::now().into_std();
+        let now = Instant::now();
         self.queued_since.get_or_insert(now);
         if self.account.held() + CHUNK_SIZE_MAX > self.account.allowance() {
             return Ok(());

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{IoError, LastTimeout, Volume};
-use kelpie_turns::{Polling, Vigil, yield_turn};
+use kelpie_front::{IoError, PATIENCE, Volume};
+use kelpie_turns::{Outage, Polling, Vigil, yield_turn};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
@@ -42,9 +42,10 @@ pub async fn transmit(
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
+    let outage = Outage::new(PATIENCE);
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling()),
-        last_timeout: LastTimeout::default(),
+        outage: &outage,
         volume: &volume,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
@@ -64,7 +65,7 @@ pub async fn transmit(
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
 struct Connection<'a, S, V, F> {
     input: ReadAhead<'a, S>,
-    last_timeout: LastTimeout,
+    outage: &'a Outage<IoError>,
     volume: &'a V,
     intake: Intake,
     /// It first polls its futures in the order given, so requests start in the order received.
@@ -87,12 +88,13 @@ where
     fn turn(
         &mut self,
         cx: &mut Context<'_>,
-        run: impl Fn(Piece, &'a V, Result<Bytes, Failure>) -> F,
+        run: impl Fn(Piece, &'a V, &'a Outage<IoError>, Result<Bytes, Failure>) -> F,
     ) -> Poll<Result<(), Hangup>> {
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
             self.intake.close();
         }
         let stopped_at = self.start_pieces(cx, run)?;
+        let has_yielded = self.intake.inbox.end_turn();
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
         let was_sent = self.outbox.bytes_sent();
@@ -100,7 +102,7 @@ where
         let some_finished = self.running.len() < was_running;
 
         self.backlog.note(Turn {
-            is_full: matches!(stopped_at, Poll::Ready(Next::Full)),
+            is_behind: has_yielded || matches!(stopped_at, Poll::Ready(Next::Full)),
             is_running: !self.running.is_empty(),
             has_replied: self.outbox.bytes_sent() > was_sent,
             all_sent,
@@ -120,7 +122,7 @@ where
     fn start_pieces(
         &mut self,
         cx: &mut Context<'_>,
-        run: impl Fn(Piece, &'a V, Result<Bytes, Failure>) -> F,
+        run: impl Fn(Piece, &'a V, &'a Outage<IoError>, Result<Bytes, Failure>) -> F,
     ) -> Result<Poll<Next>, Hangup> {
         let was_running = self.running.len();
         let stopped_at = loop {
@@ -132,13 +134,12 @@ where
                 self.running.len(),
             )? {
                 Poll::Ready(Next::Piece(mut piece, input)) => {
-                    piece.deadline = self.input.queued_since().and_then(|at| self.last_timeout.deadline(at));
-                    self.running.push(run(piece, self.volume, input));
+                    piece.queued_since = self.input.queued_since();
+                    self.running.push(run(piece, self.volume, self.outage, input));
                 }
                 other => break other,
             }
         };
-        self.intake.inbox.end_turn();
         if self.running.len() > was_running {
             self.for_client.end(Instant::now());
         }
@@ -154,9 +155,6 @@ where
                     yield_turn(cx);
                 }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
-                Err(Failure::Volume(error)) => {
-                    self.last_timeout.note(error, tokio::time::Instant::now().into_std())
-                }
                 Err(_) => {}
                 Ok(_) => self.input.note_success(),
             }

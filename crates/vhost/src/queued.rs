@@ -1,7 +1,8 @@
 //! When the requests that wait in a ring were first seen there, since their time limits run from then.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Queued {

@@ -5,8 +5,9 @@ use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
-use kelpie_front::{BLOCK_SIZE, Deadline, IoError, LastTimeout, SECTOR_SIZE, Volume};
-use tokio::time::{Instant, timeout_at};
+use kelpie_front::{BLOCK_SIZE, IoError, SECTOR_SIZE, Volume};
+use kelpie_turns::Outage;
+use tokio::time::Instant;
 use tracing::debug;
 use virtio_bindings::virtio_blk::*;
 
@@ -41,9 +42,9 @@ pub struct Request<V> {
     pub memory: Rc<RefCell<Memory>>,
     pub export: Rc<str>,
     pub unsaved: Rc<Unsaved>,
-    /// Set if it queued through an outage.
-    pub deadline: Option<Deadline>,
-    pub last_timeout: Rc<RefCell<LastTimeout>>,
+    /// Set if it was seen waiting in its ring.
+    pub queued_since: Option<Instant>,
+    pub outage: Rc<Outage<IoError>>,
     /// For a guest that doesn't know about flushing.
     pub fua: bool,
 }
@@ -52,7 +53,11 @@ impl<V: Volume> Request<V> {
     /// Returns how many bytes it gave the guest.
     pub async fn run(mut self) -> Result<u32, Hangup> {
         let room = self.chain.writable.length();
-        let status = match self.execute_in_time().await {
+        let result = match self.queued_since {
+            None => self.attempt().await,
+            Some(since) => Box::pin(self.outage.clone().limit(since, self.attempt())).await,
+        };
+        let status = match result {
             Ok(()) => VIRTIO_BLK_S_OK,
             // An error would break the guest, but the node's next life answers what this one doesn't.
             Err(Failure::Volume(IoError::ShuttingDown)) => return Err(Hangup::ShuttingDown),
@@ -66,15 +71,12 @@ impl<V: Volume> Request<V> {
         Ok((room - self.chain.writable.length() + u64::from(told)).try_into().unwrap_or(u32::MAX))
     }
 
-    async fn execute_in_time(&mut self) -> Result<(), Failure> {
-        let result = match self.deadline {
-            None => self.execute().await,
-            Some(Deadline { at, error }) => {
-                Box::pin(timeout_at(at.into(), self.execute())).await.unwrap_or(Err(error.into()))
-            }
-        };
-        if let Err(Failure::Volume(error)) = result {
-            self.last_timeout.borrow_mut().note(error, Instant::now().into_std());
+    async fn attempt(&mut self) -> Result<(), Failure> {
+        let result = self.execute().await;
+        match result {
+            Ok(()) => self.outage.note_success(),
+            Err(Failure::Volume(error)) if error.is_timeout() => self.outage.note_timeout(error),
+            Err(_) => {}
         }
         result
     }

@@ -5,9 +5,9 @@ use std::fs::File;
 use std::io::Write;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
-use std::time::Instant;
 
 use tokio::io::unix::AsyncFd;
+use tokio::time::Instant;
 use tracing::warn;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestAddress;

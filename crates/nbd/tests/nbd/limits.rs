@@ -105,6 +105,23 @@ fn a_vanished_clients_backlog_never_lands_on_its_successors_writes() {
 }
 
 #[test]
+fn a_backlog_that_was_read_ahead_still_holds_a_newcomer_up() {
+    run(Options::default(), async |rig| {
+        let mut old = rig.open("disk", false).await;
+        rig.disk.hold(0..SIZE);
+        // Nothing from outside tells this client from a dead one whose FIN is stuck behind its data.
+        let write = |index| [request(WRITE, 0, index * MIB, MIB), vec![7; MIB as usize]].concat();
+        old.send(&(0..12).flat_map(write).collect::<Vec<_>>()).await;
+        let mut new = rig.open("disk", false).await;
+        new.send(&[request(WRITE, 0, 11 * MIB, 1), vec![9]].concat()).await;
+        rig.disk.hold(0..0);
+        assert_eq!(new.reply(0).await.errno, 0);
+        settle().await;
+        assert_eq!(rig.disk.contents(11 * MIB, 2), [9, 7]);
+    });
+}
+
+#[test]
 fn a_stuck_connection_drops_its_backlog_if_its_client_vanishes_but_not_if_it_says_goodbye() {
     for (farewell, landed) in [(vec![], 0), (request(DISC, 0, 0, 0), 7)] {
         run(Options::default(), async |rig| {

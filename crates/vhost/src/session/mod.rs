@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{Exports, LastTimeout, Volume};
-use kelpie_turns::yield_turn;
+use kelpie_front::{Exports, IoError, PATIENCE, Volume};
+use kelpie_turns::{Outage, yield_turn};
 use tokio::net::UnixStream;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -55,7 +55,7 @@ struct Session<E: Exports> {
     running: FuturesUnordered<LocalBoxFuture<'static, Finished>>,
     /// Of the requests that are running.
     cost: u64,
-    last_timeout: Rc<RefCell<LastTimeout>>,
+    outage: Rc<Outage<IoError>>,
     size: DiskSize,
     chores: Interval,
     unsaved: Rc<Unsaved>,
@@ -87,7 +87,7 @@ pub async fn run<E: Exports>(
         next_ring: 0,
         running: FuturesUnordered::new(),
         cost: 0,
-        last_timeout: Rc::default(),
+        outage: Outage::new(PATIENCE).into(),
         size: DiskSize::new(info.size),
         chores,
         unsaved: Rc::default(),
@@ -130,7 +130,7 @@ impl<E: Exports> Session<E> {
             if let Some(volume) = self.attachment.volume() {
                 self.size.update(volume.info().size);
             }
-            let now = Instant::now().into_std();
+            let now = Instant::now();
             self.rings.iter_mut().for_each(|ring| ring.note_queue(&self.memory.borrow(), now));
             // So that a guest that has gone quiet without a flush can outlive the node.
             if self.unsaved.any() && self.saving.is_terminated() {
@@ -205,8 +205,8 @@ impl<E: Exports> Session<E> {
             memory: self.memory.clone(),
             export: self.export.clone(),
             unsaved: self.unsaved.clone(),
-            deadline: queued_since.and_then(|at| self.last_timeout.borrow().deadline(at)),
-            last_timeout: self.last_timeout.clone(),
+            queued_since,
+            outage: self.outage.clone(),
             fua: !self.agreed(VIRTIO_BLK_F_FLUSH),
         };
         self.running
