@@ -67,6 +67,12 @@ impl Summary {
         let mut lines = findings.clone();
         lines.push(format!("Checked {objects} of {disks}, reading {}.", Size(*bytes_read)));
         lines.push(format!("{degraded} degraded, {lost} lost, {leaked} leaked, {repaired} repaired."));
+        if self.total.unchecked > 0 {
+            lines.push(format!(
+                "That leaves out {} that could not be checked.",
+                count(self.total.unchecked, "disk")
+            ));
+        }
         lines.join("\n")
     }
 }
