@@ -19,7 +19,12 @@ With the wait below it was kept in 3 of 3.
 **A connection that was open already** doesn't wait. For its sake, one that has been stuck for a second [reads ahead](queued-requests.md), and drops its
 queue if the stream ends without a goodbye. That is when a multi-conn client would give up on one socket and retry on another.
 
-**What neither covers,** for a connection that was open already: a queue that is still moving, or is longer than the read-ahead. Nor does anything cover a client's
+That was not enough. In an outside check of 3d0779b, a queue longer than the read-ahead (2,500 writes of 4 KiB, or 16 of 1 MiB) overwrote answered writes in 7 cases of 8.
+So a stuck connection that can't see the end of its stream now **challenges** its client before it starts anything more: it sends one byte of the next reply, waits 250 ms, and sends another,
+which fails if the first drew a reset. Only thought about: making every other connection wait, which deadlocks when two are stuck; and sending the byte before there is a reply,
+which could stop a client that is in the middle of sending.
+
+**What none of these covers,** for a connection that was open already: a queue that never stood still for a second, and the rest of one long write that has begun. Nor does anything cover a client's
 host that goes silent and sends no reset, if its packets arrive later. NBD gives a server no way to tell such a write from a new one.
 
 **A wrong guess.** The first test passed on the old code: the end of the stream came straight after the queued write, and was

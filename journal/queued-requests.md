@@ -25,5 +25,6 @@ reopened [the dead client's backlog](nbd-backlog.md). Each now has a test.
 
 **The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
 
-**What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances, 16 MiB at most, is timed from when there is room to read it.
+**What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances is timed from when there is room to read it. We wrote that this was 16 MiB, but only 256 requests run
+at once: at 3d0779b, 2,000 writes of 4 KiB all failed within 26 s, and of 3,000, 740 waited up to 51 s.
 A node can't time what it hasn't received.

@@ -5,13 +5,11 @@
 //! nothing until each such connection has ended, has caught up, or has shown that its client is there.
 
 use std::cell::{Cell, RefCell};
-use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// Ample for a reply to reach a closed TCP socket, and for the reset to come back.
-const RESET_TIME_MAX: Duration = Duration::from_millis(250);
+use crate::challenge::RESET_TIME_MAX;
 
 /// What one turn of a connection came to.
 pub struct Turn {

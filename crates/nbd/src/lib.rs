@@ -1,10 +1,12 @@
 //! The NBD front end: serves any [`kelpie_front::Exports`] on the node's own thread.
 //!
 //! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
-//! from `intake` through `piece` to `outbox`, within the memory that `budget` allows.
+//! from `intake` through `piece` to `outbox`, within the memory that `budget` allows. For a connection
+//! that runs out of it, `read_ahead` times the queue, and `backlog` and `challenge` keep a dead client's from running late.
 
 mod backlog;
 mod budget;
+mod challenge;
 mod handshake;
 mod inbox;
 mod intake;

@@ -61,6 +61,7 @@ impl Outbox {
         Self { agreement, parts: VecDeque::new(), bytes_sent: 0 }
     }
 
+    /// Not counting those of challenges.
     pub fn bytes_sent(&self) -> u64 {
         self.bytes_sent
     }
@@ -191,6 +192,28 @@ impl Outbox {
         }
         self.parts.shrink_to(IDLE_PARTS_MAX);
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
+    }
+
+    pub fn has_reply(&self) -> bool {
+        self.next_byte().is_some()
+    }
+
+    fn next_byte(&self) -> Option<u8> {
+        self.parts.iter().find_map(|part| part.unsent().first().copied())
+    }
+
+    pub fn poll_send_byte(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncWrite + Unpin),
+        account: &mut Account,
+    ) -> Poll<Result<(), Hangup>> {
+        let byte = self.next_byte().expect("there is a reply to send");
+        if ready!(Pin::new(stream).poll_write(cx, &[byte]))? == 0 {
+            return Poll::Ready(Err(Hangup::Left));
+        }
+        self.advance(1, account);
+        Poll::Ready(Ok(()))
     }
 
     fn advance(&mut self, mut count: usize, account: &mut Account) {

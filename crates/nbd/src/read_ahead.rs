@@ -32,7 +32,7 @@ pub struct ReadAhead<'a, S> {
     chunks: VecDeque<Chunk>,
     last_bytes: LastBytes,
     queued_since: Option<Instant>,
-    /// Runs while the connection is full, from when a request last succeeded.
+    /// Runs while the connection is full, from its last progress.
     stuck: Option<Pin<Box<Sleep>>>,
 }
 
@@ -76,19 +76,21 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         self.queued_since
     }
 
-    pub fn note_success(&mut self) {
+    /// The connection is no longer stuck, until another second goes by.
+    pub fn note_progress(&mut self) {
         self.stuck = None;
     }
 
-    /// For each turn in which the connection is full, and gets nothing done.
-    pub fn watch(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
+    /// For each turn in which the connection is full, and gets nothing done. Says whether it is stuck
+    /// with a client that may have gone.
+    pub fn watch(&mut self, cx: &mut Context<'_>) -> Result<bool, Hangup> {
         if self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_pending() {
-            return Ok(());
+            return Ok(false);
         }
         let now = Instant::now();
         self.queued_since.get_or_insert(now);
         if self.account.held() + CHUNK_SIZE_MAX > self.account.allowance() {
-            return Ok(());
+            return Ok(true);
         }
         let mut space = vec![0; CHUNK_SIZE_MAX - CHUNK_OVERHEAD];
         let mut buffer = ReadBuf::new(&mut space);
@@ -100,11 +102,12 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
                 self.last_bytes.extend(&bytes);
                 self.chunks.push_back(Chunk { arrived: now, bytes, cost });
                 yield_turn(cx);
+                Ok(true)
             }
-            Poll::Ready(_) if !self.last_bytes.are_farewell() => return Err(Hangup::Left),
-            Poll::Ready(_) | Poll::Pending => {}
+            Poll::Ready(_) if self.last_bytes.are_farewell() => Ok(true),
+            Poll::Ready(_) => Err(Hangup::Left),
+            Poll::Pending => Ok(false),
         }
-        Ok(())
     }
 }
 

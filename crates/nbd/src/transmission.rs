@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use tokio::time::{Sleep, sleep};
 use crate::Hangup;
 use crate::backlog::{Backlog, Turn};
 use crate::budget::Account;
+use crate::challenge::Challenge;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Next};
 use crate::outbox::Outbox;
@@ -45,6 +46,7 @@ pub async fn transmit(
     let outage = Outage::new(PATIENCE);
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling()),
+        challenge: Challenge::default(),
         outage: &outage,
         volume: &volume,
         intake: Intake::new(inbox, agreement),
@@ -65,6 +67,7 @@ pub async fn transmit(
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
 struct Connection<'a, S, V, F> {
     input: ReadAhead<'a, S>,
+    challenge: Challenge,
     outage: &'a Outage<IoError>,
     volume: &'a V,
     intake: Intake,
@@ -98,21 +101,27 @@ where
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
         let was_sent = self.outbox.bytes_sent();
-        let all_sent = self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready();
+        let all_sent = self.poll_send(cx)?.is_ready();
         let some_finished = self.running.len() < was_running;
 
         self.backlog.note(Turn {
             is_behind: has_yielded || matches!(stopped_at, Poll::Ready(Next::Full)),
             is_running: !self.running.is_empty(),
             has_replied: self.outbox.bytes_sent() > was_sent,
-            all_sent,
+            // A reply that a challenge holds back isn't waiting for the socket.
+            all_sent: all_sent || self.challenge.is_open(),
         });
         self.keep_vigil(cx, some_finished, all_sent);
         match stopped_at {
             Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
-            Poll::Ready(Next::Full) if !self.running.is_empty() => self.input.watch(cx)?,
+            Poll::Ready(Next::Full) if !self.running.is_empty() => {
+                let is_in_doubt = self.input.watch(cx)?;
+                if all_sent {
+                    self.challenge.set_due(is_in_doubt);
+                }
+            }
             _ => {}
         }
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
@@ -126,6 +135,10 @@ where
     ) -> Result<Poll<Next>, Hangup> {
         let was_running = self.running.len();
         let stopped_at = loop {
+            // A long write has no reply until its last piece, so that alone must go on.
+            if self.challenge.is_open() && (!self.running.is_empty() || self.outbox.has_reply()) {
+                break Poll::Ready(Next::Full);
+            }
             match self.intake.poll_next(
                 cx,
                 &mut self.input,
@@ -156,11 +169,21 @@ where
                 }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
                 Err(_) => {}
-                Ok(_) => self.input.note_success(),
+                Ok(_) => self.input.note_progress(),
             }
             self.outbox.push(finished, &mut self.account)?;
         }
         Ok(())
+    }
+
+    fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Hangup>> {
+        if self.challenge.is_open() {
+            ready!(self.challenge.poll(cx, &mut self.outbox, self.input.stream, &mut self.account))?;
+            if !self.challenge.is_open() {
+                self.input.note_progress();
+            }
+        }
+        self.outbox.poll_send(cx, self.input.stream, &mut self.account)
     }
 
     /// Stays awake for the client's next request, or for its only one to finish, if that is worth while.

@@ -9,7 +9,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 
 use crate::client::*;
-use crate::{MIB, SIZE, run, settle};
+use crate::{MIB, Rig, SIZE, run, settle};
 
 #[test]
 fn clients_that_never_read_hold_bounded_memory_and_starve_nobody() {
@@ -218,4 +218,45 @@ fn requests_that_are_only_held_back_never_fail_and_keep_their_order() {
         assert_eq!(rig.disk.calls(), (0..1000).map(call).collect::<Vec<_>>());
         assert!((0..1000).all(|block| rig.disk.contents(block * 4096, 4096) == [block as u8; 4096]));
     });
+}
+
+/// A client queues more than can be read ahead during a stall, and then leaves or stays. Says whether a
+/// write from the queue ran. It takes TCP, since a pipe refuses the very first write to a closed end.
+fn long_queue_runs(client_stays: bool) -> bool {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let rig = Rig::new(Options { memory: 0, ..Options::default() });
+        let address = rig.listen("127.0.0.1:0");
+        let (near, mut far) = tokio::io::duplex(1 << 20);
+        let link = tokio::task::spawn_local(async move {
+            let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+            let _ = tokio::io::copy_bidirectional(&mut far, &mut socket).await;
+        });
+        let mut client = Client::greet(near).await;
+        client.open("disk", false).await;
+        rig.disk.hold(0..1);
+        let write = |offset| [request(WRITE, 0, offset, 4096), vec![7; 4096]].concat();
+        // Twelve fit in the allowance.
+        client.send(&[write(0).repeat(12), write(MIB), write(0).repeat(60)].concat()).await;
+        rig.disk.until_calls(|calls| calls.len() == 12).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        if !client_stays {
+            link.abort();
+            link.await.unwrap_err();
+        }
+        rig.disk.hold(0..0);
+        if client_stays {
+            for _ in 0..73 {
+                assert_eq!(client.reply(0).await.errno, 0);
+            }
+        } else {
+            rig.disk.until_clients(0).await;
+        }
+        rig.disk.contents(MIB, 1) == [7]
+    })
+}
+
+#[test]
+fn after_a_stall_a_queue_too_long_to_see_the_end_of_runs_only_if_its_client_is_there() {
+    assert_eq!([long_queue_runs(true), long_queue_runs(false)], [true, false]);
 }
