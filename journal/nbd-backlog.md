@@ -24,6 +24,9 @@ So a stuck connection that can't see the end of its stream now **challenges** it
 which fails if the first drew a reset. Only thought about: making every other connection wait, which deadlocks when two are stuck; and sending the byte before there is a reply,
 which could stop a client that is in the middle of sending.
 
+A review of that found that under TLS both bytes stayed in a buffer, that one finished piece of a long write called the challenge off, and that a client
+which didn't read could hold newcomers up for ever. Each has a test in `nbd/tests/nbd/vanishing.rs`.
+
 **What none of these covers,** for a connection that was open already: a queue that never stood still for a second, and the rest of one long write that has begun. Nor does anything cover a client's
 host that goes silent and sends no reset, if its packets arrive later. NBD gives a server no way to tell such a write from a new one.
 

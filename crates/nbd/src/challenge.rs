@@ -34,6 +34,11 @@ impl Challenge {
         !matches!(self, Self::None)
     }
 
+    /// Whether a reply is being held back on purpose.
+    pub fn is_pausing(&self) -> bool {
+        matches!(self, Self::Made(pause) if !pause.is_elapsed())
+    }
+
     /// Only when the outbox is empty, since TLS must repeat an unfinished write exactly.
     pub fn set_due(&mut self, is_due: bool) {
         if !matches!(self, Self::Made(_)) {

@@ -54,11 +54,13 @@ pub struct Outbox {
     agreement: Agreement,
     parts: VecDeque<Part>,
     bytes_sent: u64,
+    /// A challenge's byte has been written, but may still be in the buffer that TLS has.
+    is_flushing_byte: bool,
 }
 
 impl Outbox {
     pub fn new(agreement: Agreement) -> Self {
-        Self { agreement, parts: VecDeque::new(), bytes_sent: 0 }
+        Self { agreement, parts: VecDeque::new(), bytes_sent: 0, is_flushing_byte: false }
     }
 
     /// Not counting those of challenges.
@@ -209,9 +211,12 @@ impl Outbox {
         account: &mut Account,
     ) -> Poll<Result<(), Hangup>> {
         let byte = self.next_byte().expect("there is a reply to send");
-        if ready!(Pin::new(stream).poll_write(cx, &[byte]))? == 0 {
+        if !self.is_flushing_byte && ready!(Pin::new(&mut *stream).poll_write(cx, &[byte]))? == 0 {
             return Poll::Ready(Err(Hangup::Left));
         }
+        self.is_flushing_byte = true;
+        ready!(Pin::new(stream).poll_flush(cx))?;
+        self.is_flushing_byte = false;
         self.advance(1, account);
         Poll::Ready(Ok(()))
     }

@@ -109,7 +109,7 @@ where
             is_running: !self.running.is_empty(),
             has_replied: self.outbox.bytes_sent() > was_sent,
             // A reply that a challenge holds back isn't waiting for the socket.
-            all_sent: all_sent || self.challenge.is_open(),
+            all_sent: all_sent || self.challenge.is_pausing(),
         });
         self.keep_vigil(cx, some_finished, all_sent);
         match stopped_at {
@@ -168,8 +168,9 @@ where
                     yield_turn(cx);
                 }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
-                Err(_) => {}
-                Ok(_) => self.input.note_progress(),
+                // A piece of a long write has no reply, and mustn't call the challenge off.
+                Ok(_) if !self.challenge.is_open() => self.input.note_progress(),
+                _ => {}
             }
             self.outbox.push(finished, &mut self.account)?;
         }

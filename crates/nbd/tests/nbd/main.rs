@@ -3,8 +3,10 @@
 mod client;
 mod handshake;
 mod limits;
+mod outages;
 mod requests;
 mod tools;
+mod vanishing;
 
 use std::rc::Rc;
 
