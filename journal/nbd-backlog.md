@@ -27,7 +27,8 @@ which could stop a client that is in the middle of sending.
 A review of that found that under TLS both bytes stayed in a buffer, that one finished piece of a long write called the challenge off, and that a client
 which didn't read could hold newcomers up for ever. Each has a test in `nbd/tests/nbd/vanishing.rs`.
 
-**What none of these covers,** for a connection that was open already: a queue that never stood still for a second, and the rest of one long write that has begun. Nor does anything cover a client's
+**What none of these covers,** for a connection that was open already: a queue that never stood still for a second, and the rest of one long write that has begun. An outside check of 0e18636 lost answered writes in both ways:
+behind one write of 32 MiB in 7 cases, and in outages of half a second in 2. Nor does anything cover a client's
 host that goes silent and sends no reset, if its packets arrive later. NBD gives a server no way to tell such a write from a new one.
 
 **A wrong guess.** The first test passed on the old code: the end of the stream came straight after the queued write, and was

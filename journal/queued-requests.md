@@ -23,8 +23,11 @@ counting what was left there as waiting for the node. It now stops that clock wh
 counted as timeouts, so on a throttled disk they could have gone on for ever. And a connection that gave way in the middle of what it had read ahead seemed to have caught up, which
 reopened [the dead client's backlog](nbd-backlog.md). Each now has a test.
 
+**And the next outside check a fourth.** When an outage lifted for 50 ms, the running requests succeeded, none timed out, and 1,673 of 2,000 waited 45 s. On a disk with no limits,
+three seconds without a success now count as an outage too.
+
 **The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
 
 **What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances is timed from when there is room to read it. We wrote that this was 16 MiB, but only 256 requests run
-at once: at 3d0779b, 2,000 writes of 4 KiB all failed within 26 s, and of 3,000, 740 waited up to 51 s.
+at once: at 3d0779b, 2,000 writes of 4 KiB all failed within 26 s, and of 3,000, 740 waited up to 51 s. At 0e18636, of 6,000 in an outage of 90 s, 1,510 waited about 76 s.
 A node can't time what it hasn't received.

@@ -61,6 +61,10 @@ pub trait Volume: 'static {
     fn cache(&self) -> CacheMode {
         CacheMode::Writeback
     }
+    /// Whether the operator has capped its rate.
+    fn is_throttled(&self) -> bool {
+        false
+    }
     /// The parts add up to `length`.
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError>;
     /// `data` is kept until write-back, so it should not be a slice of a much larger buffer.

@@ -114,6 +114,10 @@ impl Volume for Handle {
         self.client().map_or(CacheMode::Writethrough, |client| client.cache)
     }
 
+    fn is_throttled(&self) -> bool {
+        self.client().is_ok_and(Client::is_throttled)
+    }
+
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
         let bytes = self.range(offset, length as u64, REQUEST_SIZE_MAX as u64)?;
         self.gateway.traffic.borrow_mut().bytes_read += length as u64;

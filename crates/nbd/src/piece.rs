@@ -7,7 +7,7 @@ use bytes::{BufMut, Bytes};
 use kelpie_front::{Extent, IoError, Volume};
 use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
 use kelpie_nbd_wire::transmission::{Command, Request};
-use kelpie_turns::Outage;
+use kelpie_turns::{Outage, Queued};
 use tokio::time::Instant;
 
 use crate::request::Failure;
@@ -51,7 +51,10 @@ impl Piece {
             // Its request has failed already, and is only waiting to be answered.
             (Some(failure), _) => Err(failure),
             (None, None) => self.attempt(volume, outage, input).await,
-            (None, Some(since)) => Box::pin(outage.limit(since, self.attempt(volume, outage, input))).await,
+            (None, Some(since)) => {
+                let queued = Queued { since, is_throttled: volume.is_throttled() };
+                Box::pin(outage.limit(queued, self.attempt(volume, outage, input))).await
+            }
         };
         Finished { piece: self, result }
     }

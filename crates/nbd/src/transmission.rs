@@ -43,7 +43,7 @@ pub async fn transmit(
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
-    let outage = Outage::new(PATIENCE);
+    let outage = Outage::new(PATIENCE, IoError::TimedOut);
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling()),
         challenge: Challenge::default(),

@@ -3,7 +3,7 @@
 //! A volume times a request from when it is given it. In an outage, those behind a front end's limit would
 //! get their turn only as the ones in front fail, and would then wait all over again. But a queue can also
 //! be due to the disk's limits, or to mere load. So it counts against a request only if another has timed
-//! out since that one came.
+//! out since that one came, or if nothing is succeeding.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -11,51 +11,77 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// With no success for this long, an outage is back. It has to be well under the 5 s that may follow the limit.
+const STANDSTILL: Duration = Duration::from_secs(3);
 
-/// What one client's requests have shown of an outage. `E` is how they failed.
+/// What one client's requests have shown of an outage. `E` is how they fail.
 pub struct Outage<E> {
     patience: Duration,
-    last_timeout: Cell<Option<(Instant, E)>>,
-    has_succeeded_since: Cell<bool>,
+    timed_out: E,
+    successes: Cell<u64>,
+    last_timeout: Cell<Option<Timeout<E>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Timeout<E> {
+    at: Instant,
+    error: E,
+    successes: u64,
+}
+
+/// A request that had to queue.
+#[derive(Clone, Copy)]
+pub struct Queued {
+    pub since: Instant,
+    /// Its disk has limits, which can space requests out by any amount.
+    pub is_throttled: bool,
 }
 
 impl<E: Copy> Outage<E> {
-    pub fn new(patience: Duration) -> Self {
-        Self { patience, last_timeout: Cell::new(None), has_succeeded_since: Cell::new(false) }
+    pub fn new(patience: Duration, timed_out: E) -> Self {
+        Self { patience, timed_out, successes: Cell::new(0), last_timeout: Cell::new(None) }
     }
 
     pub fn note_success(&self) {
-        self.has_succeeded_since.set(true);
+        self.successes.update(|count| count + 1);
     }
 
     pub fn note_timeout(&self, error: E) {
-        self.last_timeout.set(Some((Instant::now(), error)));
-        self.has_succeeded_since.set(false);
+        self.last_timeout.set(Some(Timeout { at: Instant::now(), error, successes: self.successes.get() }));
     }
 
     /// Runs a request until it ends, or has waited out an outage for as long as any may.
     pub async fn limit<T, F: From<E>>(
         &self,
-        queued_since: Instant,
+        queued: Queued,
         request: impl Future<Output = Result<T, F>>,
     ) -> Result<T, F> {
         tokio::select! {
             biased;
             result = request => result,
-            error = self.until_overdue(queued_since) => Err(error.into()),
+            error = self.until_overdue(queued) => Err(error.into()),
         }
     }
 
-    async fn until_overdue(&self, queued_since: Instant) -> E {
-        sleep_until(queued_since + self.patience).await;
+    async fn until_overdue(&self, Queued { since, is_throttled }: Queued) -> E {
+        let due = since + self.patience;
+        sleep_until(due - STANDSTILL).await;
+        let (mut successes, mut still_since) = (self.successes.get(), Instant::now());
+        sleep_until(due).await;
         loop {
-            if let Some((_, error)) = self.last_timeout.get().filter(|&(at, _)| at > queued_since) {
+            if let Some(timeout) = self.last_timeout.get().filter(|timeout| timeout.at > since) {
                 // In a long outage no request may get as far as the volume's own limit. But on a disk that
                 // is only slow, one of these failures mustn't lead to the next for ever.
-                if !self.has_succeeded_since.get() {
-                    self.note_timeout(error);
+                if timeout.successes == self.successes.get() {
+                    self.note_timeout(timeout.error);
                 }
-                return error;
+                return timeout.error;
+            }
+            if self.successes.get() != successes {
+                (successes, still_since) = (self.successes.get(), Instant::now());
+            } else if !is_throttled && still_since.elapsed() >= STANDSTILL {
+                self.note_timeout(self.timed_out);
+                return self.timed_out;
             }
             sleep(LOOK_EVERY).await;
         }
@@ -68,19 +94,23 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// When a request that came `ago` fails, if it does in the next 100 s.
+    /// When a request that came `ago` to a disk with limits fails, if it does in the next 100 s.
     async fn fails_after(outage: &Outage<()>, ago: u32) -> Option<u64> {
+        fails_after_if(outage, ago, true).await
+    }
+
+    async fn fails_after_if(outage: &Outage<()>, ago: u32, is_throttled: bool) -> Option<u64> {
         let since = Instant::now() - ago * SECOND;
         let slow = async {
             sleep(100 * SECOND).await;
             Ok::<(), ()>(())
         };
-        outage.limit(since, slow).await.err().map(|()| since.elapsed().as_secs())
+        outage.limit(Queued { since, is_throttled }, slow).await.err().map(|()| since.elapsed().as_secs())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_counts_only_if_a_request_times_out_after_it_began() {
-        let outage = Outage::new(25 * SECOND);
+        let outage = Outage::new(25 * SECOND, ());
         outage.note_timeout(());
         sleep(30 * SECOND).await;
         assert_eq!(fails_after(&outage, 24).await, None);
@@ -94,12 +124,28 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn overdue_requests_show_an_outage_only_until_one_succeeds() {
-        let outage = Outage::new(25 * SECOND);
+        let outage = Outage::new(25 * SECOND, ());
         outage.note_timeout(());
         assert_eq!(fails_after(&outage, 10).await, Some(25));
         assert_eq!(fails_after(&outage, 10).await, Some(25));
         outage.note_success();
         assert_eq!(fails_after(&outage, 10).await, Some(25));
         assert_eq!(fails_after(&outage, 10).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn without_limits_a_standstill_is_an_outage_but_slow_progress_is_not() {
+        let new = || Outage::new(25 * SECOND, ());
+        assert_eq!(fails_after_if(&new(), 20, false).await, Some(25));
+        assert!(matches!(fails_after_if(&new(), 24, false).await, Some(27..=28)));
+
+        let outage = new();
+        let crawl = async {
+            for _ in 0..50 {
+                sleep(2 * SECOND).await;
+                outage.note_success();
+            }
+        };
+        assert_eq!(tokio::join!(fails_after_if(&outage, 20, false), crawl).0, None);
     }
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
 use kelpie_front::{BLOCK_SIZE, IoError, SECTOR_SIZE, Volume};
-use kelpie_turns::Outage;
+use kelpie_turns::{Outage, Queued};
 use tokio::time::Instant;
 use tracing::debug;
 use virtio_bindings::virtio_blk::*;
@@ -55,7 +55,10 @@ impl<V: Volume> Request<V> {
         let room = self.chain.writable.length();
         let result = match self.queued_since {
             None => self.attempt().await,
-            Some(since) => Box::pin(self.outage.clone().limit(since, self.attempt())).await,
+            Some(since) => {
+                let is_throttled = self.volume.as_ref().is_some_and(|volume| volume.is_throttled());
+                Box::pin(self.outage.clone().limit(Queued { since, is_throttled }, self.attempt())).await
+            }
         };
         let status = match result {
             Ok(()) => VIRTIO_BLK_S_OK,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use kelpie_front::{CacheMode, Error, IoError, Refusal};
+use kelpie_front::{CacheMode, Error, IoError, Limits, Refusal};
 use kelpie_inode::{Meta, Op};
 
 use super::attachment::Attachment;
@@ -122,12 +122,20 @@ impl Client {
         self.disk.lacks_space()
     }
 
+    fn limits(&self) -> Limits {
+        self.disk.session.borrow().as_ref().map(|session| session.head.borrow().limits).unwrap_or_default()
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        let limits = self.limits();
+        limits.iops.is_some() || limits.bytes_per_second.is_some()
+    }
+
     /// Counts a request, and holds it back as far as the disk's limits and its neighbours demand.
     pub async fn throttle(&self, bytes: u64) -> Admission<'_> {
         let (attachment, rt) = (&self.attachment, self.disk.gateway.rt());
         attachment.meter.count(rt.now(), bytes);
-        let limits = self.disk.session.borrow().as_ref().map(|session| session.head.borrow().limits);
-        let due = limits.and_then(|limits| attachment.meter.charge(limits, bytes));
+        let due = attachment.meter.charge(self.limits(), bytes);
         if let Some(due) = due.filter(|&due| due > rt.now()) {
             rt.sleep_until(due).await;
         }

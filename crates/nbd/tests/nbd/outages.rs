@@ -68,3 +68,20 @@ fn requests_that_are_only_held_back_never_fail_and_keep_their_order() {
         assert!((0..1000).all(|block| rig.disk.contents(block * 4096, 4096) == [block as u8; 4096]));
     });
 }
+
+#[test]
+fn an_outage_that_lifts_for_a_moment_does_not_restart_the_queues_time() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        rig.disk.hold(0..SIZE);
+        let began = Instant::now();
+        let write = |offset| [request(WRITE, 0, offset, 4096), vec![1; 4096]].concat();
+        client.send(&[write(0).repeat(256), write(MIB).repeat(1000)].concat()).await;
+        tokio::time::sleep_until(began + Duration::from_secs(20)).await;
+        rig.disk.hold(MIB..SIZE);
+        for _ in 0..256 {
+            assert_eq!(client.reply(0).await.errno, 0);
+        }
+        assert_eq!(failure_times(&mut client, 1000, began).await, [26].into());
+    });
+}

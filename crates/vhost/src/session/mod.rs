@@ -87,7 +87,7 @@ pub async fn run<E: Exports>(
         next_ring: 0,
         running: FuturesUnordered::new(),
         cost: 0,
-        outage: Outage::new(PATIENCE).into(),
+        outage: Outage::new(PATIENCE, IoError::TimedOut).into(),
         size: DiskSize::new(info.size),
         chores,
         unsaved: Rc::default(),
