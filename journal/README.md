@@ -28,6 +28,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | Speed and size | |
 |---|---|
 | [bench](bench.md) | the instrument |
+| [comparisons](comparisons.md) | the runs that the docs no longer show, and how much the machine matters |
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
 | [small-writes](small-writes.md) | wake-ups, syncs, polling, and a busy neighbour |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |

@@ -1,0 +1,21 @@
+# What the comparisons taught us about comparing
+
+[docs/performance.md](../docs/performance.md) has the latest. These are the others, all with `scripts/compare` on 32-core AMD VMs, a different one each time.
+Figures are medians of three runs, with the worst in brackets.
+
+| Commit | Its VM | Freeze: p99.9 before, ms | p99.9 after | 4 KiB mix, a second | Mixed sizes | Sequential write, MiB/s | One disk, a second |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `e2bbd24` | quiet in its turns | 291 (837) | 62 (63) | 64,590 | 13,520 | 272 (191) | 9,198 |
+| `baseline`, at half the length | the same, busier | 58 (78) | 58 (62) | 50,410 | 15,440 | 122 (105) | 8,774 |
+| Ceph | the same, busier | 3,156 (12,110) | 47,940 | 9,301 | 9,537 | 272 (135) | |
+| `6611231` | starved of CPU | 434 (520) | 472 (1,867) | 35,400 | 12,040 | 328 (244) | 6,025 |
+| `6cd0336`, `--scale 0.8` | quiet | 60 (101) | 25 (27) | | | 342 (322) | |
+| `baseline`, the same | the same | 64 (165) | 50 (60) | | | 165 (116) | |
+| `6cd0336` | Q | 15 (16) | 21 (22) | 65,350 | 20,190 | 548 (515) | 10,830 |
+| `40af3c9` | Q | 21 (22) | 30 (37) | 65,580 | 18,940 | 543 (471) | 9,643 |
+
+**The VM matters more than the commit.** The same code's p99.9 after a freeze has been 30 ms on one and 756 on the next, and its sequential writes 543 and 168 MiB/s.
+Only turns taken on one VM can be compared, and even there a slow spell can fall on one side.
+
+**A wrong guess.** We took `e2bbd24`'s 291 ms for our own doing, found [two real causes of stalls](small-writes.md#the-stalls-with-no-fault), and expected that to be the end of them.
+Waits of nearly a second came back at `3d0779b`. We had nothing that could tell the machine's stalls from ours, and should have had from the start. `scripts/drive-stalls` is that, but no such wait has come since.
