@@ -26,6 +26,9 @@ reopened [the dead client's backlog](nbd-backlog.md). Each now has a test.
 **And the next outside check a fourth.** When an outage lifted for 50 ms, the running requests succeeded, none timed out, and 1,673 of 2,000 waited 45 s. On a disk with no limits,
 three seconds without a success now count as an outage too.
 
+**The audit of 212b4b2 found a fifth,** which was older than all this. A vhost-user guest whose disk couldn't be attached yet waited for as long as the outage lasted, 149 s in one probe. We had
+chosen that, since a guest survives waiting better than errors, but it breaks the promise. Its requests now fail one by one when they are due, and the attach goes on trying.
+
 **The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
 
 **What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances is timed from when there is room to read it. We wrote that this was 16 MiB, but only 256 requests run

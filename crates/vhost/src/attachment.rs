@@ -58,7 +58,7 @@ async fn open<E: Exports>(exports: Rc<E>, export: Rc<str>) -> Option<E::Volume> 
                 warn!(export = &*export, %refusal, "cannot attach a guest's disk, so its requests will fail");
                 return None;
             }
-            // A guest survives waiting better than errors.
+            // Its requests time out one by one, but later ones should work once the outage is over.
             Err(Error::Unavailable | Error::Unknown) => {}
         }
         sleep(RETRY).await;

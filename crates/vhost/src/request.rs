@@ -36,7 +36,7 @@ enum Failure {
 
 pub struct Request<V> {
     pub chain: Chain,
-    /// Unset if attaching was refused.
+    /// Unset if attaching was refused, or is taking too long.
     pub volume: Option<Rc<V>>,
     /// Borrowed only between waits, since QEMU may change it at any time.
     pub memory: Rc<RefCell<Memory>>,

@@ -138,11 +138,12 @@ impl<E: Exports> Session<E> {
             }
         }
         let _ = self.saving.poll_unpin(cx);
-        if !self.attachment.poll_settled(cx) {
-            return Ok(());
-        }
-        self.rings.iter_mut().try_for_each(|ring| ring.await_kick(cx))?;
-        let drained = self.take_requests();
+        let drained = if self.attachment.poll_settled(cx) {
+            self.rings.iter_mut().try_for_each(|ring| ring.await_kick(cx))?;
+            self.take_requests()
+        } else {
+            self.take_overdue_requests()
+        };
         while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx) {
             self.cost -= finished.cost;
             self.rings[finished.ring].answer(&self.memory.borrow(), finished.head, finished.written?);
@@ -181,6 +182,19 @@ impl<E: Exports> Session<E> {
             let ring = self.next_ring;
             self.next_ring = (ring + 1) % self.rings.len();
             empty_in_a_row = if self.take_from(ring) { 0 } else { empty_in_a_row + 1 };
+        }
+        true
+    }
+
+    /// While the disk can't be attached, takes only those that have waited for as long as any may. They fail.
+    fn take_overdue_requests(&mut self) -> bool {
+        let limit = COST_MAX.min(self.cost + COST_PER_TURN);
+        let is_overdue = |ring: &Ring| ring.queued_since().is_some_and(|since| since.elapsed() >= PATIENCE);
+        while let Some(ring) = self.rings.iter().position(is_overdue) {
+            if self.cost >= limit {
+                return false;
+            }
+            self.take_from(ring);
         }
         true
     }

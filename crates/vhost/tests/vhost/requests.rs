@@ -181,3 +181,20 @@ fn in_an_outage_one_rings_new_requests_do_not_hold_up_anothers_old_ones() {
         }
     });
 }
+
+#[test]
+fn a_request_does_not_wait_for_ever_for_its_disk_to_be_attached() {
+    run(async |node, disk| {
+        disk.refuse_clients(Some(kelpie_front::Error::Unavailable));
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        assert_eq!(driver.ask(IN, 0, 512).await, IOERR);
+        assert!((25..=27).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+
+        driver.submit(0, IN, 0, 512);
+        tokio::time::sleep(std::time::Duration::from_secs(24)).await;
+        disk.refuse_clients(None);
+        assert_eq!(driver.answer().await.1, OK);
+    });
+}
