@@ -112,3 +112,16 @@ first four may have been false alarms too.
 
 Stopping those requests' clocks left nothing to time the stop itself, and a stop that left taken requests unanswered only ended the session.
 Now the first is a `Stall` if it comes over 30 s after the last answer, and the second breaks `Protocol`.
+
+## Earlier rounds
+
+| Commit | What ran | Requests | Faults | Violations |
+|---|---|--:|---|---|
+| 46f4b60 | `shuffle`, 24 seeds of 300 s | 24,586,274 | 804 | none |
+| 6611231 | `shuffle`, 14 trials of 280 s | 14,696,950 | 422 | none |
+| 64c66e7 | three clusters on seven machines | 3,157,743 | 32 power cuts, 5 partitions | none |
+| 6cd0336 to 47377ab | 28 runs of a cluster on seven machines | 6,561,822 | 52 power cuts, 75 others | `kelpie check` hung when its node lost power (fixed in 75e7fc2) |
+
+**What we got wrong.** The first three rounds were clean, and we trusted them too far. They used NBD alone, at depth 64, with clients that waited for their answers. Nearly every bug found since was in the
+shell, which the simulator doesn't run either: deep queues, clients that vanish, and commands that are cut off. Several were found by reading or by a probe written for the purpose, and
+the audit still can't see a dead client's writes land late. The power cuts of 64c66e7 also said nothing of the io_uring engine, whose direct writes they kept.
