@@ -13,9 +13,14 @@ Figures are medians of three runs, with the worst in brackets.
 | `baseline`, the same | the same | 64 (165) | 50 (60) | | | 165 (116) | |
 | `6cd0336` | Q | 15 (16) | 21 (22) | 65,350 | 20,190 | 548 (515) | 10,830 |
 | `40af3c9` | Q | 21 (22) | 30 (37) | 65,580 | 18,940 | 543 (471) | 9,643 |
+| `212b4b2`, four runs of two rows | quiet | 19 (50) | 20 (25) | | | | 10,550 |
+| `6cd0336`, the same | the same | 16 (35) | 28 (88) | | | | 10,780 |
 
 **The VM matters more than the commit.** The same code's p99.9 after a freeze has been 30 ms on one and 756 on the next, and its sequential writes 543 and 168 MiB/s.
 Only turns taken on one VM can be compared, and even there a slow spell can fall on one side.
+
+**A slowing that wasn't confirmed.** On Q all three runs of `40af3c9` had a worse tail and a slower hot disk than all three of `6cd0336`, from before the tree was tidied. Reading the
+difference showed no cause. On another VM, with the newer commit going first and no other rows before the freeze, the ranges overlapped and the tail after the freeze came out the other way round.
 
 **A wrong guess.** We took `e2bbd24`'s 291 ms for our own doing, found [two real causes of stalls](small-writes.md#the-stalls-with-no-fault), and expected that to be the end of them.
 Waits of nearly a second came back at `3d0779b`. We had nothing that could tell the machine's stalls from ours, and should have had from the start. `scripts/drive-stalls` is that, but no such wait has come since.
