@@ -15,3 +15,6 @@ Everything else about a disk is in the disk's own log, and guests' I/O never ask
 and that is why [an import](import.md) writes its data twice. [docs/scale.md](../docs/scale.md) has the times for 40,000 disks.
 
 **A mistake** is in [write-path](write-path.md): the first real cluster couldn't list its disks, because a shard's owner took it for ownerless.
+
+**Checkpoints used to wait 2 s,** and until one is made a new name is on only three keepers. A test that destroys four of seven nodes a second after creating a disk once found the disk
+gone after `accept-loss`; we infer from the logs' times that those three were among the four. That is more loss than is promised, but cheap to make rarer: a small shard now waits 20 ms, and only a large one 2 s.

@@ -13,8 +13,11 @@ use crate::messages::{Answer, Change, Query, Request};
 use crate::shard::{Chore, Shard};
 use crate::{Catalog, SHARDS};
 
-/// A shard's whole state is in each checkpoint, so they are spaced out.
-const CHECKPOINT_AFTER: Duration = Duration::from_secs(2);
+/// A checkpoint puts a new name on all five keepers and not just three, so it is best made soon. But a
+/// shard's whole state is in each, so the larger that is, the further they are spaced out.
+const CHECKPOINT_AFTER_MIN: Duration = Duration::from_millis(20);
+const CHECKPOINT_AFTER_MAX: Duration = Duration::from_secs(2);
+const CHECKPOINT_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
 /// How long a request may wait for the lease and the commit.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A shard that can't commit in this time has its chores left for the next look.
@@ -121,6 +124,7 @@ impl Catalog {
     async fn keep_trimmed(&self, owned: &Owned) {
         loop {
             let (through, state) = (owned.writer.last(), codec::encode(&*owned.shard.borrow()));
+            let pause = Duration::from_secs_f64(state.len() as f64 / CHECKPOINT_BYTES_PER_SECOND);
             // Always with chores, so that a shard has an owner ready before anybody needs one.
             if owned.writer.commit(through).await.is_err()
                 || owned.writer.checkpoint(through, state, true).await.is_err()
@@ -128,7 +132,7 @@ impl Catalog {
                 return;
             }
             owned.changed.until(|| (owned.newest.get() > through).then_some(())).await;
-            self.peers.rt().sleep(CHECKPOINT_AFTER).await;
+            self.peers.rt().sleep(pause.clamp(CHECKPOINT_AFTER_MIN, CHECKPOINT_AFTER_MAX)).await;
         }
     }
 
