@@ -31,3 +31,9 @@ Write-back passed over a holder after 250 ms; it now waits 3 s unless somebody i
 behind, slept 2 s and then raised a doubt without asking again, though write-back in flight was the usual reason. It now asks four times.
 Each has a test in `sim/tests/sim/links.rs`. How much each added on the large cluster is not known. A node that takes over 1.5 s to
 report, or a keeper whose renewals are 2.5 s late, still makes health degraded, as it should.
+
+## A refusal that waited for a detour
+
+When a change to the catalog shifted the simulator's timing, seed 3763 failed: a second attach, across a broken link from a resting gateway, gave up before it was refused. Only a gateway that
+was taking its own disk back asked the writer by way of other nodes; a newcomer waited for a detour to be found. In a scripted test of eight seeds that took 7 to 11 s. Now both ask at once, and it takes 0.75 s.
+The price is one more call, of up to 0.2 s, for each try while a dead writer's lease runs out.

@@ -137,8 +137,9 @@ impl Disk {
         let (request, patience) = (Yield { disk: self.id, resuming }, 2 * DEPARTURE_WAIT);
         // A writer that is dead must not use up the time in which its lease runs out.
         let mut reply = peers.call_while_alive(writer, request.clone(), patience, RETRY_MAX).await;
-        if reply.is_err() && peers.view().is_up(writer) && resuming.is_some() {
-            // The writer may be about to give this node's disk away, so this can't wait for a detour.
+        if reply.is_err() && peers.view().is_up(writer) {
+            // A detour takes seconds to find. By then the writer may have given this node's disk away, or
+            // a newcomer that should have been refused may have given up.
             reply = peers.call_around_while_alive(writer, request, patience, RETRY_MAX).await;
         }
         match reply {

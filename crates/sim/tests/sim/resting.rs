@@ -230,3 +230,20 @@ fn disks_that_keep_waking_leave_health_ok() {
         kelpie_env::race(watch, async { drop(doze.await) }).await;
     });
 }
+
+#[test]
+fn a_newcomer_across_a_broken_link_is_refused_without_waiting_for_a_detour() {
+    for seed in 0..8 {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 2).await;
+            write_slots(&guest, 1, 1).await;
+            until_resting(&cluster, &guest).await;
+            cluster.world.cut(&cluster.machine(1), &cluster.machine(2));
+            let began = cluster.rt().now();
+            let refusal = cluster.server(1).open("disk").await.err();
+            let waited = cluster.rt().now() - began;
+            assert!(matches!(refusal, Some(Error::Refused(Refusal::InUse { .. }))), "{refusal:?}");
+            assert!(waited < secs(2), "{waited:?}");
+        });
+    }
+}
