@@ -5,6 +5,9 @@ These were reasoned out, not measured; the alternatives were only thought about.
 - **Stopping takes two signals.** A node saves its cached writes to other nodes. If all get SIGTERM together, the idle
   ones leave while a busy one still needs them. So `down` sends SIGUSR1 (dismiss clients, save, close the API, go on
   answering peers), waits for every API to close, and only then sends SIGTERM.
+- **A node that can't save leaves its API open.** `down` isn't the nodes' parent, so it can't see their exit statuses, and it used to exit 0
+  after writes had been lost. Now it names those whose API is still open after 45 s, and those that it had to kill, and exits 3. A file left by the node
+  would be quicker, but a failure to write it would read as success. A node that dies while `down` runs counts as one that was dead already.
 - **Nodes are found by command line, not by pid.** People restart a node from its `argv`, so a recorded pid may be
   missing a node or naming a stranger.
 - **`--bootstrap` is never recorded.** A wiped first node, restarted while the others are unreachable, would found a

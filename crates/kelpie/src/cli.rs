@@ -30,6 +30,8 @@ pub enum Command {
     /// Start a cluster on this machine, or bring one back
     Up(local::Up),
     /// Stop the cluster that `up` started; its data stays
+    ///
+    /// Exits 3, and names the nodes, if any could not save its writes or had to be killed.
     Down(local::Folder),
     /// Print a new cluster secret
     Secret,

@@ -4,6 +4,8 @@
 //! may now be a stranger's. So nodes are recognised by their command lines.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,8 +15,9 @@ use super::manifest::{Manifest, flag};
 use crate::error::{Error, Result};
 
 /// For each stage of stopping. It is longer than a node takes to give up on saving.
-const STOP_LIMIT: Duration = Duration::from_secs(35);
+const STOP_LIMIT: Duration = Duration::from_secs(45);
 const POLL: Duration = Duration::from_millis(20);
+const CONNECT_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Process {
@@ -79,21 +82,30 @@ pub async fn stop(manifest: &Manifest, processes: &[Process]) -> Result {
     let signal_all = |signal| processes.iter().for_each(|process| process.signal(signal));
     signal_all(Signal::CONT);
     signal_all(Signal::USR1);
-    // A node closes its API when it has saved.
-    let saving = |process: &Process| {
-        let api = manifest.nodes[process.index].api.parse();
-        process.is_alive() && api.is_ok_and(|api| std::net::TcpStream::connect_timeout(&api, POLL).is_ok())
+    // A node closes its API when it has saved, and leaves it open if it can't.
+    let is_open = |api| {
+        !TcpStream::connect_timeout(&api, CONNECT_LIMIT)
+            .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     };
-    outlast(processes, saving).await;
+    let saving = |process: &Process| {
+        process.is_alive() && manifest.nodes[process.index].api.parse().is_ok_and(is_open)
+    };
+    let unsaved = outlast(processes, saving).await;
     signal_all(Signal::TERM);
     let stuck = outlast(processes, Process::is_alive).await;
-    if stuck.is_empty() {
-        return Ok(());
-    }
     signal_all(Signal::KILL);
     let fate = if outlast(&stuck, Process::is_alive).await.is_empty() { "were killed" } else { "still run" };
-    let names: Vec<_> = stuck.iter().map(|process| manifest.nodes[process.index].name.as_str()).collect();
-    Err(Error::failed(format!("these nodes did not stop when asked, and {fate}: {}", names.join(", "))))
+
+    let troubles = [
+        (unsaved, "did not finish saving, so unflushed writes to their `writeback` disks may be lost".into()),
+        (stuck, format!("did not stop when asked, and {fate}")),
+    ];
+    let describe = |(nodes, what): &(Vec<Process>, String)| {
+        let names: Vec<_> = nodes.iter().map(|process| manifest.nodes[process.index].name.as_str()).collect();
+        (!names.is_empty()).then(|| format!("these nodes {what}: {}", names.join(", ")))
+    };
+    let troubles: Vec<_> = troubles.iter().filter_map(describe).collect();
+    if troubles.is_empty() { Ok(()) } else { Err(Error::Unfinished(troubles.join("; "))) }
 }
 
 /// Waits until none is `busy`, or returns those that still are at the time limit.

@@ -73,7 +73,10 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     tracing::info!(api = %settings.api, "serving");
     let (ending, dismissed) = serve_guests(&node, front_ends, ending).await?;
     let saved = node.shutdown().await.map_err(Error::failed);
-    drop(api);
+    // `kelpie down` takes a closed API to mean that all is saved.
+    if saved.is_ok() {
+        drop(api);
+    }
     if ending == Ending::Retire {
         stop.await;
     }

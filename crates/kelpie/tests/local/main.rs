@@ -1,6 +1,7 @@
 //! `kelpie up`, `down` and `node`, with real processes.
 
 mod security;
+mod stopping;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -16,12 +16,12 @@ const MIB: usize = 1 << 20;
 /// A node's ports, counted from its first.
 const PEER: u16 = 0;
 const API: u16 = 1;
-const NBD: u16 = 2;
+pub const NBD: u16 = 2;
 /// The server's greeting, and the export's size and flags.
-const NBD_WELCOME_SIZE: usize = 18 + 10;
+pub const NBD_WELCOME_SIZE: usize = 18 + 10;
 
 impl Cluster {
-    fn started(flags: &str) -> Self {
+    pub fn started(flags: &str) -> Self {
         let cluster = Self::new();
         cluster.run(0, format!("{} --detach {flags}", cluster.up()).trim_end());
         cluster
@@ -40,13 +40,13 @@ impl Cluster {
         self.run(0, &format!("disk import in {disk}"));
     }
 
-    fn export(&self, disk: &str) -> Vec<u8> {
+    pub fn export(&self, disk: &str) -> Vec<u8> {
         self.run(0, &format!("disk export {disk} {disk}.out"));
         fs::read(self.path(&format!("{disk}.out"))).unwrap()
     }
 
     /// Connects to the first node, and sends as much of `bytes` as it takes at once.
-    fn offer(&self, port: u16, bytes: &[u8]) -> TcpStream {
+    pub fn offer(&self, port: u16, bytes: &[u8]) -> TcpStream {
         let mut stream = TcpStream::connect(("127.0.0.1", self.base_port + port)).unwrap();
         stream.set_nonblocking(true).unwrap();
         let _ = stream.write_all(bytes);
@@ -62,11 +62,11 @@ impl Cluster {
 }
 
 /// All that a client need say to open a disk, by the old option `EXPORT_NAME`. A flood can't wait for replies.
-fn nbd_handshake(disk: &str) -> Vec<u8> {
+pub fn nbd_handshake(disk: &str) -> Vec<u8> {
     [b"\0\0\0\x03IHAVEOPT\0\0\0\x01", &(disk.len() as u32).to_be_bytes()[..], disk.as_bytes()].concat()
 }
 
-fn nbd_request(command: Command, offset: usize, length: usize) -> Vec<u8> {
+pub fn nbd_request(command: Command, offset: usize, length: usize) -> Vec<u8> {
     Request { flags: 0, command, cookie: 0, offset: offset as u64, length: length as u32 }.encode().into()
 }
 
