@@ -29,6 +29,12 @@ three seconds without a success now count as an outage too.
 **The audit of 212b4b2 found a fifth,** which was older than all this. A vhost-user guest whose disk couldn't be attached yet waited for as long as the outage lasted, 149 s in one probe. We had
 chosen that, since a guest survives waiting better than errors, but it breaks the promise. Its requests now fail one by one when they are due, and the attach goes on trying.
 
+That left a guest that reconnects in an outage. Its session first looked the disk up in the catalog, so QEMU wasn't even greeted. But only two answers depend on the disk.
+Whether it is read-only follows from its name. Its size is in the config space, which QEMU reads when it starts and when it is sent a notice, and not when it reconnects.
+So the size is now looked up only when it is asked for, and a notice is still sent only once the disk is attached. Remembering the size from the last life (thought about only) could
+tell a guest an old one. On five real processes with three paused for 45 s, a reconnected guest's read failed after 26.0 to 26.7 s in six runs of six (one had four paused), and in two outages of 15 s it succeeded.
+A node that starts on an empty folder during the outage still greets nobody, since it serves only once it has been admitted: that guest waited 44 s.
+
 **The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
 
 **What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances is timed from when there is room to read it. We wrote that this was 16 MiB, but only 256 requests run

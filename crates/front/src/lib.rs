@@ -10,7 +10,7 @@ mod reports;
 mod volume;
 
 pub use control::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
-pub use names::{check_export_name, check_name, check_size};
+pub use names::{check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use volume::{
     BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo,

@@ -20,6 +20,11 @@ pub fn check_export_name(export: &str) -> Result<(), Refusal> {
     export.splitn(2, '@').try_for_each(check_name)
 }
 
+/// Snapshots are read-only, and nothing else is.
+pub fn is_snapshot(export: &str) -> bool {
+    export.contains('@')
+}
+
 pub fn check_size(size: u64) -> Result<(), Refusal> {
     let good = (1..=DISK_SIZE_MAX).contains(&size) && size.is_multiple_of(SECTOR_SIZE);
     if good { Ok(()) } else { Err(Refusal::BadSize { size }) }

@@ -52,7 +52,11 @@ impl Exports for RamDisks {
     }
 
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
-        Ok(self.find(export)?.info())
+        let disk = self.find(export)?;
+        if *disk.refusal.borrow() == Some(Error::Unavailable) {
+            return Err(Error::Unavailable);
+        }
+        Ok(disk.info())
     }
 
     async fn open(&self, export: &str) -> Result<RamVolume, Error> {
@@ -106,6 +110,7 @@ impl RamDisk {
         self.is_out.set(true);
     }
 
+    /// While that is [`Error::Unavailable`], the disk can't be described either.
     pub fn refuse_clients(&self, error: Option<Error>) {
         self.refusal.replace(error);
     }

@@ -1,6 +1,7 @@
 //! What QEMU's commands do to a session. Starting and stopping rings also decides when it has the disk.
 
 use std::fs::File;
+use std::pin::pin;
 use std::task::Poll;
 
 use futures::future::Fuse;
@@ -32,10 +33,23 @@ impl<E: Exports> Session<E> {
                 self.unsaved.keep_in(self.records.insert(Records::map(shape, file)?).mark());
             }
             Command::Notices(socket) => self.size.notify_on(socket),
-            Command::GetSize => return Ok(self.size.tell()),
+            Command::GetSize => return self.tell_size().await,
             Command::Ring(index, command) => return self.obey_for_ring(index, command).await,
         }
         Ok(0)
+    }
+
+    /// QEMU asks when it starts and when it is sent a notice, but not when it reconnects.
+    async fn tell_size(&mut self) -> Result<u64, Hangup> {
+        let bytes = match self.size.known() {
+            Some(bytes) => bytes,
+            None => {
+                let (exports, export) = (self.exports.clone(), self.export.clone());
+                let mut describing = pin!(exports.describe(&export));
+                self.serve_until(|_, cx| describing.as_mut().poll(cx)).await??.size
+            }
+        };
+        Ok(self.size.tell(bytes))
     }
 
     async fn obey_for_ring(&mut self, index: usize, command: RingCommand) -> Result<u64, Hangup> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{Exports, IoError, PATIENCE, Volume};
+use kelpie_front::{Exports, IoError, PATIENCE, Volume, is_snapshot};
 use kelpie_turns::{Outage, yield_turn};
 use tokio::net::UnixStream;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
@@ -69,11 +69,8 @@ pub async fn run<E: Exports>(
     stream: UnixStream,
     stop: Stop,
 ) -> Result<(), Hangup> {
-    let info = tokio::select! {
-        info = exports.describe(export) => info?,
-        _ = stop.clone() => return Ok(()),
-    };
-    let mut control = Control::start(stream.into_std()?, info.read_only)?;
+    // Nothing is asked of the cluster yet: in an outage, a guest that reconnects must still get its errors.
+    let mut control = Control::start(stream.into_std()?, is_snapshot(export))?;
     let mut chores = interval(CHORE_PERIOD);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut session = Session {
@@ -88,7 +85,7 @@ pub async fn run<E: Exports>(
         running: FuturesUnordered::new(),
         cost: 0,
         outage: Outage::new(PATIENCE, IoError::TimedOut).into(),
-        size: DiskSize::new(info.size),
+        size: DiskSize::default(),
         chores,
         unsaved: Rc::default(),
         saving: Fuse::terminated(),

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight};
+use vhost::vhost_user::message::{VhostUserConfigFlags, VhostUserHeaderFlag, VhostUserInflight};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_queue::desc::split::Descriptor;
@@ -46,6 +46,19 @@ const LOG_ALL: u64 = 1 << 26;
 
 /// Address, length, flags, next.
 pub type Raw = (u64, u32, u16, u16);
+
+/// Asks as a QEMU that is starting does. In sectors, unless the back end hangs up instead.
+pub async fn read_capacity(socket: &Path) -> Option<u64> {
+    let mut frontend = Frontend::connect(socket, 1).unwrap();
+    let talk = move || {
+        frontend.get_features()?;
+        let protocol = frontend.get_protocol_features()?;
+        frontend.set_protocol_features(protocol)?;
+        frontend.get_config(0, 8, VhostUserConfigFlags::empty(), &[0; 8])
+    };
+    let (_, capacity) = tokio::task::spawn_blocking(talk).await.unwrap().ok()?;
+    Some(u64::from_le_bytes(capacity.try_into().unwrap()))
+}
 
 pub struct Driver {
     memory: GuestMemoryMmap,

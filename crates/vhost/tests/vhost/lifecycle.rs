@@ -10,7 +10,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 
 use crate::driver::*;
-use crate::run;
+use crate::{SIZE, run};
 
 fn write_at(sector: u64) -> Call {
     Call::Write { offset: sector * 512, length: 512, fua: false }
@@ -39,6 +39,49 @@ fn a_restart_runs_exactly_the_unanswered_requests_in_their_order() {
         }
         assert_eq!(driver.stop_ring().await, 5);
         assert_eq!(disk.calls()[4..], [1, 0, 12].map(write_at));
+    });
+}
+
+#[test]
+fn a_guest_that_reconnects_in_an_outage_has_its_requests_timed() {
+    run(async |mut node, disk| {
+        let socket = node.socket("disk").await;
+        let mut driver = Driver::start(&socket).await;
+        disk.hold(0..1);
+        driver.submit(0, OUT, 0, 512);
+        disk.until_calls(|calls| calls.len() == 1).await;
+        node.kill().await;
+        disk.until_clients(0).await;
+        disk.hold(0..0);
+        driver.submit(3, IN, 8, 512);
+
+        disk.refuse_clients(Some(Error::Unavailable));
+        node.restart(&socket).await;
+        driver.connect(&socket).await;
+        let began = tokio::time::Instant::now();
+        driver.start_ring().await;
+        tokio::time::pause();
+        let paused = tokio::time::Instant::now();
+        assert_eq!([driver.answer().await, driver.answer().await], [(0, IOERR, 1), (3, IOERR, 1)]);
+        assert!(began.elapsed().as_secs() >= 25 && paused.elapsed().as_secs() <= 27);
+
+        driver.submit(0, OUT, 16, 512);
+        tokio::time::sleep(std::time::Duration::from_secs(24)).await;
+        disk.refuse_clients(None);
+        assert_eq!(driver.answer().await, (0, OK, 1));
+        assert_eq!(disk.calls(), [0, 16].map(write_at));
+    });
+}
+
+#[test]
+fn a_size_is_told_only_if_it_can_be_found() {
+    run(async |node, disk| {
+        let socket = node.socket("disk").await;
+        assert_eq!(read_capacity(&node.socket("nothing").await).await, None);
+        disk.refuse_clients(Some(Error::Unavailable));
+        assert_eq!(read_capacity(&socket).await, None);
+        disk.refuse_clients(None);
+        assert_eq!(read_capacity(&socket).await, Some(SIZE / 512));
     });
 }
 
@@ -181,9 +224,7 @@ fn the_folder_follows_its_files() {
         assert_eq!(fs::read(notes).unwrap(), b"precious");
 
         let mut first = Driver::start(&socket).await;
-        for refused in [socket.clone(), node.socket("nothing").await] {
-            assert_eq!(UnixStream::connect(refused).await.unwrap().read(&mut [0]).await.unwrap(), 0);
-        }
+        assert_eq!(UnixStream::connect(&socket).await.unwrap().read(&mut [0]).await.unwrap(), 0);
         fs::remove_file(&socket).unwrap();
         let mut second = Driver::start(&node.socket("disk").await).await;
         assert_eq!((first.ask(FLUSH, 0, 0).await, second.ask(FLUSH, 0, 0).await), (OK, OK));

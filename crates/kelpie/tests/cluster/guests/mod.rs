@@ -129,6 +129,24 @@ fn a_guest_over_vhost_only_pauses_when_its_gateway_dies() {
 }
 
 #[test]
+fn a_guest_whose_gateway_restarts_in_an_outage_gets_errors_until_it_is_over() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, GATEWAY));
+    let (read, facts) = (
+        "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct",
+        "cat /sys/block/vda/size /sys/block/vda/ro",
+    );
+    let before = vm.run(&format!("{read} status=none && {facts}"));
+    let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != GATEWAY).collect();
+    cluster.freeze(&others);
+    cluster.kill(&[GATEWAY]);
+    cluster.revive(&[GATEWAY]);
+    vm.run(&format!("! {read}"));
+    cluster.thaw(&others);
+    assert_eq!(vm.run(&format!("{read} status=none && {facts}")), before);
+}
+
+#[test]
 fn a_writeback_guest_outlives_a_restart_but_is_told_of_lost_writes() {
     let (mut cluster, _sockets) = start("writeback");
     let vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, GATEWAY));
