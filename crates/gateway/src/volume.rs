@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use kelpie_env::Instant;
 use kelpie_front::{
     CacheMode, Error, Extent, Histogram, IoError, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
@@ -91,13 +92,24 @@ impl Handle {
     async fn change(&self, bytes: Range<u64>, data: Data, fua: bool) -> Result<(), IoError> {
         let size = data.size();
         self.gateway.traffic.borrow_mut().bytes_written += size;
-        self.serve(size, |traffic| &mut traffic.writes, self.client()?.write(bytes, data, fua)).await
+        let client = self.client()?;
+        let turn = client.order().join(blocks_of(&bytes));
+        self.serve(size, |traffic| &mut traffic.writes, client.write(turn, bytes, data, fua)).await
     }
 
-    async fn read_blocks(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
-        match &self.target {
-            Target::Live(client) => client.read(blocks).await,
-            Target::Snapshot(snapshot) => Box::pin(snapshot.read(&self.gateway, blocks)).await,
+    /// Takes a read's place among the disk's writes at once, and waits for it when awaited.
+    fn earlier_writes(&self, blocks: Range<u64>) -> OptionFuture<impl Future<Output = ()>> {
+        self.client().ok().map(|client| client.order().earlier_writes(blocks)).into()
+    }
+
+    fn read_blocks(&self, blocks: Range<u64>) -> impl Future<Output = Result<Vec<Bytes>, IoError>> {
+        let earlier_writes = self.earlier_writes(blocks.clone());
+        async move {
+            earlier_writes.await;
+            match &self.target {
+                Target::Live(client) => client.read(blocks).await,
+                Target::Snapshot(snapshot) => Box::pin(snapshot.read(&self.gateway, blocks)).await,
+            }
         }
     }
 }
@@ -149,6 +161,7 @@ impl Volume for Handle {
         let bytes = self.range(offset, length, u64::MAX)?;
         let blocks = blocks_of(&bytes);
         let mapped = async {
+            self.earlier_writes(blocks.clone()).await;
             match &self.target {
                 Target::Live(client) => client.mapped(blocks.clone()).await,
                 Target::Snapshot(snapshot) => snapshot.mapped(&self.gateway, blocks.clone()).await,

@@ -41,7 +41,8 @@ impl Disk {
             for blocks in page.layers().iter().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
                 session.admit(&self.gateway, PIECE_BLOCKS * BLOCK).await?;
                 // In the guest's order, so that a newer write is read and not overwritten.
-                let _turn = self.order.turn(blocks.clone()).await;
+                let turn = self.order.join(blocks.clone());
+                turn.reached().await;
                 let (parts, _) = session.read(&self.gateway, blocks.clone()).await?;
                 if !session.descends_from(&base.meta) {
                     return Ok(());

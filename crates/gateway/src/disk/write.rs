@@ -14,6 +14,7 @@ use kelpie_types::{BLOCK_SIZE, Position};
 use super::session::{Answer, Session};
 use super::{Client, Disk};
 use crate::image::{BLOCK, blocks_of};
+use crate::order::{Order, Turn};
 
 /// Longer writes are split, so that no record holds up a connection for long.
 const RECORD_BYTES: usize = 256 << 10;
@@ -64,14 +65,26 @@ impl Drop for Writing<'_> {
 }
 
 impl Client {
-    pub async fn write(&self, bytes: Range<u64>, data: Data, fua: bool) -> Result<(), IoError> {
+    pub fn order(&self) -> &Order {
+        &self.disk.order
+    }
+
+    /// `turn` is its place in [`Self::order`].
+    pub async fn write(
+        &self,
+        turn: Turn<'_>,
+        bytes: Range<u64>,
+        data: Data,
+        fua: bool,
+    ) -> Result<(), IoError> {
         if bytes.is_empty() {
+            drop(turn);
             return self.flush().await;
         }
         let _writing = Writing::begin(&self.disk);
         let answer =
             if self.cache == CacheMode::Writeback && !fua { Answer::AtOnce } else { Answer::OnCommit };
-        let turn = self.disk.order.turn(blocks_of(&bytes)).await;
+        turn.reached().await;
         let whole = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
         let mut edges = Vec::new();
         if !bytes.start.is_multiple_of(BLOCK) || !bytes.end.is_multiple_of(BLOCK) {

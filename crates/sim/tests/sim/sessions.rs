@@ -110,3 +110,19 @@ fn a_delete_is_refused_while_the_guests_gateway_is_between_sessions() {
 fn a_rollback_is_refused_while_the_guests_gateway_is_between_sessions() {
     is_refused_between_sessions(DiskCommand::Rollback { snapshot: "empty".into() });
 }
+
+#[test]
+fn a_read_does_not_pass_a_write_that_is_waiting_for_its_position() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        guest.write(0, block(1)).await.unwrap();
+        // So long a write goes to its holders before it is in the log.
+        let long = guest.write(0, block(2).repeat(SLOT as usize / BLOCK));
+        let read = async {
+            cluster.sleep(Duration::from_micros(50)).await;
+            read_number(&guest, 0).await
+        };
+        let (written, seen) = join(long, read).await;
+        assert_eq!((written, seen), (Ok(()), 2));
+    });
+}
