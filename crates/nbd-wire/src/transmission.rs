@@ -3,10 +3,11 @@
 use bytes::{Buf, BufMut};
 
 const REQUEST_MAGIC: u32 = 0x2560_9513;
-const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
+pub const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
 
 /// A structured reply is made of chunks, each of one of these kinds.
 pub const CHUNK_MAGIC: u32 = 0x668e_33ef;
+pub const CHUNK_NONE: u16 = 0;
 pub const CHUNK_DATA: u16 = 1;
 pub const CHUNK_BLOCK_STATUS: u16 = 5;
 pub const CHUNK_ERROR: u16 = 1 << 15 | 1;

@@ -2,21 +2,24 @@
 //!
 //! A connection may hold an eighth of what the others leave, and never less than a small floor. So
 //! stalled clients take ever smaller shares, and a connection only ever waits for its own requests.
+//! A few at a time may overdraw, to take in the rest of one write that [`crate::gate`] is holding.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 const FLOOR: usize = 64 << 10;
 const SHARE_DIVISOR: usize = 8;
+const OVERDRAFTS_MAX: usize = 4;
 
 pub struct Budget {
     total: usize,
     used: Cell<usize>,
+    overdrafts: Cell<usize>,
 }
 
 impl Budget {
     pub fn new(total: usize) -> Rc<Self> {
-        Rc::new(Self { total, used: Cell::new(0) })
+        Rc::new(Self { total, used: Cell::new(0), overdrafts: Cell::new(0) })
     }
 }
 
@@ -24,11 +27,12 @@ impl Budget {
 pub struct Account {
     budget: Rc<Budget>,
     held: usize,
+    is_overdrawn: bool,
 }
 
 impl Account {
     pub fn new(budget: Rc<Budget>) -> Self {
-        Self { budget, held: 0 }
+        Self { budget, held: 0, is_overdrawn: false }
     }
 
     /// An empty account with the same budget.
@@ -49,15 +53,37 @@ impl Account {
     pub fn try_take(&mut self, bytes: usize) -> bool {
         let fits = self.held == 0 || self.held + bytes <= self.allowance();
         if fits {
-            self.held += bytes;
-            self.budget.used.set(self.budget.used.get() + bytes);
+            self.take(bytes);
         }
         fits
+    }
+
+    pub fn try_overdraw(&mut self, bytes: usize) -> bool {
+        if self.try_take(bytes) {
+            return true;
+        }
+        if !self.is_overdrawn && self.budget.overdrafts.get() < OVERDRAFTS_MAX {
+            self.is_overdrawn = true;
+            self.budget.overdrafts.update(|count| count + 1);
+        }
+        if self.is_overdrawn {
+            self.take(bytes);
+        }
+        self.is_overdrawn
+    }
+
+    fn take(&mut self, bytes: usize) {
+        self.held += bytes;
+        self.budget.used.set(self.budget.used.get() + bytes);
     }
 
     pub fn give_back(&mut self, bytes: usize) {
         self.held -= bytes;
         self.budget.used.set(self.budget.used.get() - bytes);
+        if self.is_overdrawn && self.held <= self.allowance() {
+            self.is_overdrawn = false;
+            self.budget.overdrafts.update(|count| count - 1);
+        }
     }
 }
 
@@ -84,6 +110,16 @@ mod tests {
         assert!(greedy(&budget).held >= 2 << 20);
         drop(stalled);
         assert_eq!(greedy(&budget).held, 8 << 20);
+    }
+
+    #[test]
+    fn only_a_few_are_overdrawn_at_a_time() {
+        let budget = Budget::new(64 << 20);
+        let mut accounts: Vec<_> = (0..6).map(|_| greedy(&budget)).collect();
+        let granted: Vec<_> = accounts.iter_mut().map(|account| account.try_overdraw(32 << 20)).collect();
+        assert_eq!(granted, [true, true, true, true, false, false]);
+        accounts.remove(0);
+        assert!(accounts[3].try_overdraw(32 << 20) && !accounts[4].try_overdraw(32 << 20));
     }
 
     #[test]

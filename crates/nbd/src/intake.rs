@@ -5,13 +5,13 @@
 
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
 use kelpie_front::{BLOCK_SIZE, IoError, Volume};
 use kelpie_nbd_wire::transmission::{Command, Request};
 use tokio::io::AsyncRead;
 
 use crate::Hangup;
 use crate::budget::Account;
+use crate::gate::Arrival;
 use crate::inbox::Inbox;
 use crate::piece::{EXTENTS_SIZE_MAX, OVERHEAD, Piece, Verdict};
 use crate::request::{Agreement, Failure, is_oversized};
@@ -20,9 +20,16 @@ const PIECE_SIZE_MAX: usize = 1 << 20;
 /// Pieces under way on one connection.
 const RUNNING_MAX: usize = 256;
 
+/// What the next piece has to fit beside.
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub running: usize,
+    /// The gate needs the rest of the present write, whether it fits or not.
+    pub is_wanted: bool,
+}
+
 pub enum Next {
-    /// With a write's payload, or the reason to refuse the request.
-    Piece(Piece, Result<Bytes, Failure>),
+    Piece(Arrival),
     /// Nothing more can start until a piece finishes or a reply is sent.
     Full,
     Closed,
@@ -81,7 +88,7 @@ impl Intake {
         stream: &mut (impl AsyncRead + Unpin),
         volume: &impl Volume,
         account: &mut Account,
-        running: usize,
+        load: Load,
     ) -> Poll<Result<Next, Hangup>> {
         self.current.take_if(|current| current.is_abandoned(self.agreement));
         if self.current.is_none() && !self.closed {
@@ -91,9 +98,9 @@ impl Intake {
         let Some(current) = &mut self.current else { return Poll::Ready(Ok(Next::Closed)) };
 
         ready!(self.inbox.poll_skip(cx, stream, &mut current.to_skip))?;
-        self.alone &= running > 0;
+        self.alone &= load.running > 0;
         if current.filling.is_none() && !self.alone {
-            current.filling = current.cut(self.agreement, account, running).map(|piece| (piece, Vec::new()));
+            current.filling = current.cut(self.agreement, account, load).map(|piece| (piece, Vec::new()));
         }
         let Some((piece, payload)) = &mut current.filling else { return Poll::Ready(Ok(Next::Full)) };
         if current.request.command == Command::Write {
@@ -111,7 +118,7 @@ impl Intake {
             piece.verdict = current.verdict.take();
             self.current = None;
         }
-        Poll::Ready(Ok(Next::Piece(piece, input)))
+        Poll::Ready(Ok(Next::Piece((piece, input))))
     }
 
     fn begin(&mut self, request: Request, volume: &impl Volume) {
@@ -154,7 +161,7 @@ impl Current {
     }
 
     /// Sizes the next piece and pays for it, if it can start now.
-    fn cut(&self, agreement: Agreement, account: &mut Account, running: usize) -> Option<Piece> {
+    fn cut(&self, agreement: Agreement, account: &mut Account, load: Load) -> Option<Piece> {
         let request = self.request;
         let offset = request.offset + self.done as u64;
         let unbroken = agreement.is_unbroken_read(&request);
@@ -170,16 +177,12 @@ impl Current {
             Command::BlockStatus => EXTENTS_SIZE_MAX,
             _ => 0,
         };
-        let may_start =
-            if self.must_run_alone(agreement, length) { running == 0 } else { running < RUNNING_MAX };
+        let running_max = if self.must_run_alone(agreement, length) { 1 } else { RUNNING_MAX };
         let cost = length + OVERHEAD;
-        (may_start && account.try_take(cost)).then_some(Piece {
-            request,
-            offset,
-            length,
-            cost,
-            verdict: None,
-            queued_since: None,
-        })
+        let is_paid_for = match load {
+            Load { is_wanted: true, .. } => account.try_overdraw(cost),
+            Load { running, .. } => running < running_max && account.try_take(cost),
+        };
+        is_paid_for.then_some(Piece { request, offset, length, cost, verdict: None, queued_since: None })
     }
 }

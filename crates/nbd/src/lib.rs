@@ -1,22 +1,23 @@
 //! The NBD front end: serves any [`kelpie_front::Exports`] on the node's own thread.
 //!
 //! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
-//! from `intake` through `piece` to `outbox`, within the memory that `budget` allows. For a connection
-//! that runs out of it, `read_ahead` times the queue, and `backlog` and `challenge` keep a dead client's from running late.
+//! from `intake` through `gate` and `piece` to `outbox`, within the memory that `budget` allows. For a
+//! connection that runs out of it, `read_ahead` times the queue. `overtaking` says what the gate holds back.
 
-mod backlog;
 mod budget;
-mod challenge;
+mod gate;
 mod handshake;
 mod inbox;
 mod intake;
 mod listener;
 mod option;
 mod outbox;
+mod overtaking;
 mod piece;
 mod read_ahead;
 mod request;
 mod server;
+mod socket;
 mod tls;
 mod transmission;
 

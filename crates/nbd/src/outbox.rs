@@ -9,7 +9,8 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use kelpie_front::IoError;
 use kelpie_nbd_wire::transmission::{
-    CHUNK_BLOCK_STATUS, CHUNK_DATA, CHUNK_ERROR, CHUNK_MAGIC, Command, Request, SimpleReply,
+    CHUNK_BLOCK_STATUS, CHUNK_DATA, CHUNK_ERROR, CHUNK_MAGIC, CHUNK_NONE, Command, Request,
+    SIMPLE_REPLY_MAGIC, SimpleReply,
 };
 use kelpie_turns::yield_turn;
 use tokio::io::AsyncWrite;
@@ -54,16 +55,15 @@ pub struct Outbox {
     agreement: Agreement,
     parts: VecDeque<Part>,
     bytes_sent: u64,
-    /// A challenge's byte has been written, but may still be in the buffer that TLS has.
-    is_flushing_byte: bool,
+    /// How much of the next reply's magic number has gone ahead of it.
+    early_bytes: usize,
 }
 
 impl Outbox {
     pub fn new(agreement: Agreement) -> Self {
-        Self { agreement, parts: VecDeque::new(), bytes_sent: 0, is_flushing_byte: false }
+        Self { agreement, parts: VecDeque::new(), bytes_sent: 0, early_bytes: 0 }
     }
 
-    /// Not counting those of challenges.
     pub fn bytes_sent(&self) -> u64 {
         self.bytes_sent
     }
@@ -100,6 +100,16 @@ impl Outbox {
         Ok(())
     }
 
+    /// Queues a byte of the next reply, whichever that turns out to be, if there is one left to be sure of.
+    /// No unbroken read may be under way.
+    pub fn push_early_byte(&mut self) -> bool {
+        let magic = if self.agreement.structured { CHUNK_MAGIC } else { SIMPLE_REPLY_MAGIC };
+        let Some(&byte) = magic.to_be_bytes().get(self.early_bytes) else { return false };
+        self.parts.push_back(Part::Data(vec![byte].into()));
+        self.early_bytes += 1;
+        true
+    }
+
     fn push_success_head(&mut self, piece: &Piece, data: &[Bytes], last: bool) {
         let request = &piece.request;
         let offset = piece.offset.to_be_bytes();
@@ -115,6 +125,9 @@ impl Outbox {
             Command::BlockStatus => {
                 let context = ALLOCATION_CONTEXT_ID.to_be_bytes();
                 self.push_chunk_head(request, CHUNK_BLOCK_STATUS, true, &context, data[0].len());
+            }
+            _ if last && self.early_bytes > 0 && self.agreement.structured => {
+                self.push_chunk_head(request, CHUNK_NONE, true, &[], 0);
             }
             _ if last => self.push_simple(request, 0),
             _ => {}
@@ -164,7 +177,7 @@ impl Outbox {
             start -= field.len();
             bytes[start..][..field.len()].copy_from_slice(field);
         }
-        self.parts.push_back(Part::Head { bytes, start });
+        self.parts.push_back(Part::Head { bytes, start: start + std::mem::take(&mut self.early_bytes) });
     }
 
     /// Ready once everything is sent.
@@ -194,31 +207,6 @@ impl Outbox {
         }
         self.parts.shrink_to(IDLE_PARTS_MAX);
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
-    }
-
-    pub fn has_reply(&self) -> bool {
-        self.next_byte().is_some()
-    }
-
-    fn next_byte(&self) -> Option<u8> {
-        self.parts.iter().find_map(|part| part.unsent().first().copied())
-    }
-
-    pub fn poll_send_byte(
-        &mut self,
-        cx: &mut Context<'_>,
-        stream: &mut (impl AsyncWrite + Unpin),
-        account: &mut Account,
-    ) -> Poll<Result<(), Hangup>> {
-        let byte = self.next_byte().expect("there is a reply to send");
-        if !self.is_flushing_byte && ready!(Pin::new(&mut *stream).poll_write(cx, &[byte]))? == 0 {
-            return Poll::Ready(Err(Hangup::Left));
-        }
-        self.is_flushing_byte = true;
-        ready!(Pin::new(stream).poll_flush(cx))?;
-        self.is_flushing_byte = false;
-        self.advance(1, account);
-        Poll::Ready(Ok(()))
     }
 
     fn advance(&mut self, mut count: usize, account: &mut Account) {

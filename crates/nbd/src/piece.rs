@@ -40,6 +40,17 @@ pub struct Finished {
 }
 
 impl Piece {
+    /// Whether no more of its request's payload is to come.
+    pub fn is_last(&self) -> bool {
+        let covered = (self.offset - self.request.offset) as usize + self.length;
+        self.request.command != Command::Write || covered == self.request.length as usize
+    }
+
+    /// How another piece of its request has failed, if one has.
+    pub fn failure(&self) -> Option<Failure> {
+        self.verdict.as_ref().and_then(|verdict| verdict.get())
+    }
+
     /// `input` is a write's payload, or the reason to refuse the request.
     pub async fn run(
         self,
@@ -47,7 +58,7 @@ impl Piece {
         outage: &Outage<IoError>,
         input: Result<Bytes, Failure>,
     ) -> Finished {
-        let result = match (self.verdict.as_ref().and_then(|verdict| verdict.get()), self.queued_since) {
+        let result = match (self.failure(), self.queued_since) {
             // Its request has failed already, and is only waiting to be answered.
             (Some(failure), _) => Err(failure),
             (None, None) => self.attempt(volume, outage, input).await,

@@ -4,7 +4,7 @@
 //! stuck for a second, what its client sends is moved into memory as it comes, with the time. That takes
 //! an allowance of its own. Whatever is beyond that is timed from when there is room to read it.
 //!
-//! Reading ahead also finds a client that has vanished, before its queued writes can land on later ones.
+//! Reading ahead also finds a client that has vanished, whose queue is then dropped.
 
 use std::collections::VecDeque;
 use std::io;

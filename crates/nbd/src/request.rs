@@ -55,12 +55,11 @@ impl Agreement {
             Command::WriteZeroes => NO_HOLE | FAST_ZERO,
             _ => 0,
         };
-        let changes = matches!(request.command, Command::Write | Command::Trim | Command::WriteZeroes);
         if request.has(!(own_flags | FUA)) {
             Err(Failure::Invalid("a flag doesn't suit the command"))
         } else if request.command == Command::Flush {
             Ok(())
-        } else if info.read_only && changes {
+        } else if info.read_only && is_change(request) {
             Err(IoError::ReadOnly.into())
         } else if request.length == 0 || is_oversized(request) {
             Err(Failure::Invalid("the request is empty, or longer than 32 MiB"))
@@ -70,6 +69,10 @@ impl Agreement {
             Ok(())
         }
     }
+}
+
+pub fn is_change(request: &Request) -> bool {
+    matches!(request.command, Command::Write | Command::Trim | Command::WriteZeroes)
 }
 
 pub fn is_oversized(request: &Request) -> bool {

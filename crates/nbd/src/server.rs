@@ -3,11 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use kelpie_front::Exports;
+use kelpie_front::{Exports, Volume};
 use kelpie_turns::Polling;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, UnixListener};
@@ -16,10 +16,11 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use crate::backlog::Backlog;
 use crate::budget::{Account, Budget};
 use crate::handshake::{Encryption, Handshake, Outcome};
 use crate::inbox::{Inbox, Spare};
+use crate::overtaking::Roads;
+use crate::socket::Socket;
 use crate::transmission::{Dismissal, transmit};
 use crate::{Endpoint, Hangup, Listener, Tls};
 
@@ -64,7 +65,7 @@ pub struct Server<E> {
     /// Connections by age. Dropping a sender dismisses its connection.
     negotiating: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
     transmitting: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
-    backlogs: RefCell<BTreeMap<u64, Rc<Backlog>>>,
+    roads: Roads,
     next_id: Cell<u64>,
     stopping: watch::Sender<bool>,
     /// Each connection holds a receiver, so that `stop` can wait for the last.
@@ -82,7 +83,6 @@ impl<E> Drop for Seat<'_, E> {
     fn drop(&mut self) {
         self.server.negotiating.borrow_mut().remove(&self.id);
         self.server.transmitting.borrow_mut().remove(&self.id);
-        self.server.backlogs.borrow_mut().remove(&self.id);
     }
 }
 
@@ -96,7 +96,7 @@ impl<E: Exports> Server<E> {
             listings: Semaphore::new(LISTINGS_MAX),
             negotiating: RefCell::default(),
             transmitting: RefCell::default(),
-            backlogs: RefCell::default(),
+            roads: Roads::default(),
             next_id: Cell::new(0),
             stopping: watch::Sender::new(false),
             alive: watch::Sender::new(()),
@@ -118,7 +118,7 @@ impl<E: Exports> Server<E> {
 
     /// Serves one client on any stream, as if it had come through a Unix socket.
     pub async fn serve_stream(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        report("stream", self.converse(stream, Encryption::Optional).await);
+        report("stream", self.converse(stream, Socket::Opaque).await);
     }
 
     /// Stops accepting and reading, answers what is under way, and returns once every volume is dropped.
@@ -141,27 +141,27 @@ impl<E: Exports> Server<E> {
                 let socket = TcpListener::from_std(socket.into())?;
                 loop {
                     let accepted = socket.accept().await.map(|(stream, client)| (stream, client.to_string()));
-                    self.welcome(accepted, Encryption::Required).await;
+                    self.welcome(accepted, Socket::Tcp).await;
                 }
             }
             endpoint @ Endpoint::Unix(_) => {
                 let socket = UnixListener::from_std(socket.into())?;
                 loop {
                     let accepted = socket.accept().await.map(|(stream, _)| (stream, endpoint.to_string()));
-                    self.welcome(accepted, Encryption::Optional).await;
+                    self.welcome(accepted, Socket::Unix).await;
                 }
             }
         }
     }
 
-    async fn welcome<S>(self: &Rc<Self>, accepted: io::Result<(S, String)>, with_keys: Encryption)
+    async fn welcome<S>(self: &Rc<Self>, accepted: io::Result<(S, String)>, kind: fn(RawFd) -> Socket)
     where
-        S: AsyncRead + AsyncWrite + Unpin + 'static,
+        S: AsyncRead + AsyncWrite + AsRawFd + Unpin + 'static,
     {
         match accepted {
             Ok((stream, client)) => {
-                let server = self.clone();
-                spawn_local(async move { report(&client, server.converse(stream, with_keys).await) });
+                let (server, socket) = (self.clone(), kind(stream.as_raw_fd()));
+                spawn_local(async move { report(&client, server.converse(stream, socket).await) });
             }
             Err(error) => {
                 // Most likely the process is out of file descriptors, so free one.
@@ -187,49 +187,48 @@ impl<E: Exports> Server<E> {
         Some((Seat { server: self, id, _alive: self.alive.subscribe() }, dismissal))
     }
 
-    /// `with_keys` applies if the server has any.
     async fn converse(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        with_keys: Encryption,
+        socket: Socket,
     ) -> Result<(), Hangup> {
         let (seat, mut dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
         let mut handshake = Handshake::new(&*self.exports, &self.listings, self.options.handshake_time_max);
-        let encryption = if self.options.tls.is_some() { with_keys } else { Encryption::Unavailable };
+        let encryption = match (&self.options.tls, socket) {
+            (None, _) => Encryption::Unavailable,
+            (Some(_), Socket::Tcp(_)) => Encryption::Required,
+            (Some(_), Socket::Unix(_) | Socket::Opaque) => Encryption::Optional,
+        };
         let plain = async {
             handshake.greet(&mut stream).await?;
             handshake.negotiate(&mut stream, encryption).await
         };
         let outcome = unless_dismissed(&mut dismissal, plain).await?;
         let (Outcome::StartTls, Some(tls)) = (&outcome, &self.options.tls) else {
-            return self.proceed(stream, outcome, seat, dismissal).await;
+            return self.proceed(stream, socket, outcome, seat, dismissal).await;
         };
         let mut stream =
             unless_dismissed(&mut dismissal, handshake.patience.spend(tls.accept(stream))).await?;
         let outcome =
             unless_dismissed(&mut dismissal, handshake.negotiate(&mut stream, Encryption::Active)).await?;
-        self.proceed(stream, outcome, seat, dismissal).await
+        self.proceed(stream, socket, outcome, seat, dismissal).await
     }
 
     async fn proceed(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        socket: Socket,
         outcome: Outcome<E::Volume>,
         seat: Seat<'_, E>,
-        mut dismissal: Dismissal,
+        dismissal: Dismissal,
     ) -> Result<(), Hangup> {
         if let Outcome::Open { volume, export, agreement } = outcome {
             let sender = self.negotiating.borrow_mut().remove(&seat.id).ok_or(Hangup::NoRoom)?;
             self.transmitting.borrow_mut().insert(seat.id, sender);
             debug!(export, "an NBD client connected");
-            let clearances =
-                join_all(self.backlogs.borrow().values().filter_map(|old| old.clearance(&export)));
-            unless_dismissed(&mut dismissal, async { Ok(clearances.await) }).await?;
-            let backlog = Rc::new(Backlog::new(export));
-            self.backlogs.borrow_mut().insert(seat.id, backlog.clone());
+            let lane = self.roads.join(export, !volume.info().read_only, socket);
             let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()));
-            transmit(&mut stream, volume, agreement, memory, &backlog, dismissal, self.options.polling)
-                .await?;
+            transmit(&mut stream, volume, agreement, memory, lane, dismissal, self.options.polling).await?;
         }
         // Closing on unread input resets the connection, which could destroy the last replies.
         let farewell = async {

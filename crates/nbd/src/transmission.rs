@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,12 +14,12 @@ use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use crate::Hangup;
-use crate::backlog::{Backlog, Turn};
 use crate::budget::Account;
-use crate::challenge::Challenge;
+use crate::gate::Gate;
 use crate::inbox::Inbox;
-use crate::intake::{Intake, Next};
+use crate::intake::{Intake, Load, Next};
 use crate::outbox::Outbox;
+use crate::overtaking::Lane;
 use crate::piece::{Finished, Piece};
 use crate::read_ahead::ReadAhead;
 use crate::request::{Agreement, Failure};
@@ -39,21 +39,21 @@ pub async fn transmit(
     volume: impl Volume,
     agreement: Agreement,
     (inbox, account): (Inbox, Account),
-    backlog: &Backlog,
+    lane: Lane<'_>,
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
     let outage = Outage::new(PATIENCE, IoError::TimedOut);
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling()),
-        challenge: Challenge::default(),
+        gate: Gate::default(),
         outage: &outage,
         volume: &volume,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
         outbox: Outbox::new(agreement),
         account,
-        backlog,
+        lane,
         dismissal,
         linger: None,
         for_client: Vigil::new(polling, CLIENT_POLL_MAX),
@@ -67,7 +67,7 @@ pub async fn transmit(
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
 struct Connection<'a, S, V, F> {
     input: ReadAhead<'a, S>,
-    challenge: Challenge,
+    gate: Gate,
     outage: &'a Outage<IoError>,
     volume: &'a V,
     intake: Intake,
@@ -75,7 +75,7 @@ struct Connection<'a, S, V, F> {
     running: FuturesUnordered<F>,
     outbox: Outbox,
     account: Account,
-    backlog: &'a Backlog,
+    lane: Lane<'a>,
     dismissal: Dismissal,
     linger: Option<Pin<Box<Sleep>>>,
     for_client: Vigil,
@@ -94,37 +94,39 @@ where
         run: impl Fn(Piece, &'a V, &'a Outage<IoError>, Result<Bytes, Failure>) -> F,
     ) -> Poll<Result<(), Hangup>> {
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
-            self.intake.close();
+            self.close();
         }
+        self.lane.begin_turn();
         let stopped_at = self.start_pieces(cx, run)?;
         let has_yielded = self.intake.inbox.end_turn();
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
-        let was_sent = self.outbox.bytes_sent();
-        let all_sent = self.poll_send(cx)?.is_ready();
         let some_finished = self.running.len() < was_running;
+        if self.gate.is_holding() {
+            self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
+        }
+        let all_sent = self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready();
 
-        self.backlog.note(Turn {
-            is_behind: has_yielded || matches!(stopped_at, Poll::Ready(Next::Full)),
-            is_running: !self.running.is_empty(),
-            has_replied: self.outbox.bytes_sent() > was_sent,
-            // A reply that a challenge holds back isn't waiting for the socket.
-            all_sent: all_sent || self.challenge.is_pausing(),
-        });
+        self.lane.note_written(self.outbox.bytes_sent(), all_sent);
+        if has_yielded || matches!(stopped_at, Poll::Ready(Next::Full)) {
+            self.lane.note_behind();
+        }
         self.keep_vigil(cx, some_finished, all_sent);
         match stopped_at {
             Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
-            Poll::Ready(Next::Full) if !self.running.is_empty() => {
-                let is_in_doubt = self.input.watch(cx)?;
-                if all_sent {
-                    self.challenge.set_due(is_in_doubt);
-                }
+            Poll::Ready(Next::Full) if !self.running.is_empty() && self.input.watch(cx)? => {
+                self.lane.note_stuck();
             }
             _ => {}
         }
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
+    }
+
+    fn close(&mut self) {
+        self.intake.close();
+        self.gate.close();
     }
 
     /// Starts all that have come and fit, and returns what it stopped at.
@@ -135,21 +137,16 @@ where
     ) -> Result<Poll<Next>, Hangup> {
         let was_running = self.running.len();
         let stopped_at = loop {
-            // A long write has no reply until its last piece, so that alone must go on.
-            if self.challenge.is_open() && (!self.running.is_empty() || self.outbox.has_reply()) {
+            self.gate.release(&self.lane, |(mut piece, input)| {
+                piece.queued_since = self.input.queued_since();
+                self.running.push(run(piece, self.volume, self.outage, input));
+            })?;
+            let load = Load { running: self.running.len(), is_wanted: self.gate.wants_more(&self.lane) };
+            if self.gate.is_holding() && !load.is_wanted {
                 break Poll::Ready(Next::Full);
             }
-            match self.intake.poll_next(
-                cx,
-                &mut self.input,
-                self.volume,
-                &mut self.account,
-                self.running.len(),
-            )? {
-                Poll::Ready(Next::Piece(mut piece, input)) => {
-                    piece.queued_since = self.input.queued_since();
-                    self.running.push(run(piece, self.volume, self.outage, input));
-                }
+            match self.intake.poll_next(cx, &mut self.input, self.volume, &mut self.account, load)? {
+                Poll::Ready(Next::Piece(arrival)) => self.gate.push(arrival),
                 other => break other,
             }
         };
@@ -163,28 +160,17 @@ where
         while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx) {
             match finished.result {
                 Err(Failure::Volume(IoError::ShuttingDown)) => {
-                    self.intake.close();
+                    self.close();
                     // It takes another turn to find the intake closed.
                     yield_turn(cx);
                 }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
-                // A piece of a long write has no reply, and mustn't call the challenge off.
-                Ok(_) if !self.challenge.is_open() => self.input.note_progress(),
+                Ok(_) => self.input.note_progress(),
                 _ => {}
             }
             self.outbox.push(finished, &mut self.account)?;
         }
         Ok(())
-    }
-
-    fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Hangup>> {
-        if self.challenge.is_open() {
-            ready!(self.challenge.poll(cx, &mut self.outbox, self.input.stream, &mut self.account))?;
-            if !self.challenge.is_open() {
-                self.input.note_progress();
-            }
-        }
-        self.outbox.poll_send(cx, self.input.stream, &mut self.account)
     }
 
     /// Stays awake for the client's next request, or for its only one to finish, if that is worth while.

@@ -54,6 +54,11 @@ pub fn request(command: u16, flags: u16, offset: u64, length: u64) -> Vec<u8> {
     out
 }
 
+/// A request that writes sevens.
+pub fn write(offset: u64, length: u64) -> Vec<u8> {
+    [request(WRITE, 0, offset, length), vec![7; length as usize]].concat()
+}
+
 impl Client {
     pub async fn greet(stream: DuplexStream) -> Self {
         let mut client = Self { stream, structured: false };

@@ -3,7 +3,9 @@
 mod client;
 mod handshake;
 mod limits;
+mod link;
 mod outages;
+mod overtaking;
 mod requests;
 mod tools;
 mod vanishing;

@@ -1,0 +1,102 @@
+//! Holds a request back while its lane waits for evidence of the client, and draws that evidence out.
+//!
+//! The client can only acknowledge what it is sent, and there may be no reply to send. But every reply
+//! begins with the same magic number, so a *challenge* sends a little of that early. A client might then
+//! block until it has the rest, and so the write is taken in whole beforehand, however long it is.
+
+use std::ops::Range;
+use std::pin::Pin;
+use std::task::Context;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_front::IoError;
+use kelpie_nbd_wire::transmission::Command;
+use kelpie_turns::yield_turn;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::Hangup;
+use crate::outbox::Outbox;
+use crate::overtaking::Lane;
+use crate::piece::Piece;
+use crate::request::{Failure, is_change};
+
+/// Sent one at a time. Linux acknowledges two small segments as soon as they are read, but one after 40 ms.
+const CHALLENGE_BYTES: u32 = 2;
+/// Nothing wakes a task for an acknowledgment, so it looks this often, and less as time goes on.
+const LOOK_EVERY: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(100);
+
+/// A piece with a write's payload, or with the reason to refuse it.
+pub type Arrival = (Piece, Result<Bytes, Failure>);
+
+#[derive(Default)]
+pub struct Gate {
+    /// They are all of one request.
+    held: Vec<Arrival>,
+    wait: Option<Wait>,
+}
+
+struct Wait {
+    began: Instant,
+    next_look: Pin<Box<Sleep>>,
+    challenge_bytes: u32,
+}
+
+impl Gate {
+    pub fn push(&mut self, arrival: Arrival) {
+        self.held.push(arrival);
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Whether the write that is held has more pieces to come.
+    pub fn wants_more(&self, lane: &Lane) -> bool {
+        lane.is_waiting() && self.held.last().is_some_and(|(piece, _)| !piece.is_last())
+    }
+
+    /// The node is stopping, so what is held goes unanswered, like what hasn't been read.
+    pub fn close(&mut self) {
+        self.held.iter_mut().for_each(|(_, input)| *input = Err(IoError::ShuttingDown.into()));
+    }
+
+    /// Hands over what it holds, if that may start.
+    pub fn release(&mut self, lane: &Lane, start: impl FnMut(Arrival)) -> Result<(), Hangup> {
+        let Some((piece, input)) = self.held.first() else { return Ok(()) };
+        let request = piece.request;
+        if input.is_err() || piece.failure().is_some() {
+            lane.give_up();
+        } else if !matches!(request.command, Command::Flush | Command::Cache) {
+            let bytes = piece.offset..request.offset + u64::from(request.length);
+            if !lane.may_start(&bytes, is_change(&request))? {
+                return Ok(());
+            }
+            lane.overtake(&bytes);
+        }
+        self.wait = None;
+        self.held.drain(..).for_each(start);
+        Ok(())
+    }
+
+    /// For each turn that ends with a request held. It sees to it that there is another.
+    pub fn keep_waiting(&mut self, cx: &mut Context<'_>, lane: &Lane, outbox: &mut Outbox) {
+        let may_challenge = lane.is_waiting() && !self.wants_more(lane);
+        let wait = self.wait.get_or_insert_with(|| Wait {
+            began: Instant::now(),
+            next_look: Box::pin(sleep(LOOK_EVERY.start)),
+            challenge_bytes: 0,
+        });
+        // If the magic number has run out, an earlier write was challenged, and its reply will do.
+        if may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && outbox.push_early_byte() {
+            wait.challenge_bytes += 1;
+            yield_turn(cx);
+        }
+        while wait.next_look.as_mut().poll(cx).is_ready() {
+            let now = Instant::now();
+            wait.next_look
+                .as_mut()
+                .reset(now + ((now - wait.began) / 8).clamp(LOOK_EVERY.start, LOOK_EVERY.end));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Clients over TCP. A pipe won't do where one hangs up, since it refuses the very first write to a closed end.
+
+use std::pin::Pin;
+
+use kelpie_nbd::{Options, Tls};
+use openssl::ssl::{Ssl, SslContext, SslMethod};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional};
+use tokio::net::TcpStream;
+use tokio::task::{JoinHandle, LocalSet, spawn_local};
+use tokio_openssl::SslStream;
+
+use crate::Rig;
+use crate::client::Client;
+
+const KEY: [u8; 32] = [0x77; 32];
+
+/// Carries a client's bytes to and from its socket.
+pub struct Link(JoinHandle<()>);
+
+impl Link {
+    pub async fn close(self) {
+        self.0.abort();
+        self.0.await.unwrap_err();
+    }
+}
+
+pub fn on_the_real_clock<T>(options: Options, test: impl AsyncFnOnce(Rig) -> T) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    LocalSet::new().block_on(&runtime, async { test(Rig::new(options)).await })
+}
+
+/// Runs on the real clock, with one client.
+pub fn over_tcp<T>(options: Options, test: impl AsyncFnOnce(Rig, Client, Link) -> T) -> T {
+    let is_encrypted = options.tls.is_some();
+    on_the_real_clock(options, async |rig| {
+        let (client, link) = connect(&rig, is_encrypted, false).await;
+        test(rig, client, link).await
+    })
+}
+
+/// A client of `disk` that can queue any amount.
+pub async fn connect(rig: &Rig, is_encrypted: bool, structured: bool) -> (Client, Link) {
+    let mut socket = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let (near, mut far) = tokio::io::duplex(64 << 20);
+    let link = spawn_local(async move {
+        let _ = if is_encrypted {
+            let mut socket = start_tls(socket, &mut far).await;
+            copy_bidirectional(&mut far, &mut socket).await
+        } else {
+            copy_bidirectional(&mut far, &mut socket).await
+        };
+    });
+    let mut client = Client::greet(near).await;
+    client.open("disk", structured).await;
+    (client, Link(link))
+}
+
+/// Does so on the client's behalf, which sees only the greeting.
+async fn start_tls(mut socket: TcpStream, client: &mut DuplexStream) -> SslStream<TcpStream> {
+    let mut greeting = [0; 18];
+    socket.read_exact(&mut greeting).await.unwrap();
+    client.write_all(&greeting).await.unwrap();
+    socket.write_u32(client.read_u32().await.unwrap()).await.unwrap();
+    socket.write_all(b"IHAVEOPT\0\0\0\x05\0\0\0\0").await.unwrap();
+    socket.read_exact(&mut [0; 20]).await.unwrap();
+    let mut context = SslContext::builder(SslMethod::tls_client()).unwrap();
+    context.set_psk_client_callback(|_, _, name, key| {
+        name[..2].copy_from_slice(b"a\0");
+        key[..KEY.len()].copy_from_slice(&KEY);
+        Ok(KEY.len())
+    });
+    let mut socket = SslStream::new(Ssl::new(&context.build()).unwrap(), socket).unwrap();
+    Pin::new(&mut socket).connect().await.unwrap();
+    socket
+}
+
+pub fn tls() -> Tls {
+    let keys = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&keys, format!("a:{}", KEY.map(|byte| format!("{byte:02x}")).concat())).unwrap();
+    Tls::from_psk_file(keys.path()).unwrap()
+}
