@@ -1,35 +1,51 @@
 # Writes that a dead NBD client left queued
 
-**The problem.** A connection that has used its allowance stops reading, so it can't see its client hang up. If the client came
-back through the same node, its new writes started at once and the old ones after them, on top. Found by reading the code, and
-shown by `a_vanished_clients_backlog_never_lands_on_its_successors_writes`. On three real nodes over TCP, with two
+**The problem.** A connection that has used its allowance stops reading, so it can't see its client hang up. If the client carried on over
+another connection to the same node, its new writes started at once and the old ones after them, on top. Found by reading the code. On three real nodes over TCP, with two
 paused while one client queued 540 writes and closed and another wrote one of those blocks, the answered write was lost in 3 trials of 3.
-With the wait below it was kept in 3 of 3.
 
-**Options.**
+It took three designs. The first two guessed *when* a queue was dangerous, and each outside check found another time.
 
-- *Ask the socket whether its peer has gone* (thought about only). Over TCP the FIN waits behind the unread data, and a polite
-  client closes its half while it still wants answers.
-- *Close older connections when a new one comes* (thought about only). Multi-conn forbids it.
-- *Have the newcomer wait* (built). It starts nothing while a connection to the same disk that was out of room may be dead. The doubt
-  ends when that one closes, catches up, is waiting to write, or has sent two replies 250 ms apart: the first would have drawn a reset.
+## Tried, and removed
 
-**The price.** A connection opened beside a saturated one waits about that long, once, or for as long as the disk is stalled.
+The code of both is in d91a50b, and went in 164d5e5.
 
-**A connection that was open already** doesn't wait. For its sake, one that has been stuck for a second [reads ahead](queued-requests.md), and drops its
-queue if the stream ends without a goodbye. That is when a multi-conn client would give up on one socket and retry on another.
+1. *A new connection waits* for any saturated one to close, catch up, or send two replies 250 ms apart. That kept the write in 3 trials of 3. But a connection that was open already
+   didn't wait, and at 3d0779b lost answered writes in 7 cases of 8.
+2. *A connection that has been stuck for a second challenges its client:* one byte of its next reply, 250 ms, and another, which fails if the first drew a reset.
+   At 212b4b2, 11 of 230 probes still lost writes: 7 behind one write of 32 MiB, which has no reply to challenge with, and 4 in outages of half a second.
 
-That was not enough. In an outside check of 3d0779b, a queue longer than the read-ahead (2,500 writes of 4 KiB, or 16 of 1 MiB) overwrote answered writes in 7 cases of 8.
-So a stuck connection that can't see the end of its stream now **challenges** its client before it starts anything more: it sends one byte of the next reply, waits 250 ms, and sends another,
-which fails if the first drew a reset. Only thought about: making every other connection wait, which deadlocks when two are stuck; and sending the byte before there is a reply,
-which could stop a client that is in the middle of sending.
+**The wrong guess behind both** was that it takes a stall. Once the audit had a scenario for this, `desertion`, it failed d91a50b on 12 seeds of 12, in 54 of 498 desertions, and 29 of those
+had no fault at all. We had also thought only of writes. Most failures were a *read* that showed an abandoned write not to have happened, which then did.
 
-A review of that found that under TLS both bytes stayed in a buffer, that one finished piece of a long write called the challenge off, and that a client
-which didn't read could hold newcomers up for ever. Each has a test in `nbd/tests/nbd/vanishing.rs`.
+## Kept: ask only when it matters, and accept only proof
 
-**What none of these covers,** for a connection that was open already: a queue that never stood still for a second, and the rest of one long write that has begun. An outside check of 0e18636 lost answered writes in both ways:
-behind one write of 32 MiB in 7 cases, and in outages of half a second in 2. Nor does anything cover a client's
-host that goes silent and sends no reset, if its packets arrive later. NBD gives a server no way to tell such a write from a new one.
+A queued write is dangerous exactly when a request for the same bytes has overtaken it. So connections to one disk tell each other what they start, and an overtaken
+write waits for evidence that its client was there afterwards (`nbd/src/overtaking.rs`). Over a Unix socket the kernel knows. Over TCP, a connection that is keeping up would have seen
+the end of its stream. One that is behind needs the client to acknowledge a byte, which a closed socket never does. If there is no reply to send, it sends the start of the
+next one, which is always the same magic number. The gateway had the same hole further in: a read could pass a write that was being staged, or waiting for room. Now it waits.
 
-**A wrong guess.** The first test passed on the old code: the end of the stream came straight after the queued write, and was
-read before that write had begun. It takes a backlog that fills the connection a second time.
+**Thought about only.**
+
+- *Have the newer request wait.* Two saturated connections would wait for each other.
+- *A timer instead of the acknowledgment.* At 250 ms, jobs that write the same blocks would crawl, and a silent host would pass.
+- *Skip the overtaken blocks.* A live client's later write looks the same, and must win.
+- *TCP's urgent byte* as an invisible challenge. A second one, or a middlebox, turns it into data.
+
+**The price.** fio on five nodes in memory, 4 s a run, on a busy machine; thousands of requests a second, old and new in turn:
+
+| Connections × depth, all on the same blocks | Before | After |
+|---|---|---|
+| 1 × 16, 4 KiB, skewed | 26.2, 28.9, 29.5 | 24.3, 28.9, 29.9 |
+| 4 × 16, 4 KiB, skewed | 36.1, 38.8, 42.3 | 31.2, 40.8, 32.4 |
+| 4 × 400, 4 KiB, within 1 MiB | 43.4, 55.7, 55.6 | 46.1, 55.4, 48.3 |
+| 4 × 16, 1 MiB | 0.38, 0.35, 0.41 | 0.34, 0.35, 0.36 |
+
+So one connection pays nothing that shows, and overlapping ones perhaps a tenth. A long write is taken in whole before its client is challenged, which
+may overdraw [the memory](nbd-memory.md) by 32 MiB, on four connections at a time. Four clients that stall just then would hold up a fifth in the same position.
+
+**What it can't cover.** A write that is still in the network when the client closes, on a connection that has kept up, arrives looking like any new one. And a proxy
+acknowledges for its client, so it counts as the client until it closes too.
+
+**Mistakes on the way.** The very first test passed on the old code: the end of the stream came straight after the queued write, and was
+read before that write had begun. And the gateway's queue woke its waiters only if it still held a write, so the first read to wait there slept for 25 s; its test caught that.

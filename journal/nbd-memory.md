@@ -11,7 +11,8 @@ send a header and stall would own the lot.
   4 KiB blocks, which is all the atomicity that is promised. A connection may hold an eighth of what the others leave, and at
   least 64 KiB, so it only ever waits for itself. Alone it gets 8 MiB; beside ten stalled clients, over 2 MiB.
   The worst case is 64 MiB, plus that floor and a 64 KiB read buffer for each connection. One that is stuck may
-  [take a second share](queued-requests.md), by the same rule.
+  [take a second share](queued-requests.md), by the same rule, and four at a time may
+  [overdraw](nbd-backlog.md) by one write.
 
 The price: a read with a simple reply (or DF) that exceeds the allowance is streamed, with nothing else running on its
 connection. If a later piece fails, the protocol leaves no choice but to hang up.
