@@ -1,10 +1,13 @@
 //! Measuring one disk's traffic, for reports and against the operator's limits.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt};
 use kelpie_front::Limits;
+
+use crate::order::overlap;
 
 const WINDOW: Duration = Duration::from_secs(2);
 /// A little slack makes up for timers that fire late.
@@ -14,6 +17,14 @@ const BURST_MIN: Duration = Duration::from_millis(20);
 pub(crate) struct Tally {
     pub requests: u64,
     pub bytes: u64,
+}
+
+/// What a request asks of its disk.
+#[derive(Default)]
+pub(crate) struct Demand {
+    pub bytes: u64,
+    pub blocks: Range<u64>,
+    pub is_write: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -40,12 +51,14 @@ pub(crate) struct Meter {
     windows: Cell<Windows>,
     requests: Pacer,
     bytes: Pacer,
+    /// The blocks of writes that the limits are holding back, and until when.
+    delayed: RefCell<Vec<(Range<u64>, Instant)>>,
 }
 
 impl Meter {
     pub fn new(rt: &Rt) -> Self {
         let pacer = || Pacer::new(rt.clone(), Duration::ZERO);
-        Self { windows: Cell::default(), requests: pacer(), bytes: pacer() }
+        Self { windows: Cell::default(), requests: pacer(), bytes: pacer(), delayed: RefCell::default() }
     }
 
     pub fn count(&self, now: Instant, bytes: u64) {
@@ -67,6 +80,17 @@ impl Meter {
         let by_count = limits.iops.map(|rate| self.requests.charge_with_burst(1, rate, burst()));
         let by_size = limits.bytes_per_second.map(|rate| self.bytes.charge_with_burst(bytes, rate, burst()));
         by_count.max(by_size)
+    }
+
+    pub fn delay_write(&self, blocks: Range<u64>, until: Instant) {
+        self.delayed.borrow_mut().push((blocks, until));
+    }
+
+    /// When the last write to any of `blocks` that is being held back may go ahead.
+    pub fn delayed_until(&self, blocks: &Range<u64>, now: Instant) -> Option<Instant> {
+        let mut delayed = self.delayed.borrow_mut();
+        delayed.retain(|&(_, until)| until > now);
+        delayed.iter().filter(|(other, _)| overlap(other, blocks)).map(|&(_, until)| until).max()
     }
 }
 

@@ -28,6 +28,10 @@ pub(crate) struct Turn<'a> {
     blocks: Range<u64>,
 }
 
+pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
 impl Order {
     pub fn join(&self, blocks: Range<u64>) -> Turn<'_> {
         let number = self.arrivals.replace(self.arrivals.get() + 1);
@@ -44,8 +48,7 @@ impl Order {
         let is_clear = || {
             let queue = self.queue.borrow();
             let mut earlier = queue.iter().take_while(|(number, _)| *number < before);
-            !earlier.any(|(_, other)| other.start < blocks.end && blocks.start < other.end)
-                || broken(Rule::IgnoreOverlap)
+            !earlier.any(|(_, other)| overlap(other, &blocks)) || broken(Rule::IgnoreOverlap)
         };
         self.left.until(|| is_clear().then_some(())).await;
     }

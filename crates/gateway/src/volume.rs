@@ -14,6 +14,7 @@ use kelpie_types::{BLOCK_SIZE, DiskId};
 use crate::Gateway;
 use crate::disk::{Client, Data};
 use crate::image::{BLOCK, blocks_of, extents};
+use crate::meter::Demand;
 use crate::snapshot::OpenSnapshot;
 
 pub struct Handle {
@@ -63,7 +64,7 @@ impl Handle {
     /// Runs one request within the disk's limits and the time limit, and counts it.
     async fn serve<T>(
         &self,
-        bytes: u64,
+        demand: Demand,
         count: impl FnOnce(&mut Traffic) -> &mut Histogram,
         request: impl Future<Output = Result<T, IoError>>,
     ) -> Result<T, IoError> {
@@ -73,7 +74,7 @@ impl Handle {
         let (rt, began) = (self.gateway.rt(), self.gateway.rt().now());
         let client = self.client().ok();
         let _admission = match client {
-            Some(client) => Some(client.throttle(bytes).await),
+            Some(client) => Some(client.throttle(demand).await),
             None => None,
         };
         let result = rt.timeout(PATIENCE, request).await.unwrap_or_else(|_| {
@@ -93,8 +94,9 @@ impl Handle {
         let size = data.size();
         self.gateway.traffic.borrow_mut().bytes_written += size;
         let client = self.client()?;
+        let demand = Demand { bytes: size, blocks: blocks_of(&bytes), is_write: true };
         let turn = client.order().join(blocks_of(&bytes));
-        self.serve(size, |traffic| &mut traffic.writes, client.write(turn, bytes, data, fua)).await
+        self.serve(demand, |traffic| &mut traffic.writes, client.write(turn, bytes, data, fua)).await
     }
 
     /// Takes a read's place among the disk's writes at once, and waits for it when awaited.
@@ -134,8 +136,9 @@ impl Volume for Handle {
         let bytes = self.range(offset, length as u64, REQUEST_SIZE_MAX as u64)?;
         self.gateway.traffic.borrow_mut().bytes_read += length as u64;
         let blocks = blocks_of(&bytes);
+        let demand = Demand { bytes: length as u64, blocks: blocks.clone(), is_write: false };
         let mut parts =
-            self.serve(length as u64, |traffic| &mut traffic.reads, self.read_blocks(blocks.clone())).await?;
+            self.serve(demand, |traffic| &mut traffic.reads, self.read_blocks(blocks.clone())).await?;
         if let Some(last) = parts.last_mut() {
             last.truncate(BLOCK_SIZE - (blocks.end * BLOCK - bytes.end) as usize);
             drop(parts[0].split_to((offset % BLOCK) as usize));
@@ -154,14 +157,18 @@ impl Volume for Handle {
 
     async fn flush(&self) -> Result<(), IoError> {
         let Ok(client) = self.client() else { return Ok(()) };
-        self.serve(0, |traffic| &mut traffic.flushes, client.flush()).await
+        self.serve(Demand::default(), |traffic| &mut traffic.flushes, client.flush()).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
         let bytes = self.range(offset, length, u64::MAX)?;
         let blocks = blocks_of(&bytes);
+        let earlier_writes = self.earlier_writes(blocks.clone());
+        if let Some(due) = self.client().ok().and_then(|client| client.delayed_until(&blocks)) {
+            self.gateway.rt().sleep_until(due).await;
+        }
         let mapped = async {
-            self.earlier_writes(blocks.clone()).await;
+            earlier_writes.await;
             match &self.target {
                 Target::Live(client) => client.mapped(blocks.clone()).await,
                 Target::Snapshot(snapshot) => snapshot.mapped(&self.gateway, blocks.clone()).await,

@@ -1,8 +1,10 @@
 //! One connection to a disk: how it gets on, and off. Its requests are in `read.rs` and `write.rs`.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
+use kelpie_env::Instant;
 use kelpie_front::{CacheMode, Error, IoError, Limits, Refusal};
 use kelpie_inode::{Meta, Op};
 
@@ -11,6 +13,7 @@ use super::session::Session;
 use super::takeover::Setback;
 use super::{Disk, RETRY, RETRY_MAX};
 use crate::fairness::Admission;
+use crate::meter::Demand;
 
 /// One connection's share in an attachment.
 pub(crate) struct Client {
@@ -131,12 +134,21 @@ impl Client {
         limits.iops.is_some() || limits.bytes_per_second.is_some()
     }
 
+    /// When the disk's limits will have let all writes to `blocks` go, if they are holding any.
+    pub fn delayed_until(&self, blocks: &Range<u64>) -> Option<Instant> {
+        self.attachment.meter.delayed_until(blocks, self.disk.gateway.rt().now())
+    }
+
     /// Counts a request, and holds it back as far as the disk's limits and its neighbours demand.
-    pub async fn throttle(&self, bytes: u64) -> Admission<'_> {
+    pub async fn throttle(&self, Demand { bytes, blocks, is_write }: Demand) -> Admission<'_> {
         let (attachment, rt) = (&self.attachment, self.disk.gateway.rt());
         attachment.meter.count(rt.now(), bytes);
-        let due = attachment.meter.charge(self.limits(), bytes);
+        // It can't pass a write to its blocks, and the wait for that mustn't count against its time limit.
+        let due = attachment.meter.charge(self.limits(), bytes).max(self.delayed_until(&blocks));
         if let Some(due) = due.filter(|&due| due > rt.now()) {
+            if is_write {
+                attachment.meter.delay_write(blocks, due);
+            }
             rt.sleep_until(due).await;
         }
         self.disk.gateway.fairness.admit(&attachment.queue, rt.now()).await

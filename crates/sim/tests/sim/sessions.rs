@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_env::race;
-use kelpie_front::{CacheMode, Control, DiskCommand, Refusal};
+use kelpie_front::{CacheMode, Control, DiskCommand, Limits, Refusal};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -124,5 +124,28 @@ fn a_read_does_not_pass_a_write_that_is_waiting_for_its_position() {
         };
         let (written, seen) = join(long, read).await;
         assert_eq!((written, seen), (Ok(()), 2));
+    });
+}
+
+#[test]
+fn requests_behind_a_throttled_write_do_not_time_out_when_the_limit_is_lifted() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let limit = async |bytes_per_second| {
+            let limits = Limits { bytes_per_second, ..Limits::default() };
+            execute(&cluster, "disk", DiskCommand::SetLimits { limits }).await;
+        };
+        limit(Some(BLOCK as u64)).await;
+        let later = async {
+            cluster.sleep(secs(1)).await;
+            limit(None).await;
+            join(guest.write(BLOCK as u64, block(2)), read_number(&guest, 0)).await
+        };
+        let slow = join(guest.write(SLOT, block(1).repeat(60)), async {
+            cluster.sleep(Duration::from_millis(1)).await;
+            guest.write(0, block(1).repeat(2)).await
+        });
+        assert_eq!(join(slow, later).await, ((Ok(()), Ok(())), (Ok(()), 1)));
+        assert_eq!(read_number(&guest, BLOCK as u64).await, 2);
     });
 }
