@@ -27,12 +27,13 @@ impl Budget {
 pub struct Account {
     budget: Rc<Budget>,
     held: usize,
-    is_overdrawn: bool,
+    /// Held as well, but not at the others' expense.
+    overdraft: usize,
 }
 
 impl Account {
     pub fn new(budget: Rc<Budget>) -> Self {
-        Self { budget, held: 0, is_overdrawn: false }
+        Self { budget, held: 0, overdraft: 0 }
     }
 
     /// An empty account with the same budget.
@@ -41,7 +42,7 @@ impl Account {
     }
 
     pub fn held(&self) -> usize {
-        self.held
+        self.held + self.overdraft
     }
 
     pub fn allowance(&self) -> usize {
@@ -51,9 +52,10 @@ impl Account {
 
     /// Always succeeds on an empty account; callers cut their work to the allowance.
     pub fn try_take(&mut self, bytes: usize) -> bool {
-        let fits = self.held == 0 || self.held + bytes <= self.allowance();
+        let fits = self.held() == 0 || self.held() + bytes <= self.allowance();
         if fits {
-            self.take(bytes);
+            self.held += bytes;
+            self.budget.used.set(self.budget.used.get() + bytes);
         }
         fits
     }
@@ -62,34 +64,28 @@ impl Account {
         if self.try_take(bytes) {
             return true;
         }
-        if !self.is_overdrawn && self.budget.overdrafts.get() < OVERDRAFTS_MAX {
-            self.is_overdrawn = true;
-            self.budget.overdrafts.update(|count| count + 1);
+        let overdrafts = self.budget.overdrafts.get() + usize::from(self.overdraft == 0);
+        if overdrafts <= OVERDRAFTS_MAX {
+            self.budget.overdrafts.set(overdrafts);
+            self.overdraft += bytes;
         }
-        if self.is_overdrawn {
-            self.take(bytes);
-        }
-        self.is_overdrawn
-    }
-
-    fn take(&mut self, bytes: usize) {
-        self.held += bytes;
-        self.budget.used.set(self.budget.used.get() + bytes);
+        self.overdraft > 0
     }
 
     pub fn give_back(&mut self, bytes: usize) {
-        self.held -= bytes;
-        self.budget.used.set(self.budget.used.get() - bytes);
-        if self.is_overdrawn && self.held <= self.allowance() {
-            self.is_overdrawn = false;
+        let repaid = bytes.min(self.overdraft);
+        self.overdraft -= repaid;
+        if repaid > 0 && self.overdraft == 0 {
             self.budget.overdrafts.update(|count| count - 1);
         }
+        self.held -= bytes - repaid;
+        self.budget.used.set(self.budget.used.get() - (bytes - repaid));
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.give_back(self.held);
+        self.give_back(self.held());
     }
 }
 
@@ -118,6 +114,7 @@ mod tests {
         let mut accounts: Vec<_> = (0..6).map(|_| greedy(&budget)).collect();
         let granted: Vec<_> = accounts.iter_mut().map(|account| account.try_overdraw(32 << 20)).collect();
         assert_eq!(granted, [true, true, true, true, false, false]);
+        assert!(greedy(&budget).held >= 3 << 20);
         accounts.remove(0);
         assert!(accounts[3].try_overdraw(32 << 20) && !accounts[4].try_overdraw(32 << 20));
     }

@@ -2,7 +2,7 @@
 //!
 //! The client can only acknowledge what it is sent, and there may be no reply to send. But every reply
 //! begins with the same magic number, so a *challenge* sends a little of that early. A client might then
-//! block until it has the rest, and so the write is taken in whole beforehand, however long it is.
+//! block until it has the rest, so the write is taken in whole beforehand, if that can be done promptly.
 
 use std::ops::Range;
 use std::pin::Pin;
@@ -10,7 +10,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_front::IoError;
+use kelpie_front::{IoError, PATIENCE};
 use kelpie_nbd_wire::transmission::Command;
 use kelpie_turns::yield_turn;
 use tokio::time::{Instant, Sleep, sleep};
@@ -25,6 +25,9 @@ use crate::request::{Failure, is_change};
 const CHALLENGE_BYTES: u32 = 2;
 /// Nothing wakes a task for an acknowledgment, so it looks this often, and less as time goes on.
 const LOOK_EVERY: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(100);
+
+/// After this long, the client is challenged in the middle of its write.
+const TAKING_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// A piece with a write's payload, or with the reason to refuse it.
 pub type Arrival = (Piece, Result<Bytes, Failure>);
@@ -58,11 +61,15 @@ impl Gate {
 
     /// The node is stopping, so what is held goes unanswered, like what hasn't been read.
     pub fn close(&mut self) {
-        self.held.iter_mut().for_each(|(_, input)| *input = Err(IoError::ShuttingDown.into()));
+        self.refuse(IoError::ShuttingDown);
+    }
+
+    fn refuse(&mut self, error: IoError) {
+        self.held.iter_mut().for_each(|(_, input)| *input = Err(error.into()));
     }
 
     /// Hands over what it holds, if that may start.
-    pub fn release(&mut self, lane: &Lane, start: impl FnMut(Arrival)) -> Result<(), Hangup> {
+    pub fn release(&mut self, lane: &Lane, mut start: impl FnMut(Arrival)) -> Result<(), Hangup> {
         let Some((piece, input)) = self.held.first() else { return Ok(()) };
         let request = piece.request;
         if input.is_err() || piece.failure().is_some() {
@@ -74,29 +81,33 @@ impl Gate {
             }
             lane.overtake(&bytes);
         }
-        self.wait = None;
-        self.held.drain(..).for_each(start);
+        let queued_since = piece.queued_since.or(self.wait.take().map(|wait| wait.began));
+        self.held.drain(..).for_each(|(piece, input)| start((Piece { queued_since, ..piece }, input)));
         Ok(())
     }
 
     /// For each turn that ends with a request held. It sees to it that there is another.
     pub fn keep_waiting(&mut self, cx: &mut Context<'_>, lane: &Lane, outbox: &mut Outbox) {
-        let may_challenge = lane.is_waiting() && !self.wants_more(lane);
+        let is_whole = !self.wants_more(lane);
         let wait = self.wait.get_or_insert_with(|| Wait {
             began: Instant::now(),
             next_look: Box::pin(sleep(LOOK_EVERY.start)),
             challenge_bytes: 0,
         });
-        // If the magic number has run out, an earlier write was challenged, and its reply will do.
+        let waited = wait.began.elapsed();
+        let may_challenge = lane.is_waiting() && (is_whole || waited >= TAKING_TIME_MAX);
+        // If the magic number has run out, it is no matter so long as some reply follows.
         if may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && outbox.push_early_byte() {
             wait.challenge_bytes += 1;
             yield_turn(cx);
         }
         while wait.next_look.as_mut().poll(cx).is_ready() {
-            let now = Instant::now();
             wait.next_look
                 .as_mut()
-                .reset(now + ((now - wait.began) / 8).clamp(LOOK_EVERY.start, LOOK_EVERY.end));
+                .reset(Instant::now() + (waited / 8).clamp(LOOK_EVERY.start, LOOK_EVERY.end));
+        }
+        if waited >= PATIENCE {
+            self.refuse(IoError::TimedOut);
         }
     }
 }

@@ -185,10 +185,10 @@ impl Traffic {
         match self.socket.sighting() {
             Sighting::Gone => None,
             Sighting::There => Some(Mark::MAX),
-            Sighting::Afar { has_finished, unacknowledged } => {
+            Sighting::Afar { is_suspect, unacknowledged } => {
                 let acknowledged = self.flushed.get().saturating_sub(unacknowledged);
                 self.fell_behind.update(|behind| behind.filter(|&mark| mark >= acknowledged));
-                Some(if has_finished || self.fell_behind.get().is_some() { acknowledged } else { Mark::MAX })
+                Some(if is_suspect || self.fell_behind.get().is_some() { acknowledged } else { Mark::MAX })
             }
         }
     }

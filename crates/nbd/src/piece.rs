@@ -29,7 +29,7 @@ pub struct Piece {
     pub cost: usize,
     /// Unset if this is the request's only piece.
     pub verdict: Option<Verdict>,
-    /// Set if it had to wait while the connection was stuck.
+    /// Set if it had to wait while the connection was stuck, or at the gate.
     pub queued_since: Option<Instant>,
 }
 

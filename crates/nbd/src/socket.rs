@@ -20,8 +20,8 @@ pub enum Sighting {
     Gone,
     /// It may have closed, and news of that would come after its last request.
     Afar {
-        /// Its stream has ended, but it may still be waiting for replies.
-        has_finished: bool,
+        /// Its stream has ended, though it may still want replies; or so much is unread that the end could be hidden.
+        is_suspect: bool,
         /// How many of the last bytes written to it it has yet to confirm.
         unacknowledged: u64,
     },
@@ -33,20 +33,26 @@ impl Socket {
             // This comes first, so that it can't be the work of a reset that goes unseen.
             Self::Tcp(fd) => (fd, Some(queue_length(fd, libc::TIOCOUTQ))),
             Self::Unix(fd) => (fd, None),
-            Self::Opaque => return Sighting::Afar { has_finished: true, unacknowledged: 0 },
+            Self::Opaque => return Sighting::Afar { is_suspect: true, unacknowledged: 0 },
         };
         let events = hangups(fd);
         match unacknowledged {
             _ if events & (libc::POLLHUP | libc::POLLERR) != 0 => Sighting::Gone,
             None => Sighting::There,
-            Some(unacknowledged) => Sighting::Afar { has_finished: events != 0, unacknowledged },
+            Some(unacknowledged) => {
+                Sighting::Afar { is_suspect: events != 0 || has_bulk(fd), unacknowledged }
+            }
         }
     }
 
     /// Whether requests have lain unread for `time`, and in such bulk that more may be waiting to be sent.
     pub fn was_neglected_for(self, time: Duration) -> bool {
-        matches!(self, Self::Tcp(fd) if queue_length(fd, libc::FIONREAD) > TRICKLE && silence(fd) >= time)
+        matches!(self, Self::Tcp(fd) if has_bulk(fd) && silence(fd) >= time)
     }
+}
+
+fn has_bulk(fd: RawFd) -> bool {
+    queue_length(fd, libc::FIONREAD) > TRICKLE
 }
 
 // These calls have no way to fail on an open socket. If one did, its result would be the cautious one.

@@ -137,8 +137,7 @@ where
     ) -> Result<Poll<Next>, Hangup> {
         let was_running = self.running.len();
         let stopped_at = loop {
-            self.gate.release(&self.lane, |(mut piece, input)| {
-                piece.queued_since = self.input.queued_since();
+            self.gate.release(&self.lane, |(piece, input)| {
                 self.running.push(run(piece, self.volume, self.outage, input));
             })?;
             let load = Load { running: self.running.len(), is_wanted: self.gate.wants_more(&self.lane) };
@@ -146,7 +145,9 @@ where
                 break Poll::Ready(Next::Full);
             }
             match self.intake.poll_next(cx, &mut self.input, self.volume, &mut self.account, load)? {
-                Poll::Ready(Next::Piece(arrival)) => self.gate.push(arrival),
+                Poll::Ready(Next::Piece((piece, input))) => {
+                    self.gate.push((Piece { queued_since: self.input.queued_since(), ..piece }, input));
+                }
                 other => break other,
             }
         };

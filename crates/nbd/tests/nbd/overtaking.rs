@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_nbd::Options;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::*;
 use crate::link::{connect, on_the_real_clock, tls};
@@ -126,20 +126,23 @@ fn saturated_connections_that_write_the_same_blocks_all_get_their_answers() {
 }
 
 #[test]
-fn a_write_that_waits_for_a_client_that_is_not_reading_holds_nobody_else_up() {
-    run(Options::default(), async |rig| {
-        let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
-        // Its reply just fills the pipe.
-        old.send(&request(READ, 0, MIB, 100_000 - 16)).await;
-        settle().await;
-        assert_eq!(new.ask(WRITE, 0, 0, 1).await.errno, 0);
-        old.send(&write(0, 1)).await;
-        sleep(Duration::from_secs(60)).await;
-        assert_eq!(new.ask(READ, 0, 0, 1).await.data, [1]);
+fn a_write_that_waits_for_a_client_that_is_not_reading_holds_nobody_else_up_and_fails_in_the_end() {
+    for (seconds, errno, byte) in [(24, 0, 7), (60, EIO, 1)] {
+        run(Options::default(), async |rig| {
+            let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
+            // Its reply just fills the pipe.
+            old.send(&request(READ, 0, MIB, 100_000 - 16)).await;
+            settle().await;
+            assert_eq!(new.ask(WRITE, 0, 0, 1).await.errno, 0);
+            old.send(&write(0, 1)).await;
+            sleep(Duration::from_secs(seconds)).await;
+            assert_eq!(timeout(MOMENT, new.ask(READ, 0, 0, 1)).await.unwrap().data, [1]);
 
-        assert_eq!([old.reply(100_000 - 16).await.errno, old.reply(0).await.errno], [0, 0]);
-        assert_eq!(rig.disk.contents(0, 1), [7]);
-    });
+            assert_eq!([old.reply(100_000 - 16).await.errno, old.reply(0).await.errno], [0, errno]);
+            assert_eq!(rig.disk.contents(0, 1), [byte]);
+            assert_eq!(old.ask(WRITE, 0, MIB, 1).await.errno, 0);
+        });
+    }
 }
 
 #[test]
@@ -165,7 +168,7 @@ async fn open_bare(stream: &mut (impl AsyncReadExt + AsyncWriteExt + Unpin)) {
 }
 
 /// The server's thread sleeps while one connection is filled and closed, and another writes the same byte.
-async fn overtake_a_paused_server(rig: &Rig, mut old: impl Write, queue: &[u8]) -> Vec<u8> {
+async fn overtake_a_paused_server(rig: &Rig, mut old: impl Write, queue: &[u8], pause: Duration) -> Vec<u8> {
     let mut new = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
     new.set_nodelay(true).unwrap();
     open_bare(&mut new).await;
@@ -175,7 +178,7 @@ async fn overtake_a_paused_server(rig: &Rig, mut old: impl Write, queue: &[u8]) 
     assert!(old.write(queue).unwrap() > 0);
     drop(old);
     new.write_all(&[request(WRITE, 0, TARGET, 1), vec![9]].concat()).unwrap();
-    std::thread::sleep(MOMENT);
+    std::thread::sleep(pause);
     rig.disk.until_clients(1).await;
     TcpStream::from_std(new).unwrap().read_exact(&mut [0; 32]).await.unwrap();
     rig.disk.contents(TARGET, 1)
@@ -183,12 +186,16 @@ async fn overtake_a_paused_server(rig: &Rig, mut old: impl Write, queue: &[u8]) 
 
 #[test]
 fn a_server_that_was_paused_does_not_take_a_dead_clients_write_for_a_new_one() {
-    for behind in [0, 1000] {
+    for (behind, pause) in [(0, MOMENT), (1000, MOMENT), (0, Duration::ZERO), (1000, Duration::ZERO)] {
         let queue = [write(TARGET, 1), write(0, 4096).repeat(behind)].concat();
         on_the_real_clock(Options::default(), async |rig| {
             let mut old = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
             open_bare(&mut old).await;
-            assert_eq!(overtake_a_paused_server(&rig, old.into_std().unwrap(), &queue).await, [9], "TCP");
+            assert_eq!(
+                overtake_a_paused_server(&rig, old.into_std().unwrap(), &queue, pause).await,
+                [9],
+                "TCP"
+            );
         });
         on_the_real_clock(Options::default(), async |rig| {
             let folder = tempfile::tempdir().unwrap();
@@ -196,7 +203,11 @@ fn a_server_that_was_paused_does_not_take_a_dead_clients_write_for_a_new_one() {
             rig.listen(&format!("unix:{}", path.display()));
             let mut old = UnixStream::connect(path).await.unwrap();
             open_bare(&mut old).await;
-            assert_eq!(overtake_a_paused_server(&rig, old.into_std().unwrap(), &queue).await, [9], "Unix");
+            assert_eq!(
+                overtake_a_paused_server(&rig, old.into_std().unwrap(), &queue, pause).await,
+                [9],
+                "Unix"
+            );
         });
     }
 }

@@ -64,7 +64,8 @@ fn a_challenge_that_waits_for_the_socket_holds_no_newcomer_up() {
         timeout(Duration::from_secs(3), old.send(&write(0, MIB).repeat(32))).await.unwrap_err();
         rig.disk.hold(0..0);
         sleep(Duration::from_secs(5)).await;
-        assert_eq!(rig.open("disk", false).await.ask(FLUSH, 0, 0, 0).await.errno, 0);
+        let mut new = rig.open("disk", false).await;
+        assert_eq!(timeout(Duration::from_secs(1), new.ask(READ, 0, 0, 512)).await.unwrap().errno, 0);
     });
 }
 

@@ -1,0 +1,110 @@
+//! What counts as evidence that an overtaken client is still there, and what waiting for it may cost.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_nbd::Options;
+use tokio::time::{Instant, timeout};
+
+use crate::client::*;
+use crate::{MIB, run, settle};
+
+/// Sends `changes` behind a read whose reply overfills the pipe, so that no more evidence can come.
+async fn send_and_go_quiet(client: &mut Client, changes: &[u8]) {
+    client.send(&[&request(READ, 0, 8 * MIB, 200_000), changes].concat()).await;
+    settle().await;
+}
+
+#[test]
+fn every_kind_of_change_needs_evidence_however_long_ago_it_was_overtaken() {
+    for change in [write(MIB, 1), request(TRIM, 0, MIB, 1), request(ZEROES, 0, MIB, 1)] {
+        for others in [0, 200] {
+            run(Options::default(), async |rig| {
+                let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
+                new.ask(WRITE, 0, MIB, 1).await;
+                for offset in 0..others {
+                    new.ask(READ, 0, offset, 1).await;
+                }
+                send_and_go_quiet(&mut old, &change).await;
+                assert_eq!(rig.disk.contents(MIB, 1), [1]);
+            });
+        }
+    }
+}
+
+#[test]
+fn evidence_counts_only_for_what_was_overtaken_before_it() {
+    for (changes, left) in [([write(0, 1), write(1, 1)].concat(), [7, 1]), (write(1, 1), [1, 1])] {
+        run(Options::default(), async |rig| {
+            let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
+            new.ask(WRITE, 0, 0, 2).await;
+            old.ask(FLUSH, 0, 0, 0).await;
+            new.ask(WRITE, 0, 1, 1).await;
+            send_and_go_quiet(&mut old, &changes).await;
+            assert_eq!(rig.disk.contents(0, 2), left);
+        });
+    }
+}
+
+#[test]
+fn a_request_gives_way_to_a_waiting_write_whose_evidence_has_come() {
+    run(Options::default(), async |rig| {
+        let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
+        new.ask(WRITE, 0, 0, 1).await;
+        settle().await;
+        old.send(&write(0, 1)).await;
+        assert_eq!(new.ask(READ, 0, 0, 1).await.data, [7]);
+    });
+}
+
+#[test]
+fn a_stopping_server_does_not_start_a_write_that_was_waiting() {
+    run(Options::default(), async |rig| {
+        let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
+        // Its reply just fills the pipe.
+        old.send(&request(READ, 0, MIB, 100_000 - 16)).await;
+        settle().await;
+        new.ask(WRITE, 0, 0, 1).await;
+        old.send(&write(0, 1)).await;
+        settle().await;
+        tokio::join!(rig.server.stop(), async {
+            settle().await;
+            old.rest().await
+        });
+        assert_eq!(rig.disk.contents(0, 1), [1]);
+    });
+}
+
+#[test]
+fn clients_that_stall_in_long_writes_do_not_stop_anothers() {
+    run(Options::default(), async |rig| {
+        let (mut other, mut stalled) = (rig.open("disk", false).await, Vec::new());
+        let long = write(0, 32 * MIB);
+        for _ in 0..4 {
+            let mut client = rig.open("disk", false).await;
+            other.ask(READ, 0, 0, 1).await;
+            client.send(&long[..long.len() - 1]).await;
+            stalled.push(client);
+        }
+        let mut live = rig.open("disk", false).await;
+        other.ask(READ, 0, 64 * MIB, 1).await;
+        let reply = timeout(Duration::from_secs(25), live.ask(WRITE, 0, 64 * MIB, 128 << 10)).await;
+        assert_eq!(reply.unwrap().errno, 0);
+    });
+}
+
+#[test]
+fn in_an_outage_many_overtaken_long_writes_all_fail_in_time() {
+    run(Options::default(), async |rig| {
+        let mut clients = join_all((0..9).map(|_| rig.open("disk", false))).await;
+        rig.open("disk", false).await.ask(READ, 0, 0, 1).await;
+        rig.disk.begin_outage();
+        let began = Instant::now();
+        let waits = join_all(clients.iter_mut().map(async |client| {
+            assert_eq!(client.ask(WRITE, 0, 0, 16 * MIB).await.errno, EIO);
+            began.elapsed().as_secs()
+        }))
+        .await;
+        assert!(waits.iter().all(|wait| (25..30).contains(wait)), "{waits:?}");
+    });
+}
