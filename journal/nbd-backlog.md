@@ -8,7 +8,7 @@ It took three designs. The first two guessed *when* a queue was dangerous, and e
 
 ## Tried, and removed
 
-The code of both is in d91a50b, and went in 164d5e5.
+The code of both is in d91a50b, and went in 85860f4.
 
 1. *A new connection waits* for any saturated one to close, catch up, or send two replies 250 ms apart. That kept the write in 3 trials of 3. But a connection that was open already
    didn't wait, and at 3d0779b lost answered writes in 7 cases of 8.
@@ -42,10 +42,15 @@ next one, which is always the same magic number. The gateway had the same hole f
 | 4 × 16, 1 MiB | 0.38, 0.35, 0.41 | 0.34, 0.35, 0.36 |
 
 So one connection pays nothing that shows, and overlapping ones perhaps a tenth. A long write is taken in whole before its client is challenged, which
-may overdraw [the memory](nbd-memory.md) by 32 MiB, on four connections at a time. Four clients that stall just then would hold up a fifth in the same position.
+may overdraw [the memory](nbd-memory.md) by 32 MiB, on four connections at a time. If that can't be done in 250 ms, the client is challenged in mid-write.
+Those runs came before the review's fixes below.
+
+**A review reproduced four faults in it,** each of which now has a test. Four clients that stalled with the overdrafts hung a fifth for ever. In an outage the same cause made writes wait 75 s.
+A gateway that was late by less than 10 ms took a dead write for a new one, so much unread data now makes a connection suspect at once. And requests behind a throttled write timed out
+on a healthy disk. It also found that the tests missed 10 of its 12 mutations, and added tests for seven. Two older tests were dropped, with its agreement: they had a *live* client, and required that a newcomer wait for it.
 
 **What it can't cover.** A write that is still in the network when the client closes, on a connection that has kept up, arrives looking like any new one. And a proxy
-acknowledges for its client, so it counts as the client until it closes too.
+acknowledges for its client, so it counts as the client until it closes too. The first design gave a new connection 250 ms of cover against that, which is lost.
 
 **Mistakes on the way.** The very first test passed on the old code: the end of the stream came straight after the queued write, and was
 read before that write had begun. And the gateway's queue woke its waiters only if it still held a write, so the first read to wait there slept for 25 s; its test caught that.
