@@ -1,6 +1,7 @@
 //! Asking the shards, wherever their owners are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use kelpie_env::Instant;
@@ -17,11 +18,11 @@ const RETRY: Duration = Duration::from_millis(200);
 /// A shard's owner answered with something that doesn't go with the question.
 const MISMATCH: Unanswered = Unanswered { maybe_done: true };
 
-fn shard_of_name(name: &str) -> LogId {
+pub(crate) fn shard_of_name(name: &str) -> LogId {
     LogId(xxh3_64(name.as_bytes()) % SHARDS)
 }
 
-fn shard_of_disk(disk: DiskId) -> LogId {
+pub(crate) fn shard_of_disk(disk: DiskId) -> LogId {
     LogId(disk.0 % ID_STRIDE)
 }
 
@@ -89,6 +90,26 @@ impl Catalog {
             Answer::Fate(fate) => Ok(fate),
             _ => Err(MISMATCH),
         }
+    }
+
+    /// The ids that salvages have left unaccounted for. See [`is_among`](crate::is_among).
+    pub async fn ids_in_doubt(&self, deadline: Instant) -> Result<Vec<Range<DiskId>>, Unanswered> {
+        let shards =
+            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), Query::InDoubt, deadline).await? {
+                Answer::InDoubt(ids) => Ok(ids),
+                _ => Err(MISMATCH),
+            });
+        Ok(futures::future::try_join_all(shards).await?.concat())
+    }
+
+    /// Lists a disk whose id is in doubt, under a name that the shard makes up.
+    pub async fn relist(
+        &self,
+        summary: DiskSummary,
+        flat: bool,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(DiskId(summary.id), Change::Relist { summary, flat }, deadline).await
     }
 
     /// Draws a new id for a disk that is being made. It has no claim on the name until it is published.

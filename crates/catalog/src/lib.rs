@@ -18,8 +18,8 @@ use kelpie_log::Logs;
 use kelpie_peers::Peers;
 use kelpie_types::{LogId, Map, codec};
 pub use messages::{Fate, Listing};
-pub use shard::Chore;
 use shard::Shard;
+pub use shard::{Chore, is_among};
 
 pub const SHARDS: u64 = 16;
 

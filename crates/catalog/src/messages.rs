@@ -1,5 +1,7 @@
 //! What a shard is asked, and what it answers. A [`Change`] is also the record in the shard's log.
 
+use std::ops::Range;
+
 use kelpie_front::{DiskSummary, Error};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, LogId, Position};
@@ -23,6 +25,7 @@ pub(crate) enum Query {
     List,
     Fate(DiskId),
     Change(Change),
+    InDoubt,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +36,7 @@ pub(crate) enum Change {
     Update(DiskId, Listing),
     Bury(DiskId),
     Forget(DiskId),
+    Relist { summary: DiskSummary, flat: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +52,7 @@ pub(crate) enum Answer {
     /// `false` means that the reservation has lapsed.
     Published(Result<bool, Error>),
     Changed,
+    InDoubt(Vec<Range<DiskId>>),
 }
 
 /// What the catalog shows of a disk's own state, as of a position in that disk's log.

@@ -10,6 +10,7 @@ mod control;
 mod create;
 mod inventory;
 mod leaks;
+mod nameless;
 mod report;
 mod speed;
 mod status;
@@ -116,6 +117,7 @@ impl Node {
         peers.serve(&node, Self::find_leaks);
         peers.serve(&node, Self::salvage);
         peers.serve(&node, Self::survey);
+        peers.serve(&node, Self::find_nameless);
         Ok((Opening(node), heartbeats))
     }
 

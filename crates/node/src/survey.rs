@@ -95,6 +95,7 @@ impl Node {
 
     /// Deals out to all nodes the disks that aren't yet known to be sound.
     async fn survey_all(&self, view: &View, findings: &mut Findings) {
+        let all_listed = self.list_nameless_disks(view).await;
         let Ok(mut disks) = self.catalog.list(self.deadline()).await else { return };
         disks.retain(|disk| !findings.sound.contains(&disk.id));
         let nodes: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
@@ -104,7 +105,7 @@ impl Node {
         });
         let at_once = (nodes.len() * DISKS_PER_NODE).min(DISKS_AT_ONCE_MAX);
         let mut replies = stream::iter(calls).buffer_unordered(at_once);
-        let (mut harmed, mut all_sound) = (Vec::new(), true);
+        let (mut harmed, mut all_sound) = (Vec::new(), all_listed);
         while let Some((disk, verdict)) = replies.next().await {
             all_sound &= matches!(verdict, Ok(Verdict::Sound));
             match verdict {

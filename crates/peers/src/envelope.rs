@@ -44,6 +44,7 @@ pub enum Kind {
     FindLeaks = 61,
     Salvage = 62,
     Survey = 63,
+    FindNameless = 64,
 }
 
 /// A request, and the type of its reply.

@@ -14,12 +14,18 @@ use kelpie_front::{DiskSummary, Error, Refusal};
 use kelpie_types::{DiskId, LogId, Novelty, Recent};
 use serde::{Deserialize, Serialize};
 
+use crate::client::{shard_of_disk, shard_of_name};
 use crate::messages::{Answer, Change, Fate, Listing, Query};
 
 /// The step from one of a shard's ids to its next, so that the remainder of an id names its shard.
 pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
 /// How many ids a salvage skips: more than lost records can have handed out.
 const IDS_SKIPPED: u64 = 1 << 24;
+
+/// Whether a disk is in one shard's range of ids. The other shards' ids lie between its own.
+pub fn is_among(disk: DiskId, ids: &Range<DiskId>) -> bool {
+    ids.contains(&disk) && shard_of_disk(disk) == shard_of_disk(ids.start)
+}
 
 /// Work that a shard's owner must see to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +94,7 @@ impl Shard {
             Query::List => Answer::List(self.names.values().map(summary).collect()),
             Query::Fate(disk) => Answer::Fate(self.fate(*disk)),
             Query::Change(change) => self.apply(change),
+            Query::InDoubt => Answer::InDoubt(self.in_doubt.clone()),
         }
     }
 
@@ -115,6 +122,7 @@ impl Shard {
             Change::Update(disk, listing) => self.update(disk, listing),
             Change::Bury(disk) => self.bury(disk),
             Change::Forget(disk) => self.forget(disk),
+            Change::Relist { ref summary, flat } => self.relist(summary, flat),
         }
         Answer::Changed
     }
@@ -203,6 +211,25 @@ impl Shard {
         // A lost record may have published any of these, so they mustn't be abandoned and freed.
         let reserved = self.entries.extract_if(.., |_, entry| entry.phase == Phase::Creating);
         self.in_doubt.extend(reserved.map(|(disk, _)| disk..DiskId(disk.0 + 1)));
+    }
+
+    /// The id is then no longer in doubt, so a repeat does nothing, even after the disk's deletion.
+    fn relist(&mut self, summary: &DiskSummary, flat: bool) {
+        let disk = DiskId(summary.id);
+        let Some(index) = self.in_doubt.iter().position(|ids| is_among(disk, ids)) else { return };
+        let ids = self.in_doubt.remove(index);
+        let rest = [ids.start..disk, DiskId(disk.0 + ID_STRIDE)..ids.end];
+        self.in_doubt.extend(rest.into_iter().filter(|ids| !ids.is_empty()));
+
+        // A name is looked for in the shard that it hashes to, which must be the disk's.
+        let name = (0u64..)
+            .map(|attempt| format!("recovered-{}-{attempt}", disk.0))
+            .find(|name| shard_of_name(name) == shard_of_disk(disk) && !self.names.contains_key(name))
+            .expect("the candidates never run out");
+        self.names.insert(name.clone(), disk);
+        let (summary, listing) =
+            (DiskSummary { name, ..summary.clone() }, Listing { flat, ..Listing::default() });
+        self.entries.insert(disk, Entry { phase: Phase::Listed, summary, listing, ticket: None });
     }
 
     pub fn name_of(&self, disk: DiskId) -> Option<&str> {

@@ -90,3 +90,32 @@ fn a_create_that_took_effect_is_never_refused_nor_done_again() {
     }
     assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Err(Error::Unknown), false));
 }
+
+#[test]
+fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
+    let relist = |shard: &mut Shard, disk: DiskId| {
+        let cache = CacheMode::Writethrough;
+        let summary =
+            DiskSummary { name: String::new(), id: disk.0, size: 512, cache, parent: None, created: 0 };
+        shard.apply(&Change::Relist { summary, flat: true });
+    };
+    let mut shard = Shard::new(LogId(0));
+    let [dead, reserved, before, unheard_of, after] = [1, 2, 3, 4, 5].map(|n| DiskId(n * ID_STRIDE));
+    shard.apply(&reserve("a", false));
+    shard.apply(&Change::Abandon(dead));
+    shard.apply(&reserve("b", false));
+    shard.skip_ids();
+
+    let of_another_shard = DiskId(unheard_of.0 + 1);
+    for disk in [dead, reserved, unheard_of, unheard_of, of_another_shard] {
+        relist(&mut shard, disk);
+    }
+    assert!(shard.names.keys().all(|name| shard_of_name(name) == LogId(0)));
+    assert_eq!(shard.names.len(), 2);
+    let fates = [dead, reserved, before, unheard_of, after].map(|disk| shard.fate(disk));
+    assert_eq!(fates, [Fate::Dead, Fate::Alive, Fate::Creating, Fate::Alive, Fate::Creating]);
+
+    shard.apply(&Change::Bury(unheard_of));
+    relist(&mut shard, unheard_of);
+    assert_eq!((shard.fate(unheard_of), shard.names.len()), (Fate::Dead, 1));
+}

@@ -64,6 +64,11 @@ fn stakes(lost: &[String], stranded: &[String]) -> Vec<String> {
         stakes.push("These have lost most of their keepers. Their latest saved changes may be lost:".into());
         stakes.extend(stranded.iter().map(|log| format!("  - {log}")));
     }
+    if stranded.iter().any(|log| log.starts_with("catalog")) {
+        stakes.push(
+            "A disk whose name is lost will be listed as recovered-ID-N once recovery has ended.".into(),
+        );
+    }
     stakes.push("Data whose three holders are all among those nodes stays unreadable.".into());
     stakes
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_epoch::View;
-use kelpie_types::{COPIES, LogId};
+use kelpie_types::{COPIES, DiskId, LogId};
 
 use super::Keeper;
 use super::grants::Grant;
@@ -94,6 +94,12 @@ impl Keeper {
             .borrow()
             .get(&log)
             .is_some_and(|kept| self.need(kept, &self.peers.view()) != Need::None && !self.is_leased(kept))
+    }
+
+    /// The disks whose logs are kept here. One whose maker didn't get as far as a mark isn't a disk yet.
+    pub fn disks(&self) -> Vec<DiskId> {
+        let logs = self.logs.borrow();
+        logs.values().filter(|kept| kept.mark.is_some()).filter_map(|kept| kept.log.disk()).collect()
     }
 
     /// The next disk's log in a circle. It goes downwards, so that new disks can't keep it from coming round.

@@ -26,9 +26,9 @@ const LANES: [Lane; 4] = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair];
 /// The ALPN name, which tells the server the wire version and the lane.
 fn protocol_name(lane: Lane) -> &'static [u8] {
     match lane {
-        Lane::Control => b"kelpie/3/control",
-        Lane::Guest => b"kelpie/3/guest",
-        Lane::Bulk => b"kelpie/3/bulk",
-        Lane::Repair => b"kelpie/3/repair",
+        Lane::Control => b"kelpie/4/control",
+        Lane::Guest => b"kelpie/4/guest",
+        Lane::Bulk => b"kelpie/4/bulk",
+        Lane::Repair => b"kelpie/4/repair",
     }
 }

@@ -246,6 +246,60 @@ fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_delete
     });
 }
 
+/// Makes a disk and writes to it, and loses the only three keepers that had the records of its name.
+/// Gives the name that it has once health is ok.
+async fn make_and_lose_name(cluster: &Cluster, command: DiskCommand) -> String {
+    // Every object has a copy in the spared rack. The founder owns the catalog's shards.
+    let (doomed, spared) = ([0, 2, 3], [1, 4]);
+    spared.iter().for_each(|&node| cluster.world.cut(&cluster.machine(0), &cluster.machine(node)));
+    cluster.server(2).execute("disk", command).await.unwrap();
+    let guest = cluster.server(2).open("disk").await.unwrap();
+    cluster.machine(0).kill();
+    cluster.world.heal();
+    // With the founder gone, each of these is on a spared keeper.
+    write_slots(&guest, SLOTS / 2, 2).await;
+    lose(cluster, &doomed).await;
+
+    cluster.until_healthy(RECOVERY).await;
+    let mut disks = cluster.any_server().await.call(async |node| node.disks().await).await.unwrap().unwrap();
+    disks.retain(|disk| disk.name != "image");
+    let [disk] = &disks[..] else { panic!("health is ok, with these disks: {disks:?}") };
+    assert!(disk.name.starts_with("recovered-") && disk.size == SIZE, "{disk:?}");
+    expect_slots(&open(cluster, &disk.name).await, SLOTS / 2, 2).await;
+    disk.name.clone()
+}
+
+#[test]
+fn a_disk_whose_name_went_with_the_end_of_the_catalogs_log_is_listed_under_another() {
+    Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
+        let command = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+        let name = make_and_lose_name(&cluster, command).await;
+        let guest = open(&cluster, &name).await;
+        write_slots(&guest, SLOTS, 3).await;
+        expect_slots(&guest, SLOTS, 3).await;
+        drop(guest);
+        execute(&cluster, &name, DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+#[test]
+fn a_clone_whose_name_went_still_reads_from_its_parent_and_lets_go_of_it() {
+    Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
+        let image = create(&cluster, "image", CacheMode::Writethrough, 1).await;
+        write_slots(&image, SLOTS, 1).await;
+        snapshot(&cluster, "image", "old").await;
+        cluster.sleep(QUIET).await;
+        let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
+        let name = make_and_lose_name(&cluster, command).await;
+        execute(&cluster, "image", DiskCommand::Delete { with_snapshots: true }).await;
+        cluster.sleep(2 * QUIET).await;
+        assert_eq!(read_number(&open(&cluster, &name).await, (SLOTS - 1) * SLOT).await, 1);
+        execute(&cluster, &name, DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
 async fn write_and_settle(cluster: &Cluster, offset: u64, number: u64) {
     open(cluster, "disk").await.write(offset, block(number)).await.unwrap();
     cluster.sleep(2 * QUIET).await;
