@@ -40,7 +40,7 @@ orders the two. Nor is it promised that a name outlives three of its keepers, an
 **What was a bug is that nothing said so afterwards.** The disk's log and objects were intact, but could never be read, deleted or freed. Health was `ok` and `check` found nothing lost,
 since both start from the catalog's list, though the runbook says that every disk is looked over. The surveyor now [lists such disks again](../docs/objects.md#objects-with-no-copy), as `recovered-ID-N`.
 `a_disk_whose_name_went_with_the_end_of_the_catalogs_log_is_listed_under_another` loses a name on purpose, and without this finds health `ok` and no disks.
-A variant of the test, which makes several disks just before the loss, showed the opposite symptom at 880297f, in about one run of six: no keeper adopts a nameless disk's log, so if that needed a writer,
+A variant of the test, which makes several disks just before the loss, showed the opposite symptom at 880297f, in 24 runs of 128: no keeper adopts a nameless disk's log, so if that needed a writer,
 health stayed `degraded` for the 180 s that the test waits. With this fix, and the 2 s put back so that names are lost, it passed 96 runs of 96, of which 10 ended with a `recovered-` disk.
 
 **Only thought about.** Keeping the name in the disk's own log would bring back the real one, at the price of a second copy in every checkpoint. Waiting for all five keepers would let one slow node hold up every create.
