@@ -15,12 +15,14 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result, at};
 use crate::sector::Value;
 
-const MAGIC: &[u8] = b"kelpie-audit history 5\n";
+const MAGIC: &[u8] = b"kelpie-audit history 6\n";
 
 /// Microseconds since the recorder started.
 pub type Micros = u64;
 pub const SECOND: Micros = 1_000_000;
 pub const NEVER: Micros = Micros::MAX;
+/// Allowed after a client has closed its socket, for the packets that are on their way.
+pub const DESERTION_GRACE: Micros = 5000;
 
 /// Volumes, snapshots, sessions and requests draw their ids from one counter.
 pub type Id = u32;
@@ -160,6 +162,8 @@ pub enum Ending {
     ByServer,
     /// A live migration: the node has said that it has let go, though the client is still connected.
     Migrated,
+    /// The client's socket had been closed, with no goodbye, by the time given.
+    Deserted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

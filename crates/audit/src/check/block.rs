@@ -66,7 +66,8 @@ impl<'a> Block<'a> {
         for touch in touches.iter().filter(|touch| touch.request.op.changes_data()) {
             let request = touch.request;
             let answered = if matches!(request.reply, Reply::Unanswered) { NEVER } else { request.span.end };
-            let known = answered.min(index.sessions[&request.session].concluded);
+            let session = &index.sessions[&request.session];
+            let known = answered.min(session.concluded).min(session.deserted);
             let source = Source { write: Some(touch), start: request.span.start, known };
             if request.op.kind == Kind::Write {
                 block.data.insert(request.id, source);

@@ -194,8 +194,11 @@ impl Judge<'_, '_> {
             });
         };
         let failed = source.write.is_some_and(|write| matches!(write.request.reply, Reply::Error(_)));
+        let deserted = |write: &Touch| index.sessions[&write.request.session].deserted;
         let rule = if failed && value != Value::Zero {
             Rule::FailedWrite
+        } else if source.write.is_some_and(|write| deserted(write) < witness.request.span.start) {
+            Rule::Deserted
         } else if witness.request.op.kind == Kind::Read {
             Rule::Settled
         } else if index.saved(self.volume, witness.request) < request.span.start {

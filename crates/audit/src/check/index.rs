@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::report::seconds;
 use crate::history::{
-    Admission, Attach, Command, Detach, Ending, Event, Fault, FaultKind, Id, Kind, Micros, NEVER, Reply,
-    Request, Snapshot, Span, Target, Volume,
+    Admission, Attach, Command, DESERTION_GRACE, Detach, Ending, Event, Fault, FaultKind, Id, Kind, Micros,
+    NEVER, Reply, Request, Snapshot, Span, Target, Volume,
 };
 
 pub struct Session<'a> {
@@ -19,6 +19,8 @@ pub struct Session<'a> {
     /// By when its unanswered writes have happened or never will. A live gateway may still be working
     /// through a connection that the client has abandoned, so hanging up is not enough.
     pub concluded: Micros,
+    /// If its client closed its socket: its unanswered writes come before any request sent after this, or never.
+    pub deserted: Micros,
     /// Successful flushes in order of start, each with the earliest end of it and all that follow.
     flushes: Vec<Span>,
 }
@@ -103,6 +105,9 @@ impl<'a> Index<'a> {
         index.attaches.values_mut().for_each(|attaches| attaches.sort_by_key(|attach| attach.span.start));
         for session in index.sessions.values_mut() {
             deduce(session, &index.attaches[&session.attach.target]);
+            // A fault that the history doesn't list may have come between the client and its gateway.
+            let close = session.detach.filter(|d| d.ending == Ending::Deserted && index.faults_known);
+            session.deserted = close.map_or(NEVER, |close| close.at + DESERTION_GRACE);
         }
         index
     }
@@ -117,6 +122,7 @@ impl<'a> Index<'a> {
                 interruptions: Vec::new(),
                 superseded: NEVER,
                 concluded: NEVER,
+                deserted: NEVER,
                 flushes: Vec::new(),
             };
             self.sessions.insert(attach.session, session);

@@ -20,6 +20,8 @@ pub enum Rule {
     Settled,
     /// A write that was answered with an error landed afterwards.
     FailedWrite,
+    /// A write that was left on a closed connection took effect after a request sent since the close.
+    Deserted,
     /// Part of a 4 KiB block was written without the rest.
     Atomic,
     /// Bytes that were never written there: another disk's, another offset's, or noise.

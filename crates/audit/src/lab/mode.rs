@@ -24,6 +24,8 @@ pub enum Mode {
     Unpolled,
     /// Disks that saturate their gateways, beside quiet ones
     Hogs,
+    /// NBD clients with huge queues, which often close without waiting, beside the usual guests
+    Floods,
     /// Clones of shared images, on two gateways with room to cache them
     Clones,
     /// Many disks that fall idle, and so give up their leases
@@ -56,6 +58,7 @@ impl Mode {
             Mode::Deep => (load.depth, load.rate) = (384, 4000),
             Mode::Serial | Mode::Unpolled => (load.depth, load.rate) = (1, UNLIMITED_RATE),
             Mode::Hogs => (load.hogs, load.gateways, load.depth, load.rate) = (2, Some(2), 1, 200),
+            Mode::Floods => (load.deserters, load.disks, load.gateways) = (4, load.disks + 4, Some(2)),
             Mode::Clones => {
                 (load.from_images, load.gateways) = (true, Some(2));
                 options.cache_size = "128M".into();

@@ -118,6 +118,19 @@ impl Nemesis<'_> {
         self.pause(&self.others(&spared), 36_000..=38_000)
     }
 
+    /// Guests that flood see the stall for themselves. In the shortest, a queue hardly looks stuck.
+    pub(super) fn desertion(&mut self) -> Result<()> {
+        for _ in 0..4 {
+            let gateways = self.victims(2, self.gateways());
+            let victims =
+                if self.rng.u32(0..4) > 0 { self.others(&gateways) } else { gateways[..1].to_vec() };
+            let length = self.rng.choice([200..=600, 200..=600, 600..=2000, 2000..=5000]);
+            self.pause(&victims, length.expect("there are lengths"))?;
+            self.hold(1000..=2000)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn tide(&mut self) -> Result<()> {
         let mut side = self.victims(2, self.gateways());
         // The first lasts until repair has begun, at the default --repair-after.

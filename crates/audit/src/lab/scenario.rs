@@ -14,7 +14,7 @@ use crate::history::{FaultKind, IncidentKind};
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scenario {
-    /// Any of the faults below, in random order
+    /// Any of the faults below but `desertion`, in random order
     Medley,
     /// Most nodes paused for longer than a request may wait, so that requests fail
     Outage,
@@ -42,6 +42,8 @@ pub enum Scenario {
     Limp,
     /// Nodes are killed during a drain, which is then called off
     Drain,
+    /// Clients close with deep queues, during pauses of their keepers or their gateway, and between them
+    Desertion,
     /// Nodes come back on older copies of their folders
     Older,
     /// A node is lost for good, and new ones join during the recovery
@@ -99,6 +101,7 @@ impl Scenario {
             Scenario::Awakening => Mode::Drowsy,
             Scenario::Limp => Mode::Serial,
             Scenario::Drain => Mode::Hogs,
+            Scenario::Desertion => Mode::Floods,
             _ => Mode::Plain,
         }
     }
@@ -109,6 +112,7 @@ impl Scenario {
             Scenario::Ambush | Scenario::Awakening => &["faults on cue"],
             Scenario::Limp => &["kelpie_hedged_appends_total", "kelpie_hedged_reads_total"],
             Scenario::Detour => &["kelpie_relayed_calls_total"],
+            Scenario::Desertion => &["desertions in a stall", "desertions at other times"],
             _ => &[],
         }
     }
@@ -157,6 +161,7 @@ impl Nemesis<'_> {
             Scenario::Awakening => self.awakening(),
             Scenario::Limp => self.limp(),
             Scenario::Drain => self.drain(),
+            Scenario::Desertion => self.desertion(),
             Scenario::Older => self.roll_back(),
             Scenario::Join => self.join(),
             Scenario::Rot => self.rot(),
@@ -205,8 +210,9 @@ impl Nemesis<'_> {
         use Scenario::*;
         let rare = self.rng.u32(0..4) == 0;
         let all = Scenario::value_variants().iter().copied().filter(|s| !Scenario::ORDERS.contains(s));
-        let choices: Vec<_> =
-            all.filter(|s| !matches!(s, Medley | Shuffle | Calm) && (rare || *s != Outage)).collect();
+        let choices: Vec<_> = all
+            .filter(|s| !matches!(s, Medley | Shuffle | Desertion | Calm) && (rare || *s != Outage))
+            .collect();
         let scenario = self.rng.choice(choices).expect("there are scenarios");
         if matches!(scenario, Kill | Pause | Empty | Older | Holders | Keepers | Full)
             && self.rng.u32(0..3) == 0

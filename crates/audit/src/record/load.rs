@@ -23,6 +23,9 @@ pub struct Load {
     /// How many of the disks ignore --depth and --rate, and take all that they can get at depth 256.
     #[arg(long, default_value_t = 0)]
     pub hogs: usize,
+    /// How many of the disks have NBD clients that send all they can, and often close without waiting.
+    #[arg(long, default_value_t = 0)]
+    pub deserters: usize,
     /// Crowd the guests onto this many nodes.
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     pub gateways: Option<u32>,

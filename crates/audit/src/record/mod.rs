@@ -6,6 +6,8 @@
 mod command;
 mod counters;
 mod cue;
+mod deserter;
+mod flood;
 mod guest;
 mod lane;
 mod link;
@@ -77,7 +79,8 @@ impl Recorder {
             scope.spawn(|| counters::follow(self));
             for lane in &lanes {
                 let (guest_rng, operator_rng) = (rng.fork(), rng.fork());
-                scope.spawn(move || guest::run(lane, guest_rng));
+                let guest = if lane.index < self.load.deserters { flood::run } else { guest::run };
+                scope.spawn(move || guest(lane, guest_rng));
                 scope.spawn(move || lane.operate(operator_rng));
             }
             let result = meanwhile();

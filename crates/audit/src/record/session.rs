@@ -56,9 +56,32 @@ impl Session {
         export: &str,
         rng: &mut Rng,
     ) -> Option<Arc<Session>> {
+        Session::begin(recorder, (node, front), target, |node| Link::open(recorder, node, front, export, rng))
+    }
+
+    /// With just one connection, over NBD.
+    pub fn open_single(
+        recorder: &Arc<Recorder>,
+        node: Endpoint,
+        target: Target,
+        export: &str,
+        rng: &mut Rng,
+    ) -> Option<Arc<Session>> {
+        let dialect = nbd::Dialect { structured: rng.bool(), export_name: false };
+        Session::begin(recorder, (node, Front::Nbd), target, |node| {
+            Ok(Link::Nbd(vec![nbd::connect(&node.nbd, export, dialect)?]))
+        })
+    }
+
+    fn begin(
+        recorder: &Arc<Recorder>,
+        (node, front): (Endpoint, Front),
+        target: Target,
+        connect: impl FnOnce(&Endpoint) -> Result<Link, Admission>,
+    ) -> Option<Arc<Session>> {
         let journal = &recorder.journal;
         let (id, start) = (journal.new_id(), journal.now());
-        let link = Link::open(recorder, &node, front, export, rng);
+        let link = connect(&node);
         let admission = link.as_ref().map_or_else(Admission::clone, |_| Admission::Granted);
         let span = journal.since(start);
         journal.log(Event::Attach(Attach {

@@ -2,6 +2,7 @@
 //! step away, that isn't. `model` generates histories from a correct store, and from broken ones.
 
 mod contents;
+mod desertion;
 mod model;
 mod restarts;
 mod service;

@@ -1,0 +1,152 @@
+//! A guest that sends a node far more than it can take, preferably just as the disk stalls. It either
+//! deserts that queue and carries on through another connection, or floods several and waits for them all.
+
+use std::sync::Arc;
+use std::thread;
+
+use fastrand::Rng;
+
+use super::deserter::Deserter;
+use super::lane::Lane;
+use super::session::Session;
+use super::{Recorder, Whereabouts, sleep_ms};
+use crate::history::{DESERTION_GRACE, Event, Kind, Op, SECOND, Target, Volume};
+use crate::kelpie::Endpoint;
+use crate::sector::{BLOCK, MIB};
+
+/// The sizes of a queue's requests, in sectors, and the most of each.
+const SHAPES: [(u32, u32); 6] =
+    [(BLOCK, 5000), (BLOCK, 5000), (128, 400), (MIB, 32), (4 * MIB, 8), (32 * MIB, 3)];
+/// Few enough that a node takes them all at once, and so may run them ahead of the deserted queue.
+const RIVAL_REQUESTS: usize = 200;
+
+struct Flood<'a> {
+    recorder: &'a Arc<Recorder>,
+    node: Endpoint,
+    volume: Volume,
+}
+
+pub fn run(lane: &Lane, mut rng: Rng) {
+    let (recorder, rng) = (&lane.recorder, &mut rng);
+    while !recorder.stopping() {
+        let Some(volume) = lane.volume(rng) else { continue };
+        let (node, _) = recorder.pick_gateway(rng, None);
+        let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: node.name.clone() };
+        recorder.guests.lock().unwrap().insert(lane.index, whereabouts);
+        let flood = Flood { recorder, node, volume };
+        let Some(first) = flood.connect(rng) else {
+            sleep_ms(100);
+            continue;
+        };
+        let last = if rng.u32(0..4) > 0 { flood.desert(first, rng) } else { Some(flood.crowd(first, rng)) };
+        if let Some(session) = last {
+            // Time for whatever is left to land.
+            sleep_ms(rng.u64(100..500));
+            session.read_all(flood.volume.sectors);
+        }
+    }
+}
+
+impl Flood<'_> {
+    /// Returns the connection that took the deserter's place.
+    fn desert(&self, first: Arc<Session>, rng: &mut Rng) -> Option<Arc<Session>> {
+        let Some(deserter) = Deserter::open(self.recorder, &self.node, &self.volume, rng) else {
+            return Some(first);
+        };
+        let (stalled, reconnects) = (self.await_stall(&first, rng), rng.u32(0..3) == 0);
+        if reconnects {
+            first.close();
+        }
+        let sent = deserter.desert(&self.queue(rng));
+        self.tally(if stalled { "desertions in a stall" } else { "desertions at other times" });
+        sleep_ms(DESERTION_GRACE / 1000 + if rng.u32(0..4) > 0 { 1 } else { rng.u64(1..1500) });
+
+        // A paused node doesn't greet.
+        let heir = if reconnects { (0..8).find_map(|_| self.connect(rng))? } else { first };
+        let read_share = rng.choice([0, 0, 50, 100]).expect("there are some");
+        for _ in 0..RIVAL_REQUESTS {
+            let op = sent[rng.usize(..sent.len())];
+            let first = op.first + rng.u32(..op.count / BLOCK) * BLOCK;
+            let kind = if rng.u32(0..100) < read_share { Kind::Read } else { Kind::Write };
+            heir.submit(Op { kind, fua: kind == Kind::Write && rng.bool(), first, count: BLOCK });
+        }
+        self.finish(&heir);
+        Some(heir)
+    }
+
+    /// Clients that are slow to be served must not be taken for deserters, nor have their writes reordered.
+    fn crowd(&self, first: Arc<Session>, rng: &mut Rng) -> Arc<Session> {
+        let others: Vec<_> = (0..rng.u32(1..=3)).filter_map(|_| self.connect(rng)).collect();
+        let stalled = self.await_stall(&first, rng);
+        thread::scope(|scope| {
+            for session in others.iter().chain([&first]) {
+                let queue = self.queue(rng);
+                scope.spawn(move || {
+                    queue.into_iter().for_each(|op| session.submit(op));
+                    self.finish(session);
+                });
+            }
+        });
+        self.tally(if stalled { "live floods in a stall" } else { "live floods at other times" });
+        others.iter().for_each(|session| session.close());
+        first
+    }
+
+    /// Writes a block now and then until one has to wait, or for a few seconds. Says which it was.
+    fn await_stall(&self, session: &Session, rng: &mut Rng) -> bool {
+        let until = self.recorder.journal.now() + rng.u64(0..4 * SECOND);
+        while self.recorder.journal.now() < until && !self.recorder.stopping() {
+            match session.waiting() {
+                Some(waited) if waited > SECOND / 20 => return true,
+                Some(_) => {}
+                None => {
+                    let first = self.volume.sectors - BLOCK;
+                    session.submit(Op { kind: Kind::Write, fua: true, first, count: BLOCK });
+                }
+            }
+            sleep_ms(10);
+        }
+        false
+    }
+
+    /// Every queue starts near the start of the disk, so that they overlap.
+    fn queue(&self, rng: &mut Rng) -> Vec<Op> {
+        let (size, most) = rng.choice(SHAPES).expect("there are shapes");
+        let count = size.min(self.volume.sectors);
+        let (mixed, start) = (rng.bool(), rng.u32(0..2 * MIB) / count);
+        let places = start..start + rng.u32(most.div_ceil(3)..=most);
+        let request = |place| {
+            let kind = match rng.u32(0..20) {
+                0 if mixed => Kind::Trim,
+                1 if mixed => Kind::WriteZeroes,
+                2 if mixed => Kind::Read,
+                _ => Kind::Write,
+            };
+            Op { kind, fua: false, first: place % (self.volume.sectors / count) * count, count }
+        };
+        places.map(request).collect()
+    }
+
+    /// Waits for every answer, and then for a flush. Gives up only after longer than any request may wait.
+    fn finish(&self, session: &Session) {
+        let wait = || {
+            while !session.has_room(1) && !session.closed() {
+                if session.waiting() > Some(40 * SECOND) {
+                    session.close();
+                }
+            }
+        };
+        wait();
+        session.submit(Op::FLUSH);
+        wait();
+    }
+
+    fn connect(&self, rng: &mut Rng) -> Option<Arc<Session>> {
+        let target = Target::Volume(self.volume.id);
+        Session::open_single(self.recorder, self.node.clone(), target, &self.volume.name, rng)
+    }
+
+    fn tally(&self, what: &str) {
+        self.recorder.journal.log(Event::Tally(what.into(), 1));
+    }
+}
