@@ -20,7 +20,7 @@ is judged in 2.1 s on one core.
 
 - A client that hangs up hasn't settled its unanswered writes: a live gateway may still be reading them from the
   socket. They are settled when another node gets the disk, or when the gateway itself hung up and the disk is
-  opened again.
+  opened again. One that [closes outright](#clients-that-close-with-a-deep-queue) is promised more.
 - Reading a cached write doesn't save it, unless it was read through another node.
 - A write that was answered with an error is settled by the next read, like one that was never answered.
 - `health: ok` can't know of flipped bits that nothing has read, so damaged nodes stay charged to the budget of
@@ -113,6 +113,22 @@ first four may have been false alarms too.
 Stopping those requests' clocks left nothing to time the stop itself, and a stop that left taken requests unanswered only ended the session.
 Now the first is a `Stall` if it comes over 30 s after the last answer, and the second breaks `Protocol`.
 
+## Clients that close with a deep queue
+
+**The problem.** The checker excused whatever a client left unanswered when it hung up, so only probes by hand could see [a dead client's writes](nbd-backlog.md) land late.
+
+**The rule needed no new search.** Every write already has a time by which it has happened or never will. For a deserted write that is now 5 ms after the close.
+
+**A real close.** Sessions end with `shutdown`, since a thread is reading their sockets. A deserter has no such thread, and closes. A command that is being started holds a copy
+of every socket for a moment, so the close is timed by a socket pair that is closed just after it. That danger was only thought about, not seen.
+
+**No cues.** These guests write a block every 10 ms, and flood when one has waited 50 ms. So one pause meets all that are ready.
+
+**That it can fail.** On d91a50b all 12 trials failed, seeds 1 to 12, with `Deserted` and mostly with `SnapshotPoint` too. With the new rule switched off, the same 12 histories pass.
+Of 498 desertions 54 broke it, in every shape and both cache modes, and all against a connection that was open already. In 10 an answered write was overwritten; in the rest a read's answer changed.
+
+**A wrong guess.** We took it to need an outage. But 29 of the 54 had no fault at all, against 23 with paused keepers and 2 with a paused gateway.
+
 ## Earlier rounds
 
 | Commit | What ran | Requests | Faults | Violations |
@@ -124,4 +140,4 @@ Now the first is a `Stall` if it comes over 30 s after the last answer, and the 
 
 **What we got wrong.** The first three rounds were clean, and we trusted them too far. They used NBD alone, at depth 64, with clients that waited for their answers. Nearly every bug found since was in the
 shell, which the simulator doesn't run either: deep queues, clients that vanish, and commands that are cut off. Several were found by reading or by a probe written for the purpose, and
-the audit still can't see a dead client's writes land late. The power cuts of 64c66e7 also said nothing of the io_uring engine, whose direct writes they kept.
+until `desertion` the audit couldn't see a dead client's writes land late. The power cuts of 64c66e7 also said nothing of the io_uring engine, whose direct writes they kept.
