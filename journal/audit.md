@@ -129,6 +129,8 @@ Of 498 desertions 54 broke it, in every shape and both cache modes, and all agai
 
 **A wrong guess.** We took it to need an outage. But 29 of the 54 had no fault at all, against 23 with paused keepers and 2 with a paused gateway.
 
+**After the fix,** on ce61f6a, the same 12 seeds passed.
+
 ## Earlier rounds
 
 | Commit | What ran | Requests | Faults | Violations |
