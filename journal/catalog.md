@@ -35,7 +35,8 @@ every 2.5 s, and succeeds once that owner's lease is over. If the command comes 
 operator's would, it is at 2.5 s. With the pause, every run that had a record on no survivor failed.
 
 **The 20 ms narrows the race and doesn't end it.** In the 256 runs above, a survivor had the checkpoint typically 23 ms after the Publish, and 91 ms at most; the nodes were destroyed 235 ms after it at the soonest. Nothing
-orders the two. Nor is it promised that a name outlives three of its keepers, and the command lists the shard as one that may lose its latest changes. So the test asks for more than is promised.
+orders the two. Nor is it promised that a name outlives three of its keepers, and the command lists the shard as one that may lose its latest changes. So the test asked for more than is promised.
+It now waits until a spared keeper has the name, and keeps all its assertions. It passed 80 runs of 80, eight or twelve at once on three cores.
 
 **What was a bug is that nothing said so afterwards.** The disk's log and objects were intact, but could never be read, deleted or freed. Health was `ok` and `check` found nothing lost,
 since both start from the catalog's list, though the runbook says that every disk is looked over. The surveyor now [lists such disks again](../docs/objects.md#objects-with-no-copy), as `recovered-ID-N`.

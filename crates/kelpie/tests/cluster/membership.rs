@@ -125,6 +125,29 @@ fn disks_are_used_attached_created_and_deleted_while_no_epoch_can_be_agreed() {
     cluster.assert_heals(&[("new", &new)]);
 }
 
+/// Waits until some node outside `lost` has a checkpoint of the catalog with this disk's name.
+/// Until there is one, the name is on just three keepers, and nothing promises that it outlives all three.
+fn await_spared_name(cluster: &mut Cluster, disk: &str, lost: &[usize]) {
+    // A checkpoint knows a name from its reservation on, so it takes a later disk of the same shard to
+    // show that this one's creation is complete there. An id's remainder is its shard.
+    let shard = |name: &str| number(&cluster.run(&format!("disk show {name}"))["id"]) % 256;
+    let later = (0..).map(|n| format!("later{n}")).find(|name| {
+        cluster.run(&format!("disk create {name} --size 1M"));
+        shard(name) == shard(disk)
+    });
+    let later = serde_json::json!(format!("disk {}", later.unwrap()));
+    eventually("the name to reach a spared keeper", || {
+        cluster.freeze(lost);
+        // `status` takes the names of stranded disks from the checkpoints of keepers that answer.
+        let status = cluster.await_status("stranded logs", |status| status["health"] == "unavailable");
+        // Either way, so that the loss strikes a cluster that is well and whose leases are running.
+        cluster.thaw(lost);
+        cluster.await_ok();
+        let stranded = status["stranded"].as_array().unwrap();
+        if stranded.contains(&later) { Ok(()) } else { Err(stranded.clone()) }
+    });
+}
+
 #[test]
 fn an_operator_can_accept_the_loss_of_most_voters_and_keepers() {
     // Every object has a copy in each rack, so all survive if one rack is spared.
@@ -132,18 +155,19 @@ fn an_operator_can_accept_the_loss_of_most_voters_and_keepers() {
     cluster.all().into_iter().for_each(|node| cluster.set_flag(node, "rack", node % 3));
     let mut cluster = cluster.launch();
     let image = cluster.fill("vm", 16 * MIB);
+    // Rack 0 has three nodes. Losing the other two racks takes at least three of any five spread over all.
+    let lost: Vec<_> = cluster.all().into_iter().filter(|node| node % 3 != 0).collect();
+    await_spared_name(&mut cluster, "vm", &lost);
     let (voters, keepers) = (cluster.voters(), cluster.keepers("vm"));
     let most_of =
         |nodes: &[usize], lost: &[usize]| lost.iter().filter(|node| nodes.contains(node)).count() >= 3;
-    // Rack 0 has three nodes. Losing the other two racks takes at least three of any five spread over all.
-    let lost: Vec<_> = cluster.all().into_iter().filter(|node| node % 3 != 0).collect();
     assert!(most_of(&voters, &lost) && most_of(&keepers, &lost), "{voters:?} {keepers:?}");
     cluster.destroy(&lost);
 
     cluster.await_status("stranded logs", |status| status["health"] == "unavailable");
     let stakes = cluster.try_run("cluster accept-loss").exits(1).says("--yes").json();
     assert_eq!(stakes["lost"], serde_json::json!(["n1", "n2", "n4", "n5"]));
-    assert!(stakes["stranded"].to_string().contains("disk"), "{stakes}");
+    assert!(stakes["stranded"].as_array().unwrap().contains(&"disk vm".into()), "{stakes}");
     assert_eq!(cluster.run("status")["health"], "unavailable");
 
     cluster.run("cluster accept-loss --yes");
