@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 
 use super::ceiling::Ceiling;
 use super::gauge::Gauge;
+use super::headroom::Headroom;
 use super::pace::{BURST, Pace, SHARE, data_bytes};
 use crate::Holder;
 use crate::messages::{Compare, Comparison, Export, Fetch, Match, Offer};
@@ -34,6 +35,7 @@ pub(crate) struct Intake {
     inflow: Pacer,
     gauge: RefCell<Gauge>,
     ceiling: RefCell<Ceiling>,
+    headroom: RefCell<Headroom>,
     chunks: Cell<u64>,
     bytes_copied: Cell<u64>,
 }
@@ -57,6 +59,7 @@ impl Intake {
             inflow: Pacer::new(rt.clone(), BURST),
             gauge: RefCell::default(),
             ceiling: RefCell::default(),
+            headroom: RefCell::default(),
             chunks: Cell::new(0),
             bytes_copied: Cell::new(0),
         }
@@ -75,7 +78,8 @@ impl Intake {
     fn speed(&self) -> Option<u64> {
         // It is only what guests and other nodes' fetches left over, so recovery may have half, not a third.
         let ceiling = self.ceiling.borrow().speed(self.rt.now()).map(|speed| speed * SHARE / 2);
-        self.gauge.borrow().speed().into_iter().chain(ceiling).min()
+        let headroom = self.headroom.borrow().rate().map(|rate| rate * SHARE);
+        self.gauge.borrow().speed().into_iter().chain(ceiling).chain(headroom).min()
     }
 
     pub(super) fn count(&self, bytes: u64) {
@@ -91,6 +95,13 @@ impl Intake {
         if chunks.is_multiple_of(CHUNKS_PER_STEP) && chunks / CHUNKS_PER_STEP < FETCHES_AT_ONCE {
             self.turns.add_permits(1);
         }
+    }
+
+    async fn time_storing<T>(&self, storing: impl Future<Output = T>) -> T {
+        let began = self.rt.now();
+        let result = storing.await;
+        self.headroom.borrow_mut().record(self.rt.now() - began);
+        result
     }
 
     async fn claim(&self, object: ObjectId) -> Claim<'_> {
@@ -140,6 +151,7 @@ impl Holder {
         let transfer = self.store.transfer(object);
         let except = self.store.info(object).map(|copy| copy.coverage).unwrap_or_default();
         let (mut from, mut promised, mut blocks) = ((0, Position::ZERO), None::<Coverage>, Vec::new());
+        let store = |coverage, blocks| self.intake.time_storing(transfer.merge(coverage, blocks));
         loop {
             let speed = self.intake.speed();
             let pace = if urgent { Pace::FLAT_OUT } else { self.pace(speed) };
@@ -166,10 +178,10 @@ impl Holder {
             blocks.extend(chunk.blocks);
             match chunk.next {
                 Some(next) => from = next,
-                None => transfer.merge(promised.clone(), std::mem::take(&mut blocks)).await.ok()?,
+                None => store(promised.clone(), std::mem::take(&mut blocks)).await.ok()?,
             }
             if data_bytes(&blocks) >= STORE_CHUNKS * pace.chunk_bytes || blocks.len() > STORE_BLOCKS {
-                transfer.merge(Coverage::default(), std::mem::take(&mut blocks)).await.ok()?;
+                store(Coverage::default(), std::mem::take(&mut blocks)).await.ok()?;
             }
             if !urgent {
                 self.intake.inflow.pay(bytes, pace.rate).await;

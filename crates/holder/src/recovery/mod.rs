@@ -5,6 +5,7 @@
 mod ceiling;
 mod doubts;
 mod gauge;
+mod headroom;
 mod intake;
 mod mend;
 mod offer;

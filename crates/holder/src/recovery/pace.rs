@@ -8,7 +8,7 @@ use kelpie_types::{BLOCK_SIZE, Block, Content};
 use crate::Holder;
 
 /// Bytes a second into, and out of, each node. 20 TB spread over 600 hosts takes 9 minutes at the lower.
-const RATE_WITH_GUESTS: u64 = 60 << 20;
+pub(super) const RATE_WITH_GUESTS: u64 = 60 << 20;
 const RATE_IDLE: u64 = 400 << 20;
 /// Where links or drives are too slow for that, guests leave recovery one part in this many.
 pub(super) const SHARE: u64 = 3;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_env::race;
 use kelpie_fake::Machine;
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -226,4 +226,34 @@ fn a_slow_moment_long_ago_does_not_make_a_slow_source() {
         };
         race(keep_busy, repair).await;
     });
+}
+
+/// The most MiB that a replaced node copies in a second beside a guest, if its drive takes `latency`.
+fn peak_repair_rate(latency: Duration) -> u64 {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        for slot in 0..50 {
+            guest.write(slot * SLOT, block(1).repeat(1024)).await.unwrap();
+        }
+        cluster.sleep(QUIET).await;
+        cluster.destroy(3);
+        cluster.machine(3).drive().set_latency(latency..=latency);
+        cluster.start(3);
+        let (mut copied, mut peak) = (0, 0);
+        while copied < 80 << 20 {
+            for _ in 0..10 {
+                futures::join!(write_slots(&guest, 5, 2), cluster.sleep(Duration::from_millis(100)));
+            }
+            let status = cluster.server(0).call(async |node| node.status().await).await.unwrap();
+            let total = status.nodes.iter().map(|node| node.bytes_copied).max().unwrap();
+            peak = peak.max(total - std::mem::replace(&mut copied, total));
+        }
+        peak >> 20
+    })
+}
+
+#[test]
+fn repair_gives_way_on_a_drive_that_has_a_queue_but_goes_on() {
+    let [quick, queued] = [100, 25_000].map(|micros| peak_repair_rate(Duration::from_micros(micros)));
+    assert!(quick > 40 && (4..=20).contains(&queued), "{quick} and {queued} MiB/s");
 }
