@@ -71,17 +71,18 @@ impl Gate {
     /// Hands over what it holds, if that may start.
     pub fn release(&mut self, lane: &Lane, mut start: impl FnMut(Arrival)) -> Result<(), Hangup> {
         let Some((piece, input)) = self.held.first() else { return Ok(()) };
-        let request = piece.request;
+        let (request, held_since) = (piece.request, self.wait.as_ref().map(|wait| wait.began));
         if input.is_err() || piece.failure().is_some() {
             lane.give_up();
         } else if !matches!(request.command, Command::Flush | Command::Cache) {
             let bytes = piece.offset..request.offset + u64::from(request.length);
-            if !lane.may_start(&bytes, is_change(&request))? {
+            if !lane.may_start(&bytes, is_change(&request), held_since)? {
                 return Ok(());
             }
             lane.overtake(&bytes);
         }
-        let queued_since = piece.queued_since.or(self.wait.take().map(|wait| wait.began));
+        let queued_since = piece.queued_since.or(held_since);
+        self.wait = None;
         self.held.drain(..).for_each(|(piece, input)| start((Piece { queued_since, ..piece }, input)));
         Ok(())
     }

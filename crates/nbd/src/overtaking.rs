@@ -15,7 +15,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 use crate::Hangup;
 use crate::socket::{Sighting, Socket};
@@ -24,6 +26,8 @@ use crate::socket::{Sighting, Socket};
 const OVERTAKINGS_MAX: usize = 64;
 /// A thread that was away for this long, paused perhaps, wasn't keeping up.
 const ABSENCE: Duration = Duration::from_millis(10);
+/// Longer than it takes to challenge a client, and than that may delay its acknowledgment.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(500);
 
 /// The connections of each writable disk.
 #[derive(Default)]
@@ -43,10 +47,18 @@ pub struct Lane<'a> {
 /// A count of the bytes written to a client. Its acknowledging any later one shows that it was there since.
 type Mark = u64;
 
-#[derive(Clone)]
 struct Overtaking {
     bytes: Range<u64>,
     mark: Mark,
+}
+
+/// A write that is waiting for evidence, which has to be newer than the wait.
+///
+/// It ignores further overtakings, or a busy block would starve it. So requests that come later give way.
+struct Waiting {
+    bytes: Range<u64>,
+    mark: Mark,
+    since: Instant,
 }
 
 struct Traffic {
@@ -57,8 +69,7 @@ struct Traffic {
     /// When it last was behind its client, unless that has been seen since.
     fell_behind: Cell<Option<Mark>>,
     overtakings: RefCell<VecDeque<Overtaking>>,
-    /// The write that is waiting for evidence, and the last time that it was overtaken before it began to.
-    waiting: RefCell<Option<Overtaking>>,
+    waiting: RefCell<Option<Waiting>>,
 }
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
@@ -128,21 +139,32 @@ impl Lane<'_> {
         self.own.waiting.borrow().is_some()
     }
 
-    /// Whether a request for `bytes` may start now. Until it may, it is the only one to ask about.
-    pub fn may_start(&self, bytes: &Range<u64>, is_change: bool) -> Result<bool, Hangup> {
+    /// Whether a request for `bytes` may start now. Until it may, it is the only one to ask about, and
+    /// `held_since` is when it was first refused.
+    pub fn may_start(
+        &self,
+        bytes: &Range<u64>,
+        is_change: bool,
+        held_since: Option<Instant>,
+    ) -> Result<bool, Hangup> {
         let own = &*self.own;
-        if !self.is_waiting() {
-            // Another lane's write stops counting overtakings once it waits, or a busy block would starve it.
-            // That is sound only for requests that come before its evidence does, so later ones give way.
-            if self.road.borrow().iter().any(|other| other.has_right_of_way(bytes)) {
+        let mark = match &*own.waiting.borrow() {
+            Some(waiting) => Some(waiting.mark),
+            None if self.road.borrow().iter().any(|other| other.has_right_of_way(bytes, held_since)) => {
                 return Ok(false);
             }
-            let Some(mark) = is_change.then(|| own.last_overtaken(bytes)).flatten() else { return Ok(true) };
-            own.waiting.replace(Some(Overtaking { bytes: bytes.clone(), mark }));
-        }
+            None => is_change.then(|| own.last_overtaken(bytes)).flatten(),
+        };
+        let Some(mark) = mark else { return Ok(true) };
         let seen = own.last_seen().ok_or(Hangup::Left)?;
         own.overtakings.borrow_mut().retain(|overtaking| overtaking.mark >= seen);
-        Ok(own.waiting.borrow_mut().take_if(|waiting| waiting.mark < seen).is_some())
+        if mark < seen {
+            own.waiting.take();
+        } else if !self.is_waiting() {
+            let waiting = Waiting { bytes: bytes.clone(), mark: own.written.get(), since: Instant::now() };
+            own.waiting.replace(Some(waiting));
+        }
+        Ok(mark < seen)
     }
 
     /// The request that was waiting won't be carried out.
@@ -174,9 +196,12 @@ impl Traffic {
         overtakings.iter().rfind(|overtaking| overlap(&overtaking.bytes, bytes)).map(|last| last.mark)
     }
 
-    fn has_right_of_way(&self, bytes: &Range<u64>) -> bool {
+    fn has_right_of_way(&self, bytes: &Range<u64>, held_since: Option<Instant>) -> bool {
         self.waiting.borrow().as_ref().is_some_and(|waiting| {
-            overlap(&waiting.bytes, bytes) && self.last_seen().is_some_and(|seen| waiting.mark < seen)
+            let has_evidence = || self.last_seen().is_some_and(|seen| waiting.mark < seen);
+            overlap(&waiting.bytes, bytes)
+                && held_since.is_none_or(|held_since| waiting.since <= held_since)
+                && (waiting.since.elapsed() < RIGHT_OF_WAY || has_evidence())
         })
     }
 

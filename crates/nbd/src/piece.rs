@@ -39,6 +39,14 @@ pub struct Finished {
     pub result: Result<Vec<Bytes>, Failure>,
 }
 
+/// What the pieces of one connection have in common.
+pub struct Workshop<V> {
+    pub volume: V,
+    pub outage: Outage<IoError>,
+    /// Pieces that have been let through, but have yet to take their first step and so their place in the volume.
+    pub unbegun: Cell<usize>,
+}
+
 impl Piece {
     /// Whether no more of its request's payload is to come.
     pub fn is_last(&self) -> bool {
@@ -52,12 +60,9 @@ impl Piece {
     }
 
     /// `input` is a write's payload, or the reason to refuse the request.
-    pub async fn run(
-        self,
-        volume: &impl Volume,
-        outage: &Outage<IoError>,
-        input: Result<Bytes, Failure>,
-    ) -> Finished {
+    pub async fn run(self, workshop: &Workshop<impl Volume>, input: Result<Bytes, Failure>) -> Finished {
+        let Workshop { volume, outage, unbegun } = workshop;
+        unbegun.update(|count| count - 1);
         let result = match (self.failure(), self.queued_since) {
             // Its request has failed already, and is only waiting to be answered.
             (Some(failure), _) => Err(failure),

@@ -20,7 +20,7 @@ use crate::inbox::Inbox;
 use crate::intake::{Intake, Load, Next};
 use crate::outbox::Outbox;
 use crate::overtaking::Lane;
-use crate::piece::{Finished, Piece};
+use crate::piece::{Finished, Piece, Workshop};
 use crate::read_ahead::ReadAhead;
 use crate::request::{Agreement, Failure};
 
@@ -43,12 +43,11 @@ pub async fn transmit(
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
-    let outage = Outage::new(PATIENCE, IoError::TimedOut);
+    let workshop = Workshop { volume, outage: Outage::new(PATIENCE, IoError::TimedOut), unbegun: 0.into() };
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling()),
         gate: Gate::default(),
-        outage: &outage,
-        volume: &volume,
+        workshop: &workshop,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
         outbox: Outbox::new(agreement),
@@ -68,8 +67,7 @@ pub async fn transmit(
 struct Connection<'a, S, V, F> {
     input: ReadAhead<'a, S>,
     gate: Gate,
-    outage: &'a Outage<IoError>,
-    volume: &'a V,
+    workshop: &'a Workshop<V>,
     intake: Intake,
     /// It first polls its futures in the order given, so requests start in the order received.
     running: FuturesUnordered<F>,
@@ -91,7 +89,7 @@ where
     fn turn(
         &mut self,
         cx: &mut Context<'_>,
-        run: impl Fn(Piece, &'a V, &'a Outage<IoError>, Result<Bytes, Failure>) -> F,
+        run: impl Fn(Piece, &'a Workshop<V>, Result<Bytes, Failure>) -> F,
     ) -> Poll<Result<(), Hangup>> {
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
             self.close();
@@ -133,18 +131,25 @@ where
     fn start_pieces(
         &mut self,
         cx: &mut Context<'_>,
-        run: impl Fn(Piece, &'a V, &'a Outage<IoError>, Result<Bytes, Failure>) -> F,
+        run: impl Fn(Piece, &'a Workshop<V>, Result<Bytes, Failure>) -> F,
     ) -> Result<Poll<Next>, Hangup> {
         let was_running = self.running.len();
         let stopped_at = loop {
             self.gate.release(&self.lane, |(piece, input)| {
-                self.running.push(run(piece, self.volume, self.outage, input));
+                self.workshop.unbegun.update(|count| count + 1);
+                self.running.push(run(piece, self.workshop, input));
             })?;
             let load = Load { running: self.running.len(), is_wanted: self.gate.wants_more(&self.lane) };
             if self.gate.is_holding() && !load.is_wanted {
                 break Poll::Ready(Next::Full);
             }
-            match self.intake.poll_next(cx, &mut self.input, self.volume, &mut self.account, load)? {
+            match self.intake.poll_next(
+                cx,
+                &mut self.input,
+                &self.workshop.volume,
+                &mut self.account,
+                load,
+            )? {
                 Poll::Ready(Next::Piece((piece, input))) => {
                     self.gate.push((Piece { queued_since: self.input.queued_since(), ..piece }, input));
                 }
@@ -158,7 +163,13 @@ where
     }
 
     fn finish_pieces(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
-        while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx) {
+        loop {
+            let finished = match self.running.poll_next_unpin(cx) {
+                Poll::Ready(Some(finished)) => finished,
+                // The set gives way when its futures do. Another connection could then pass those not yet polled.
+                Poll::Pending if self.workshop.unbegun.get() > 0 => continue,
+                _ => return Ok(()),
+            };
             match finished.result {
                 Err(Failure::Volume(IoError::ShuttingDown)) => {
                     self.close();
@@ -171,7 +182,6 @@ where
             }
             self.outbox.push(finished, &mut self.account)?;
         }
-        Ok(())
     }
 
     /// Stays awake for the client's next request, or for its only one to finish, if that is worth while.

@@ -4,8 +4,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::ops::Range;
 use std::rc::Rc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use kelpie_front::{
@@ -83,6 +85,7 @@ pub struct RamDisk {
     failure: RefCell<Option<(Range<u64>, IoError)>>,
     refusal: RefCell<Option<Error>>,
     is_out: Cell<bool>,
+    is_yielding: Cell<bool>,
 }
 
 impl RamDisk {
@@ -111,6 +114,11 @@ impl RamDisk {
     }
 
     /// While that is [`Error::Unavailable`], the disk can't be described either.
+    /// From now on, each request begins by giving way to other work, as a gateway's long ones do.
+    pub fn begin_yielding(&self) {
+        self.is_yielding.set(true);
+    }
+
     pub fn refuse_clients(&self, error: Option<Error>) {
         self.refusal.replace(error);
     }
@@ -164,6 +172,15 @@ impl RamDisk {
 
     async fn admit(&self, call: Call, offset: u64, length: u64) -> Result<(), IoError> {
         self.calls.send_modify(|calls| calls.push(call));
+        let mut must_yield = self.is_yielding.get();
+        poll_fn(|cx| {
+            if !std::mem::take(&mut must_yield) {
+                return Poll::Ready(());
+            }
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
         if self.is_out.get() {
             tokio::time::sleep(PATIENCE).await;
             return Err(IoError::TimedOut);

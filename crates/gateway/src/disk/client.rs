@@ -131,7 +131,10 @@ impl Client {
 
     pub fn is_throttled(&self) -> bool {
         let limits = self.limits();
-        limits.iops.is_some() || limits.bytes_per_second.is_some()
+        // Writes that were held back under earlier limits still wait their time out.
+        limits.iops.is_some()
+            || limits.bytes_per_second.is_some()
+            || self.delayed_until(&(0..u64::MAX)).is_some()
     }
 
     /// When the disk's limits will have let all writes to `blocks` go, if they are holding any.

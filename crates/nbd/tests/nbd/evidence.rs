@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_nbd::Options;
-use tokio::time::{Instant, timeout};
+use kelpie_ramdisk::Call;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::*;
 use crate::{MIB, run, settle};
@@ -54,6 +55,32 @@ fn a_request_gives_way_to_a_waiting_write_whose_evidence_has_come() {
         settle().await;
         old.send(&write(0, 1)).await;
         assert_eq!(new.ask(READ, 0, 0, 1).await.data, [7]);
+    });
+}
+
+#[test]
+fn a_request_gives_way_to_a_waiting_write_whose_evidence_is_merely_delayed() {
+    run(Options::default(), async |rig| {
+        let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
+        new.ask(WRITE, 0, 0, 1).await;
+        send_and_go_quiet(&mut old, &write(0, 1)).await;
+        let acknowledge = async {
+            sleep(Duration::from_millis(200)).await;
+            old.take(200_000).await
+        };
+        assert_eq!(tokio::join!(new.ask(READ, 0, 0, 1), acknowledge).0.data, [7]);
+    });
+}
+
+#[test]
+fn what_one_connection_has_let_through_reaches_the_disk_before_anothers_requests() {
+    run(Options::default(), async |rig| {
+        let (mut old, mut new) = (rig.open("disk", false).await, rig.open("disk", false).await);
+        rig.disk.begin_yielding();
+        old.send(&(0..100).flat_map(|offset| write(offset, 1)).collect::<Vec<_>>()).await;
+        new.ask(READ, 0, 99, 1).await;
+        settle().await;
+        assert_eq!(rig.disk.calls()[100], Call::Read { offset: 99, length: 1 });
     });
 }
 
