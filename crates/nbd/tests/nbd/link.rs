@@ -1,5 +1,7 @@
 //! Clients over TCP. A pipe won't do where one hangs up, since it refuses the very first write to a closed end.
 
+use std::io::Read;
+use std::os::unix::net::UnixStream;
 use std::pin::Pin;
 
 use kelpie_nbd::{Options, Tls};
@@ -14,13 +16,30 @@ use crate::client::Client;
 
 const KEY: [u8; 32] = [0x77; 32];
 
+/// A program that another test is starting has a copy of every socket for a moment, which puts off their
+/// closing. Made before a socket, this finds out when the last such copy has gone.
+pub struct TellTale((UnixStream, UnixStream));
+
+impl TellTale {
+    pub fn new() -> Self {
+        Self(UnixStream::pair().unwrap())
+    }
+
+    pub fn wait(self) {
+        let (mut ear, voice) = self.0;
+        drop(voice);
+        assert_eq!(ear.read(&mut [0]).unwrap(), 0);
+    }
+}
+
 /// Carries a client's bytes to and from its socket.
-pub struct Link(JoinHandle<()>);
+pub struct Link(JoinHandle<()>, TellTale);
 
 impl Link {
     pub async fn close(self) {
         self.0.abort();
         self.0.await.unwrap_err();
+        self.1.wait();
     }
 }
 
@@ -40,6 +59,7 @@ pub fn over_tcp<T>(options: Options, test: impl AsyncFnOnce(Rig, Client, Link) -
 
 /// A client of `disk` that can queue any amount.
 pub async fn connect(rig: &Rig, is_encrypted: bool, structured: bool) -> (Client, Link) {
+    let tell_tale = TellTale::new();
     let mut socket = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
     socket.set_nodelay(true).unwrap();
     let (near, mut far) = tokio::io::duplex(64 << 20);
@@ -53,7 +73,7 @@ pub async fn connect(rig: &Rig, is_encrypted: bool, structured: bool) -> (Client
     });
     let mut client = Client::greet(near).await;
     client.open("disk", structured).await;
-    (client, Link(link))
+    (client, Link(link, tell_tale))
 }
 
 /// Does so on the client's behalf, which sees only the greeting.

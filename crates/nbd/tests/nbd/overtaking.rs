@@ -9,7 +9,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
 
 use crate::client::*;
-use crate::link::{connect, on_the_real_clock, tls};
+use crate::link::{TellTale, connect, on_the_real_clock, tls};
 use crate::{MIB, Rig, SIZE, run, settle};
 
 /// Every queue has a write to this byte, just behind those that can run at once.
@@ -168,7 +168,12 @@ async fn open_bare(stream: &mut (impl AsyncReadExt + AsyncWriteExt + Unpin)) {
 }
 
 /// The server's thread sleeps while one connection is filled and closed, and another writes the same byte.
-async fn overtake_a_paused_server(rig: &Rig, mut old: impl Write, queue: &[u8], pause: Duration) -> Vec<u8> {
+async fn overtake_a_paused_server(
+    rig: &Rig,
+    (mut old, tell_tale): (impl Write, TellTale),
+    queue: &[u8],
+    pause: Duration,
+) -> Vec<u8> {
     let mut new = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
     new.set_nodelay(true).unwrap();
     open_bare(&mut new).await;
@@ -177,6 +182,7 @@ async fn overtake_a_paused_server(rig: &Rig, mut old: impl Write, queue: &[u8], 
     new.write_all(&request(FLUSH, 0, 0, 0)).unwrap();
     assert!(old.write(queue).unwrap() > 0);
     drop(old);
+    tell_tale.wait();
     new.write_all(&[request(WRITE, 0, TARGET, 1), vec![9]].concat()).unwrap();
     std::thread::sleep(pause);
     rig.disk.until_clients(1).await;
@@ -189,10 +195,11 @@ fn a_server_that_was_paused_does_not_take_a_dead_clients_write_for_a_new_one() {
     for (behind, pause) in [(0, MOMENT), (1000, MOMENT), (0, Duration::ZERO), (1000, Duration::ZERO)] {
         let queue = [write(TARGET, 1), write(0, 4096).repeat(behind)].concat();
         on_the_real_clock(Options::default(), async |rig| {
+            let tell_tale = TellTale::new();
             let mut old = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
             open_bare(&mut old).await;
             assert_eq!(
-                overtake_a_paused_server(&rig, old.into_std().unwrap(), &queue, pause).await,
+                overtake_a_paused_server(&rig, (old.into_std().unwrap(), tell_tale), &queue, pause).await,
                 [9],
                 "TCP"
             );
@@ -201,10 +208,11 @@ fn a_server_that_was_paused_does_not_take_a_dead_clients_write_for_a_new_one() {
             let folder = tempfile::tempdir().unwrap();
             let path = folder.path().join("nbd");
             rig.listen(&format!("unix:{}", path.display()));
+            let tell_tale = TellTale::new();
             let mut old = UnixStream::connect(path).await.unwrap();
             open_bare(&mut old).await;
             assert_eq!(
-                overtake_a_paused_server(&rig, old.into_std().unwrap(), &queue, pause).await,
+                overtake_a_paused_server(&rig, (old.into_std().unwrap(), tell_tale), &queue, pause).await,
                 [9],
                 "Unix"
             );
