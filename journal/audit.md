@@ -130,6 +130,7 @@ Of 498 desertions 54 broke it, in every shape and both cache modes, and all agai
 **A wrong guess.** We took it to need an outage. But 29 of the 54 had no fault at all, against 23 with paused keepers and 2 with a paused gateway.
 
 **After the fix,** on ce61f6a, the same 12 seeds passed. Of 20 more, with 45 s of load, **seed 116 failed**: with no fault under way, a 32 MiB write landed on 84 blocks that had been written 6 ms after its close. So did seed 128, of another 20. Both times the write had been sent whole, with a trim or write-zeroes behind it.
+That was [a bug in the fix](nbd-backlog.md), mended in 3c06991.
 
 ## Earlier rounds
 

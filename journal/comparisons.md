@@ -23,4 +23,6 @@ Only turns taken on one VM can be compared, and even there a slow spell can fall
 difference showed no cause. On another VM, with the newer commit going first and no other rows before the freeze, the ranges overlapped and the tail after the freeze came out the other way round.
 
 **A wrong guess.** We took `e2bbd24`'s 291 ms for our own doing, found [two real causes of stalls](small-writes.md#the-stalls-with-no-fault), and expected that to be the end of them.
-Waits of nearly a second came back at `3d0779b`. We had nothing that could tell the machine's stalls from ours, and should have had from the start. `scripts/drive-stalls` is that, but no such wait has come since.
+Waits of nearly a second came back at `3d0779b`. We had nothing that could tell the machine's stalls from ours, and should have had from the start. `scripts/drive-stalls` is that.
+
+**And another.** We then blamed the machine, and that was at most half right. A drive that is merely slow [gives the same waits](recovery-pacing.md#a-drive-with-nothing-to-spare), because repair didn't give way on it.

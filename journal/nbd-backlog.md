@@ -49,6 +49,12 @@ Those runs came before the review's fixes below.
 A gateway that was late by less than 10 ms took a dead write for a new one, so much unread data now makes a connection suspect at once. And requests behind a throttled write timed out
 on a healthy disk. It also found that the tests missed 10 of its 12 mutations, and added tests for seven. Two older tests were dropped, with its agreement: they had a *live* client, and required that a newcomer wait for it.
 
+**Then the audit failed it,** in 2 trials of 52: the rest of a 32 MiB write landed on top. Its pieces had been let through in good time, but the set that runs them gives way after
+two staged ones, so they reached the gateway two a turn, and another connection passed them. We had seen that possibility when writing it, and judged it too narrow. A probe of that shape lost writes in 14 of 600 tries, and in none of 600 with 3c06991,
+which begins them all in one turn. Looking for that bug showed another, by reading: an acknowledgment can be sent 40 ms after the byte came, when the client is already dead. So requests now give way to a write that is waiting.
+
+The dead-client test also failed once, with all tests in one process on a loaded machine, and not in 72 more contended runs. We infer that a program which another test was starting held the socket open. The test now waits for that.
+
 **What it can't cover.** A write that is still in the network when the client closes, on a connection that has kept up, arrives looking like any new one. And a proxy
 acknowledges for its client, so it counts as the client until it closes too. The first design gave a new connection 250 ms of cover against that, which is lost.
 

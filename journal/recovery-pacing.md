@@ -27,7 +27,7 @@ people's delays. Where their noise drowns it, the gauge errs towards fast, which
 heavy other work, it copied 35 MiB/s a node against 49 at the fixed rate, and p99 was no better (47 against 21 ms, one run each).
 Letting quick ways use more than a third showed no gain in one still noisier run, and was dropped. This wants measuring on quiet machines.
 
-**What it doesn't see.** The target's own drive, except that it stores eight chunks at a time, so less when chunks are small. And a repair
+**What it doesn't see.** The target's own drive, which came [later](#a-drive-with-nothing-to-spare). And a repair
 made only of single blocks gives no measure, so it goes at the fixed rate, with eight blocks in flight.
 
 ## Links that look fast
@@ -65,6 +65,30 @@ Those six trials showed the mechanism at a few MB/s; none fell as far as the fir
 
 **Choice.** A source goes by its own measure only while that rests on 32 chunks from the last 10 s. Otherwise it goes by the target's. In the simulator, a node
 that once fetched over a slow link kept a later repair from finishing in 15 s, and now doesn't (`a_slow_moment_long_ago_does_not_make_a_slow_source`).
+
+## A drive with nothing to spare
+
+**Problem.** On one benchmark VM, writes waited 756 ms at p99.9 after a host froze, and on others 20 to 30. We had put that down to stalls of its drive. But its sequential
+rate showed that the drive could write only about 520 MiB/s, and the load alone writes 350 to 400 to the one drive that six nodes share. So we capped the drives of 8-core VMs, and ran the
+`freeze` row with half its data. The long waits came at once, and lasted exactly as long as the repair. `scripts/drive-stalls` saw next to nothing: no single sync was slow,
+but guests got less than they offered, and their queue grew.
+
+**Choice.** A target times how long each batch of fetched blocks takes to store. Over 20 ms cuts its rate by an eighth, and under that adds 1 MiB/s, between 10 and 60.
+With room to spare, batches took 2 to 3 ms at the median and 9 to 17 at p99.
+
+Each run's durable-write p99.9 after the freeze in ms, and in brackets the seconds until three copies. Two VMs had each cap, and took the builds in turn.
+
+| Drive | `baseline` | Before | 20 ms (kept) | 8 ms |
+|---|---|---|---|---|
+| 450 MiB/s | 1,197, 1,620 (20-22) | 1,302, 1,504, 1,550, 1,926, 2,136, 2,378 (18-21) | 192, 258, 268, 344 (22-25) | 186, 280, 305, 569 (23-26) |
+| 550 MiB/s | 107, 427 (18-19) | 69, 242, 318, 397, 528, 532 (18-21) | 55, 77, 120, 218 (21) | 87, 91, 162, 216 (21-22) |
+| Not capped | 42 (18) | 15, 17, 19, 20 (17-18) | 21, 23 (18-19) | 23, 176 (18) |
+
+So a full drive's tail is about a sixth of what it was, for 3 or 4 s more of repair. The two runs on a free drive were a few ms worse, though they hardly left the full rate.
+The measured builds added twice the quickest batch to the limit, for drives that are always slow. That batch took under 0.1 ms in every run, so the term was removed.
+
+**Left alone.** At 450 MiB/s the p99.9 *before* the freeze was 250 to 840 ms, against the baseline's 95. It comes in the load's first ten seconds, when the nodes write about 150 MiB/s more than later.
+We infer that those are the zeros with which keepers' files grow, but didn't trace it.
 
 ## The first simulated storms
 
