@@ -57,6 +57,8 @@ The dead-client test also failed once, with all tests in one process on a loaded
 
 **What it can't cover.** A write that is still in the network when the client closes, on a connection that has kept up, arrives looking like any new one. And a proxy
 acknowledges for its client, so it counts as the client until it closes too. The first design gave a new connection 250 ms of cover against that, which is lost.
+A last review, by reading, left two doubts. Right of way lasts 500 ms from the start of the wait, so a challenge that goes out later than that could be acknowledged after a newer request has passed. And a long write that
+is overtaken three times while its client dawdles, with no reply due, can run out of magic number and fail after 25 s.
 
 **Mistakes on the way.** The very first test passed on the old code: the end of the stream came straight after the queued write, and was
 read before that write had begun. And the gateway's queue woke its waiters only if it still held a write, so the first read to wait there slept for 25 s; its test caught that.

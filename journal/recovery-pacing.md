@@ -87,6 +87,9 @@ Each run's durable-write p99.9 after the freeze in ms, and in brackets the secon
 So a full drive's tail is about a sixth of what it was, for 3 or 4 s more of repair. The two runs on a free drive were a few ms worse, though they hardly left the full rate.
 The measured builds added twice the quickest batch to the limit, for drives that are always slow. That batch took under 0.1 ms in every run, so the term was removed.
 
+**What it costs.** The limit is absolute, so a drive that always takes 20 ms over 1 MiB, or a starved node, repairs at 10 MiB/s while it has guests: 55 minutes instead of 9 for a
+fleet of such hosts. And a source counts bytes for a slowed target as up to six times as many, against the one rate that all its targets share. Neither was measured.
+
 **Left alone.** At 450 MiB/s the p99.9 *before* the freeze was 250 to 840 ms, against the baseline's 95. It comes in the load's first ten seconds, when the nodes write about 150 MiB/s more than later.
 We infer that those are the zeros with which keepers' files grow, but didn't trace it.
 
