@@ -22,7 +22,7 @@ use crate::piece::Piece;
 use crate::request::{Failure, is_change};
 
 /// Sent one at a time. Linux acknowledges two small segments as soon as they are read, but one after 40 ms.
-const CHALLENGE_BYTES: u32 = 2;
+const CHALLENGE_BYTES: usize = 2;
 /// Nothing wakes a task for an acknowledgment, so it looks this often, and less as time goes on.
 const LOOK_EVERY: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(100);
 
@@ -42,7 +42,7 @@ pub struct Gate {
 struct Wait {
     began: Instant,
     next_look: Pin<Box<Sleep>>,
-    challenge_bytes: u32,
+    challenge_bytes: usize,
 }
 
 impl Gate {
@@ -97,8 +97,9 @@ impl Gate {
         });
         let waited = wait.began.elapsed();
         let may_challenge = lane.is_waiting() && (is_whole || waited >= TAKING_TIME_MAX);
-        // If the magic number has run out, it is no matter so long as some reply follows.
-        if may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && outbox.push_early_byte() {
+        // The end of the magic number is kept for a whole write. So if it runs out, a reply is on its way.
+        let reserve = if is_whole { 0 } else { CHALLENGE_BYTES };
+        if may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && outbox.push_early_byte(reserve) {
             wait.challenge_bytes += 1;
             yield_turn(cx);
         }

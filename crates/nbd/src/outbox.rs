@@ -100,11 +100,13 @@ impl Outbox {
         Ok(())
     }
 
-    /// Queues a byte of the next reply, whichever that turns out to be, if there is one left to be sure of.
-    /// No unbroken read may be under way.
-    pub fn push_early_byte(&mut self) -> bool {
+    /// Queues a byte of the next reply, whichever that turns out to be, if that leaves `reserve` more to be
+    /// sure of. No unbroken read may be under way.
+    pub fn push_early_byte(&mut self, reserve: usize) -> bool {
         let magic = if self.agreement.structured { CHUNK_MAGIC } else { SIMPLE_REPLY_MAGIC };
-        let Some(&byte) = magic.to_be_bytes().get(self.early_bytes) else { return false };
+        let Some(&byte) = magic.to_be_bytes()[..size_of_val(&magic) - reserve].get(self.early_bytes) else {
+            return false;
+        };
         self.parts.push_back(Part::Data(vec![byte].into()));
         self.early_bytes += 1;
         true

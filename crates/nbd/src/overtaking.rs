@@ -26,7 +26,7 @@ use crate::socket::{Sighting, Socket};
 const OVERTAKINGS_MAX: usize = 64;
 /// A thread that was away for this long, paused perhaps, wasn't keeping up.
 const ABSENCE: Duration = Duration::from_millis(10);
-/// Longer than it takes to challenge a client, and than that may delay its acknowledgment.
+/// The longest that TCP lets a client delay an acknowledgment.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(500);
 
 /// The connections of each writable disk.
@@ -54,11 +54,13 @@ struct Overtaking {
 
 /// A write that is waiting for evidence, which has to be newer than the wait.
 ///
-/// It ignores further overtakings, or a busy block would starve it. So requests that come later give way.
+/// It ignores further overtakings, or a busy block would starve it. So requests that come after the byte
+/// that is to draw the evidence give way.
 struct Waiting {
     bytes: Range<u64>,
     mark: Mark,
-    since: Instant,
+    /// When the first byte beyond `mark` was written.
+    challenged: Option<Instant>,
 }
 
 struct Traffic {
@@ -120,6 +122,9 @@ impl Lane<'_> {
 
     pub fn note_written(&self, count: u64, is_flushed: bool) {
         self.own.written.set(count);
+        if let Some(waiting) = self.own.waiting.borrow_mut().as_mut().filter(|waiting| count > waiting.mark) {
+            waiting.challenged.get_or_insert_with(Instant::now);
+        }
         if is_flushed {
             self.own.flushed.set(count);
         }
@@ -161,7 +166,7 @@ impl Lane<'_> {
         if mark < seen {
             own.waiting.take();
         } else if !self.is_waiting() {
-            let waiting = Waiting { bytes: bytes.clone(), mark: own.written.get(), since: Instant::now() };
+            let waiting = Waiting { bytes: bytes.clone(), mark: own.written.get(), challenged: None };
             own.waiting.replace(Some(waiting));
         }
         Ok(mark < seen)
@@ -198,10 +203,11 @@ impl Traffic {
 
     fn has_right_of_way(&self, bytes: &Range<u64>, held_since: Option<Instant>) -> bool {
         self.waiting.borrow().as_ref().is_some_and(|waiting| {
+            let Some(challenged) = waiting.challenged else { return false };
             let has_evidence = || self.last_seen().is_some_and(|seen| waiting.mark < seen);
             overlap(&waiting.bytes, bytes)
-                && held_since.is_none_or(|held_since| waiting.since <= held_since)
-                && (waiting.since.elapsed() < RIGHT_OF_WAY || has_evidence())
+                && held_since.is_none_or(|held_since| challenged <= held_since)
+                && (challenged.elapsed() < RIGHT_OF_WAY || has_evidence())
         })
     }
 

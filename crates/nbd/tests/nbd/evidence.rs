@@ -121,6 +121,20 @@ fn clients_that_stall_in_long_writes_do_not_stop_anothers() {
 }
 
 #[test]
+fn a_slow_write_that_is_overtaken_again_and_again_succeeds() {
+    run(Options::default(), async |rig| {
+        let (mut slow, mut other) = (rig.open("disk", false).await, rig.open("disk", false).await);
+        for part in write(0, 12 * MIB).chunks(MIB as usize) {
+            other.ask(READ, 0, 12 * MIB - 1, 1).await;
+            slow.send(part).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(slow.reply(0).await.errno, 0);
+        assert_eq!(rig.disk.contents(12 * MIB - 1, 1), [7]);
+    });
+}
+
+#[test]
 fn in_an_outage_many_overtaken_long_writes_all_fail_in_time() {
     run(Options::default(), async |rig| {
         let mut clients = join_all((0..9).map(|_| rig.open("disk", false))).await;
