@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt};
@@ -48,17 +49,32 @@ impl Windows {
 }
 
 pub(crate) struct Meter {
+    rt: Rt,
     windows: Cell<Windows>,
+    ledger: RefCell<Rc<Ledger>>,
+}
+
+/// What has been charged under one set of limits. New limits start afresh, and let go all that were waiting.
+pub(crate) struct Ledger {
+    limits: Limits,
     requests: Pacer,
     bytes: Pacer,
-    /// The blocks of writes that the limits are holding back, and until when.
+    /// The blocks of writes that are being held back, and until when.
     delayed: RefCell<Vec<(Range<u64>, Instant)>>,
 }
 
 impl Meter {
     pub fn new(rt: &Rt) -> Self {
-        let pacer = || Pacer::new(rt.clone(), Duration::ZERO);
-        Self { windows: Cell::default(), requests: pacer(), bytes: pacer(), delayed: RefCell::default() }
+        Self { rt: rt.clone(), windows: Cell::default(), ledger: Ledger::new(rt, Limits::default()).into() }
+    }
+
+    /// `limits` are the disk's, if they are known just now.
+    pub fn ledger(&self, limits: Option<Limits>) -> Rc<Ledger> {
+        let mut ledger = self.ledger.borrow_mut();
+        if let Some(limits) = limits.filter(|&limits| limits != ledger.limits) {
+            *ledger = Ledger::new(&self.rt, limits);
+        }
+        ledger.clone()
     }
 
     pub fn count(&self, now: Instant, bytes: u64) {
@@ -73,9 +89,21 @@ impl Meter {
         let (Tally { requests, bytes }, seconds) = (self.windows.get().as_of(now).previous, WINDOW.as_secs());
         (requests > 0).then_some(Tally { requests: requests / seconds, bytes: bytes / seconds })
     }
+}
+
+impl Ledger {
+    fn new(rt: &Rt, limits: Limits) -> Rc<Self> {
+        let pacer = || Pacer::new(rt.clone(), Duration::ZERO);
+        Rc::new(Self { limits, requests: pacer(), bytes: pacer(), delayed: RefCell::default() })
+    }
+
+    pub fn has_limits(&self) -> bool {
+        self.limits.iops.is_some() || self.limits.bytes_per_second.is_some()
+    }
 
     /// Charges a request to the limits, if there are any, and says when it may go ahead.
-    pub fn charge(&self, limits: Limits, bytes: u64) -> Option<Instant> {
+    pub fn charge(&self, bytes: u64) -> Option<Instant> {
+        let limits = self.limits;
         let burst = || Duration::from_secs(limits.burst_seconds.into()).max(BURST_MIN);
         let by_count = limits.iops.map(|rate| self.requests.charge_with_burst(1, rate, burst()));
         let by_size = limits.bytes_per_second.map(|rate| self.bytes.charge_with_burst(bytes, rate, burst()));

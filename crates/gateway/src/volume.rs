@@ -164,8 +164,8 @@ impl Volume for Handle {
         let bytes = self.range(offset, length, u64::MAX)?;
         let blocks = blocks_of(&bytes);
         let earlier_writes = self.earlier_writes(blocks.clone());
-        if let Some(due) = self.client().ok().and_then(|client| client.delayed_until(&blocks)) {
-            self.gateway.rt().sleep_until(due).await;
+        if let Ok(client) = self.client() {
+            client.await_throttled_writes(&blocks).await;
         }
         let mapped = async {
             earlier_writes.await;

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_env::Instant;
-use kelpie_front::{CacheMode, Error, IoError, Limits, Refusal};
+use kelpie_front::{CacheMode, Error, IoError, Refusal};
 use kelpie_inode::{Meta, Op};
 
 use super::attachment::Attachment;
@@ -13,7 +14,9 @@ use super::session::Session;
 use super::takeover::Setback;
 use super::{Disk, RETRY, RETRY_MAX};
 use crate::fairness::Admission;
-use crate::meter::Demand;
+use crate::meter::{Demand, Ledger};
+
+const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// One connection's share in an attachment.
 pub(crate) struct Client {
@@ -125,34 +128,43 @@ impl Client {
         self.disk.lacks_space()
     }
 
-    fn limits(&self) -> Limits {
-        self.disk.session.borrow().as_ref().map(|session| session.head.borrow().limits).unwrap_or_default()
+    fn ledger(&self) -> Rc<Ledger> {
+        let limits = self.disk.session.borrow().as_ref().map(|session| session.head.borrow().limits);
+        self.attachment.meter.ledger(limits)
     }
 
     pub fn is_throttled(&self) -> bool {
-        let limits = self.limits();
-        // Writes that were held back under earlier limits still wait their time out.
-        limits.iops.is_some()
-            || limits.bytes_per_second.is_some()
-            || self.delayed_until(&(0..u64::MAX)).is_some()
+        self.ledger().has_limits()
     }
 
-    /// When the disk's limits will have let all writes to `blocks` go, if they are holding any.
-    pub fn delayed_until(&self, blocks: &Range<u64>) -> Option<Instant> {
-        self.attachment.meter.delayed_until(blocks, self.disk.gateway.rt().now())
+    /// Waits until the disk's limits have let all writes to `blocks` go, if they are holding any.
+    pub async fn await_throttled_writes(&self, blocks: &Range<u64>) {
+        let ledger = self.ledger();
+        if let Some(due) = ledger.delayed_until(blocks, self.disk.gateway.rt().now()) {
+            self.serve_time(&ledger, due).await;
+        }
+    }
+
+    /// Waits until `due`, or until the limits have changed.
+    async fn serve_time(&self, ledger: &Rc<Ledger>, due: Instant) {
+        let rt = self.disk.gateway.rt();
+        while rt.now() < due && Rc::ptr_eq(ledger, &self.ledger()) {
+            rt.sleep_until(due.min(rt.now() + LIMITS_LOOK_EVERY)).await;
+        }
     }
 
     /// Counts a request, and holds it back as far as the disk's limits and its neighbours demand.
     pub async fn throttle(&self, Demand { bytes, blocks, is_write }: Demand) -> Admission<'_> {
-        let (attachment, rt) = (&self.attachment, self.disk.gateway.rt());
-        attachment.meter.count(rt.now(), bytes);
+        let (attachment, rt, ledger) = (&self.attachment, self.disk.gateway.rt(), self.ledger());
+        let now = rt.now();
+        attachment.meter.count(now, bytes);
         // It can't pass a write to its blocks, and the wait for that mustn't count against its time limit.
-        let due = attachment.meter.charge(self.limits(), bytes).max(self.delayed_until(&blocks));
+        let due = ledger.charge(bytes).max(ledger.delayed_until(&blocks, now));
         if let Some(due) = due.filter(|&due| due > rt.now()) {
             if is_write {
-                attachment.meter.delay_write(blocks, due);
+                ledger.delay_write(blocks, due);
             }
-            rt.sleep_until(due).await;
+            self.serve_time(&ledger, due).await;
         }
         self.disk.gateway.fairness.admit(&attachment.queue, rt.now()).await
     }

@@ -128,7 +128,7 @@ fn a_read_does_not_pass_a_write_that_is_waiting_for_its_position() {
 }
 
 #[test]
-fn requests_behind_a_throttled_write_do_not_time_out_when_the_limit_is_lifted() {
+fn requests_behind_a_throttled_write_go_ahead_when_the_limit_is_lifted() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         let limit = async |bytes_per_second| {
@@ -145,7 +145,11 @@ fn requests_behind_a_throttled_write_do_not_time_out_when_the_limit_is_lifted() 
             cluster.sleep(Duration::from_millis(1)).await;
             guest.write(0, block(1).repeat(2)).await
         });
-        assert_eq!(join(slow, later).await, ((Ok(()), Ok(())), (Ok(()), 1)));
+        let outcomes = race(async { Some(join(slow, later).await) }, async {
+            cluster.sleep(secs(4)).await;
+            None
+        });
+        assert_eq!(outcomes.await, Some(((Ok(()), Ok(())), (Ok(()), 1))));
         assert_eq!(read_number(&guest, BLOCK as u64).await, 2);
     });
 }
