@@ -41,6 +41,18 @@ pub enum Lane {
     Repair,
 }
 
+impl Lane {
+    /// The bytes queued for one peer at which calls are refused. A frozen peer can hold the sum of these.
+    pub fn queue_limit(self) -> usize {
+        match self {
+            Self::Control => 4 << 20,
+            Self::Guest => 32 << 20,
+            Self::Bulk => 16 << 20,
+            Self::Repair => 8 << 20,
+        }
+    }
+}
+
 /// Bytes to send, as parts that go end to end, so that bulk data needn't be copied into one buffer.
 /// Most messages have a single part, which takes no allocation.
 pub struct Message(pub SmallVec<[Bytes; 1]>);

@@ -23,8 +23,6 @@ use crate::promise::Promise;
 const DATAGRAM_SIZE_MAX: usize = 1200;
 /// A socket's buffer: more are dropped.
 const INBOX_DATAGRAMS_MAX: usize = 1024;
-/// A request that finds more than this queued on its connection is refused.
-const QUEUE_BYTES_MAX: usize = 2 * MESSAGE_SIZE_MAX;
 
 /// How the network treats each request, reply and datagram. Chances are from 0 to 1.
 #[derive(Clone, Debug)]
@@ -217,7 +215,9 @@ impl Network for Running {
         }
         let Some(target) = target else { return outcome };
         let route = Route { from: self.host.clone(), to: target, lane: Some(lane) };
-        if route.connection(&route.to).is_some_and(|it| self.host.outbound.queued_bytes(it) > QUEUE_BYTES_MAX)
+        if route
+            .connection(&route.to)
+            .is_some_and(|it| self.host.outbound.queued_bytes(it) >= lane.queue_limit())
         {
             promise.keep(Err(NetError::Congested));
             return outcome;

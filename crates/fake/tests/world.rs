@@ -79,7 +79,7 @@ fn a_full_link_delays_bulk_data_but_not_heartbeats() {
     a.set_bandwidth(Some(10 << 20));
     let network = a.process().unwrap().env().network;
     let send = |lane, bytes| network.call(&b.address(), lane, vec![0; bytes].into());
-    let bulk: Vec<_> = (0..4).map(|_| send(Lane::Bulk, 10 << 20)).collect();
+    let bulk: Vec<_> = (0..2).map(|_| send(Lane::Bulk, 10 << 20)).collect();
     assert_eq!(world.run(send(Lane::Bulk, 1)), Err(NetError::Congested));
     a.process().unwrap().datagrams().send(&b.address(), b"beat");
     assert_eq!(world.run(b.process().unwrap().datagrams().receive()), "beat");
@@ -87,8 +87,8 @@ fn a_full_link_delays_bulk_data_but_not_heartbeats() {
     world.run(send(Lane::Guest, 4096)).unwrap();
     assert!(world.elapsed() < SECOND / 50);
     bulk.into_iter().for_each(|call| assert!(world.run(call).is_ok()));
-    assert_eq!(world.elapsed().as_secs(), 4);
-    assert_eq!(b.received().lane_bytes(Lane::Bulk), 40 << 20);
+    assert_eq!(world.elapsed().as_secs(), 2);
+    assert_eq!(b.received().lane_bytes(Lane::Bulk), 20 << 20);
 }
 
 #[test]

@@ -30,16 +30,6 @@ const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
 const BACK_OFF: Duration = Duration::from_millis(100);
 const IDLE_TICKS_MAX: u32 = ticks(Duration::from_secs(25));
 
-/// The queue length at which calls are refused. A frozen peer can hold the sum of these.
-fn queue_limit(lane: Lane) -> usize {
-    match lane {
-        Lane::Control => 4 << 20,
-        Lane::Guest => 32 << 20,
-        Lane::Bulk => 16 << 20,
-        Lane::Repair => 8 << 20,
-    }
-}
-
 /// Makes calls to other nodes' [`PeerListener`](super::PeerListener)s.
 ///
 /// A request whose future is dropped before any of it has been written is never sent.
@@ -99,7 +89,7 @@ impl Network for PeerNetwork {
     fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
         let shared = self.0.link(to, lane);
         let mut link = shared.borrow_mut();
-        let congested = link.outbox.weight() >= queue_limit(lane);
+        let congested = link.outbox.weight() >= lane.queue_limit();
         if let Some(error) = link.failure.or(congested.then_some(NetError::Congested)) {
             // Yielding keeps a caller that retries in a loop from starving the task that would end the error.
             return Box::pin(async move {
