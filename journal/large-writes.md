@@ -82,3 +82,14 @@ A quiet disk's durable-write p99 is about 2.2 ms alone. Beside a disk at depth 6
 - Letting a connection start only 16 or 64 KiB in a turn gave 10 to 15, and steps of 64 KiB on the wire gave 10 and 15. Not kept.
 - With the neighbour at depth 16 it was 5.4, and the neighbour lost a quarter of its rate. So a cap on a busy disk's depth would meet the
   goal. It should apply only while the thread is saturated, or it would slow every disk on a longer network: see [small-writes](small-writes.md).
+
+## Write-back that choked itself
+
+**Problem.** Four clients wrote 32 MiB at a time while three of five nodes were paused again and again. In about one round in fifteen the disk's writes stopped, and stayed stopped after the pauses had.
+We first blamed that day's changes to the front end, since an older build passed 40 rounds. Prints showed the writes waiting for room, behind a checkpoint that never ended.
+
+**Cause.** With a holder paused, large writes aren't staged, so write-back had to send whole objects. It allows itself 24 MiB under way, but one link queues only 16. The fifth object was refused, which cancelled
+the first four and counted against the node, and every later round did just the same. The flaw was as old as those limits. The simulator couldn't find it: its links queued 32 MiB, and its gateways cache 8.
+
+**Choice.** A message that finds the queue full waits 20 ms and tries again. Six of 22 clusters hung before, and none of 22 after. The simulated network now has the real limits, and one test has the real cache.
+Only thought about: a smaller allowance, which several disks together could still overfill once a silent node's share was given back; and longer queues, which every frozen peer would hold.

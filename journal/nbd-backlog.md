@@ -55,10 +55,11 @@ which begins them all in one turn. Looking for that bug showed another, by readi
 
 The dead-client test also failed once, with all tests in one process on a loaded machine, and not in 72 more contended runs. We infer that a program which another test was starting held the socket open. The test now waits for that.
 
+**Two doubts that we wrote down and left** were a challenge that goes out after its right of way has ended, and a long write that is overtaken until the magic number runs out. The next audit hit the second at once: over TLS,
+four clients with 32 MiB writes to the same bytes got errors in 8 rounds of 8. Now the last two bytes are kept for a write that is whole, and right of way begins with the challenge. That load then passed 32 rounds of 32.
+
 **What it can't cover.** A write that is still in the network when the client closes, on a connection that has kept up, arrives looking like any new one. And a proxy
 acknowledges for its client, so it counts as the client until it closes too. The first design gave a new connection 250 ms of cover against that, which is lost.
-A last review, by reading, left two doubts. Right of way lasts 500 ms from the start of the wait, so a challenge that goes out later than that could be acknowledged after a newer request has passed. And a long write that
-is overtaken three times while its client dawdles, with no reply due, can run out of magic number and fail after 25 s.
 
 **Mistakes on the way.** The very first test passed on the old code: the end of the stream came straight after the queued write, and was
 read before that write had begun. And the gateway's queue woke its waiters only if it still held a write, so the first read to wait there slept for 25 s; its test caught that.

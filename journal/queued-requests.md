@@ -40,3 +40,6 @@ A node that starts on an empty folder during the outage still greets nobody, sin
 **What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances is timed from when there is room to read it. We wrote that this was 16 MiB, but only 256 requests run
 at once: at 3d0779b, 2,000 writes of 4 KiB all failed within 26 s, and of 3,000, 740 waited up to 51 s. At 0e18636, of 6,000 in an outage of 90 s, 1,510 waited about 76 s.
 A node can't time what it hasn't received.
+
+**Limits that change.** Once requests kept their order while throttled, a write that slept under an old limit held later ones up, for 199 s after the limit was cleared in one probe.
+A change of limits now lets go all that are waiting, within a second, and forgets what they owed.
