@@ -93,3 +93,6 @@ the first four and counted against the node, and every later round did just the 
 
 **Choice.** A message that finds the queue full waits 20 ms and tries again. Six of 22 clusters hung before, and none of 22 after. The simulated network now has the real limits, and one test has the real cache.
 Only thought about: a smaller allowance, which several disks together could still overfill once a silent node's share was given back; and longer queues, which every frozen peer would hold.
+
+**Left, from a review by reading.** A relay reports its own full queue as no way through, which isn't waited out, so the same could happen across a broken link if no other host can stand in. And
+simulated links have queues only when given a bandwidth, which the random seeds never do.
