@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
@@ -38,6 +39,14 @@ def wait_until(condition, what, seconds=600):
         time.sleep(0.5)
 
 
+def is_free(port):
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        return False
+    return True
+
+
 class Kelpie:
     poll_seconds = 0.25
 
@@ -46,6 +55,9 @@ class Kelpie:
         self.nodes, self.env, self.restarted = [], None, []
 
     def start(self):
+        # A killed node's sockets stay open until the kernel has finished its I/O.
+        ports = range(self.options.base_port, self.options.base_port + 3 * NODES)
+        wait_until(lambda: all(map(is_free, ports)), "the last cluster's ports", 30)
         cache = ["--cache-size", f"{self.options.cache_mib}M"]
         call(self.binary, "up", "--detach", "--dir", self.folder, "--nodes", NODES, *cache,
              "--base-port", self.options.base_port, "--repair-after", f"{REPAIR_AFTER_SECONDS}s")
