@@ -61,3 +61,6 @@ All were found by the full-drive test, and all were in the accounting of space.
 - If both tables of a frame are lost, what it replaced or removed may come back. `damaged` is then set.
 - On a full drive, garbage behind live segments is won back only by rewriting all of them.
 - A read that the drive refuses stops the node if the cleaner made it, and fails `open`.
+
+**A bound that doesn't always hold.** With the code of 6bce5f9, `writing_ten_times_the_cache_keeps_memory_and_log_bounded` failed once in a full run: a keeper had 161 MiB of files, and the test allows 160.
+It didn't in 48 runs made to measure how often. We infer that the space prepared ahead is the cause, since that follows the rate of writing and not the cache's size. Neither the test nor the code has been changed.
