@@ -9,6 +9,7 @@ mod files;
 mod network;
 mod pace;
 mod reread;
+mod run_dir;
 mod runtime;
 pub mod sabotage;
 
@@ -18,6 +19,7 @@ pub use files::{ALIGNMENT, File, FileError, Folder};
 pub use network::{Address, Datagrams, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service};
 pub use pace::Pacer;
 pub use reread::{READ_PATIENCE, Witness};
+pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
 pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task, race, yield_now};
 
 /// A boxed future that stays on its thread.
@@ -29,4 +31,5 @@ pub struct Env {
     pub rt: Rt,
     pub network: Rc<dyn Network>,
     pub folder: Rc<dyn Folder>,
+    pub run_dir: Rc<dyn RunDir>,
 }

@@ -27,6 +27,7 @@ mod network;
 mod process;
 mod promise;
 mod random;
+mod run_dir;
 mod world;
 
 pub use drive::{Drive, DriveCounters, DriveImage};

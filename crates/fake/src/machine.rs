@@ -1,6 +1,7 @@
 //! A host: an address, a clock and a drive, which outlast the processes that run on it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub(crate) struct Host {
     pub address: RefCell<Address>,
     pub clock: Rc<Clock>,
     pub drive: Drive,
+    /// The run directory.
+    pub markers: RefCell<BTreeMap<String, Vec<u8>>>,
     /// The process that is alive, if any.
     pub process: RefCell<Option<Process>>,
     pub isolated: Cell<bool>,
@@ -55,6 +58,7 @@ impl Machine {
             address: RefCell::new(address.clone()),
             clock: Clock::new(executor.clone(), clock_reading),
             drive: Drive::new(executor.clone()),
+            markers: RefCell::default(),
             process: RefCell::default(),
             isolated: Cell::default(),
             extra_latency: Cell::default(),
@@ -87,16 +91,22 @@ impl Machine {
         }
     }
 
-    /// Kills the process, and loses or tears whatever wasn't synced, by it or by earlier ones.
+    /// Kills the process and erases the run directory. The drive keeps everything.
+    pub fn reboot(&self) {
+        self.kill();
+        self.0.markers.take();
+    }
+
+    /// A reboot that loses or tears whatever wasn't synced, by this process or by earlier ones.
     /// Peers see the connections break; to have the machine fall silent instead, isolate it first.
     pub fn power_cut(&self) {
-        self.kill();
+        self.reboot();
         self.0.drive.lose_power();
     }
 
     /// A power cut that leaves nothing to chance: all that wasn't synced is lost.
     pub fn power_cut_losing_all(&self) {
-        self.kill();
+        self.reboot();
         self.0.drive.drop_unsynced();
     }
 

@@ -99,7 +99,7 @@ impl Process {
 
     pub fn env(&self) -> Env {
         let folder = self.0.host.drive.folder(self.0.group.clone());
-        Env { rt: self.rt(), network: self.0.clone(), folder }
+        Env { rt: self.rt(), network: self.0.clone(), folder, run_dir: Rc::new(self.clone()) }
     }
 
     pub fn rt(&self) -> Rt {

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use futures::future::{try_join, try_join_all, try_maybe_done};
 use kelpie_env::{Env, Rt};
 use kelpie_node::{Config, Node};
-use kelpie_os::PeerNetwork;
+use kelpie_os::{PeerNetwork, RunDirectory};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use settings::Flags;
@@ -55,7 +55,8 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         tracing::warn!(%error, "cannot tell systemd that the node has started");
     }
 
-    let env = Env { rt: rt.clone(), network: PeerNetwork::new(rt.clone(), &secret), folder };
+    let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
+    let env = Env { rt: rt.clone(), network: PeerNetwork::new(rt.clone(), &secret), folder, run_dir };
     let joining = async {
         let (opening, heartbeats) =
             Node::open(env, config(&settings)).await.on("start on", &settings.data)?;

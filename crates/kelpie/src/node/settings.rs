@@ -38,6 +38,10 @@ pub struct Flags {
     /// This node's own folder; it is made if need be
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// A folder on tmpfs, outside --data, for what must outlive the process but not a reboot
+    /// [default: /dev/shm/kelpie-UID]
+    #[arg(long, value_name = "DIR")]
+    run_dir: Option<PathBuf>,
     /// Where to hear other nodes, on TCP and UDP
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -95,6 +99,7 @@ pub struct Flags {
 pub struct Settings {
     pub name: String,
     pub data: PathBuf,
+    pub run_dir: PathBuf,
     pub secret_file: PathBuf,
     pub listen: SocketAddr,
     pub advertise: String,
@@ -129,6 +134,7 @@ impl Flags {
         let settings = Settings {
             name: self.name.or(file.name).unwrap_or_else(hostname),
             data: self.data.or(file.data).ok_or(needs("data"))?,
+            run_dir: self.run_dir.or(file.run_dir).unwrap_or_else(kelpie_os::default_run_dir),
             secret_file: common.secret_file.or(file.secret_file).ok_or(needs("secret-file"))?,
             listen,
             advertise: match self.advertise.or(file.advertise) {
