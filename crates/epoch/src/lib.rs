@@ -84,6 +84,10 @@ pub struct Epoch {
     pub mass_failure: bool,
     pub settings: Settings,
     pub losses: Losses,
+    /// The data directories that an operator has given up for good. None is ever a member again.
+    pub removed: BTreeSet<NodeId>,
+    /// The data directories whose name another has taken, and that haven't come back for it.
+    pub replaced: BTreeSet<NodeId>,
 }
 
 impl Epoch {
@@ -93,6 +97,18 @@ impl Epoch {
 
     pub fn is_up(&self, id: NodeId) -> bool {
         self.member(id).is_some_and(|member| member.state == State::Up)
+    }
+
+    /// Whether an operator has said that the node is gone. It holds in every later epoch.
+    ///
+    /// Absence from `members` doesn't show this: the node may have joined after this epoch.
+    pub fn is_removed(&self, id: NodeId) -> bool {
+        self.removed.contains(&id)
+    }
+
+    /// Whether another data directory, usually an emptied one, has taken the node's name.
+    pub fn is_replaced(&self, id: NodeId) -> bool {
+        self.replaced.contains(&id)
     }
 
     /// The member's name, or its id if it is no longer listed.

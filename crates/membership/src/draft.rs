@@ -145,7 +145,7 @@ impl<'a> Draft<'a> {
                 listed(node)?;
                 self.edit(node, |member| member.maintenance = on);
             }
-            Request::Remove { node } if self.base.removed.contains(&node) => {}
+            Request::Remove { node } if self.base.is_removed(node) => {}
             Request::Remove { node } => {
                 let member = listed(node)?;
                 if member.state == State::Up && !member.draining {
@@ -256,6 +256,7 @@ mod tests {
         assert!(draft.order(1, &drain(0)).is_ok());
         assert_eq!(draft.order(1, &drain(1)), Err(Objection::Needed { name: "n1".into() }));
         assert!(draft.order(1, &Request::Remove { node: NodeId(0) }).is_ok());
-        assert_eq!(ledger.apply(&draft.finish(|_| false)).members.len(), 3);
+        let next = ledger.apply(&draft.finish(|_| false));
+        assert!(next.members.len() == 3 && next.is_removed(NodeId(0)) && !next.is_replaced(NodeId(0)));
     }
 }

@@ -22,7 +22,7 @@ impl Node {
             return vec![format!("{me} hasn't joined the cluster yet")];
         }
         let mut problems = Vec::new();
-        if ledger.removed.contains(&self.identity.node) {
+        if ledger.is_removed(self.identity.node) {
             problems.push(format!("{me} was removed from the cluster, but is still running"));
         } else if ledger.member(self.identity.node).is_none() {
             problems.push(format!("another data folder has taken the name {me}"));

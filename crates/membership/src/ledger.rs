@@ -1,6 +1,6 @@
 //! The agreed state, which is the epoch and a little bookkeeping, and the differences that advance it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kelpie_epoch::{Epoch, Losses, Member, Settings, View};
@@ -26,8 +26,6 @@ pub struct Ledger {
     hash: u64,
     /// The epoch in which each member last changed. What was said of it before then is void.
     changed: BTreeMap<NodeId, u64>,
-    /// Folders that an operator removed.
-    pub removed: BTreeSet<NodeId>,
     /// The latest orders that were carried out, oldest first.
     receipts: Vec<Receipt>,
 }
@@ -82,7 +80,6 @@ impl Ledger {
             view: View::new(Epoch { cluster, ..Epoch::default() }),
             hash: cluster.0,
             changed: BTreeMap::new(),
-            removed: BTreeSet::new(),
             receipts: Vec::new(),
         }
     }
@@ -127,7 +124,11 @@ impl Ledger {
             }
             next.changed.insert(member.id, delta.number);
         }
-        next.removed.extend(&delta.removed);
+        let mut removed = self.removed.clone();
+        removed.extend(&delta.removed);
+        let mut replaced = self.replaced.clone();
+        replaced.extend(&delta.gone);
+        replaced.retain(|id| !removed.contains(id) && !next.changed.contains_key(id));
         next.receipts.extend(delta.receipt.map(|order| Receipt { epoch: delta.number, order }));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
         next.hash = xxh3_64(&codec::encode(delta));
@@ -139,6 +140,8 @@ impl Ledger {
             mass_failure: delta.mass_failure,
             settings: delta.settings.clone(),
             losses: delta.losses.clone(),
+            removed,
+            replaced,
         });
         next
     }
@@ -178,6 +181,20 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_epoch_records_who_was_replaced_until_it_returns() {
+        let admit = |ledger: &Ledger, id| {
+            let mut draft = crate::draft::Draft::new(ledger);
+            draft.admit(Member { id: NodeId(id), ..ledger.named("n0").expect("it is listed").clone() });
+            ledger.apply(&draft.finish(|_| false))
+        };
+        let emptied = admit(&Ledger::sample(4, 1), 9);
+        assert!(emptied.is_replaced(NodeId(0)) && !emptied.is_removed(NodeId(0)));
+        assert!(!emptied.is_replaced(NodeId(9)) && !emptied.is_replaced(NodeId(77)));
+        let returned = admit(&emptied, 0);
+        assert!(returned.is_replaced(NodeId(9)) && !returned.is_replaced(NodeId(0)));
+    }
 
     #[test]
     fn an_epoch_that_breaks_its_own_rules_does_not_decode() {

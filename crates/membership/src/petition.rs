@@ -65,7 +65,7 @@ impl Node {
             // It was replaced while it couldn't be reached. Taking the name back from a node that
             // is up would start a tug of war.
             let taken = ledger.named(&self.config.name).is_some_and(|other| other.state == State::Up);
-            let barred = taken || ledger.removed.contains(&self.identity.node);
+            let barred = taken || ledger.is_removed(self.identity.node);
             return (!barred).then(|| self.entry(State::Up));
         };
         let state = match listed.state {

@@ -226,7 +226,7 @@ impl Node {
         let mut turn = 0;
         loop {
             let ledger = self.ledger();
-            if ledger.removed.contains(&self.identity.node) {
+            if ledger.is_removed(self.identity.node) {
                 return Err(StartError::Removed);
             }
             if let Some(address) = self.namesake(&ledger).await {
