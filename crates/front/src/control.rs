@@ -128,6 +128,20 @@ pub enum Refusal {
     NameTaken,
     #[error("the disk has a client on node {node}; disconnect it first")]
     InUse { node: String },
+    #[error("the disk is reserved for a VM on node {node}; `kelpie disk detach` ends that")]
+    Reserved { node: String },
+    #[error("the disk is not reserved; `kelpie disk attach` reserves it")]
+    NotReserved,
+    #[error("the disk is already migrating from node {from} to node {to}; detach one of them first")]
+    Migrating { from: String, to: String },
+    #[error("that export has been ended, or is not served at this node")]
+    ExportEnded,
+    #[error("node {node} does not answer, and its VM may still be running; if it is not, add --force")]
+    NodeSilent { node: String },
+    #[error("the socket can't be served: {why}")]
+    BadSocket { why: String },
+    #[error("an owner is 1 to 256 bytes long, with no control characters")]
+    BadOwner,
     #[error("the disk has {count} snapshots; delete them first, or add --with-snapshots")]
     HasSnapshots { count: u64 },
     #[error("the disk is {size} bytes, and can only grow")]

@@ -7,11 +7,16 @@
 mod control;
 mod names;
 mod reports;
+mod reservation;
 mod volume;
 
 pub use control::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use names::{check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
+pub use reservation::{
+    Grant, GuestSocket, Listeners, OutagePolicy, Protocol, ReservationCommand, ReservationInfo,
+    ReservedExport, ReservedNode, Token, is_reserved, loggable,
+};
 pub use volume::{
     BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo,
 };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{CacheMode, Error};
+use crate::{CacheMode, Error, OutagePolicy};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
@@ -22,8 +22,11 @@ pub enum IoError {
     #[error("snapshots are read-only")]
     ReadOnly,
     /// Final: every later request on this volume fails too.
-    #[error("the disk was attached elsewhere, or deleted")]
+    #[error("the disk was detached, attached elsewhere, or deleted")]
     Fenced,
+    /// Final too.
+    #[error("writes that were answered but not flushed may have been lost")]
+    WritesLost,
     #[error("the cluster has no space left")]
     NoSpace,
     #[error("too few nodes answered for 25 seconds")]
@@ -54,7 +57,8 @@ pub struct Extent {
 
 /// One client's handle on a disk or snapshot. Dropping it is the client leaving.
 ///
-/// Any number of requests may be under way. Each ends within about 25 s, and may be dropped early.
+/// Any number of requests may be under way. Each may be dropped early, and ends within about 25 s unless
+/// [`outage`](Self::outage) says that it waits.
 pub trait Volume: 'static {
     fn info(&self) -> VolumeInfo;
     /// Whether an answered write is saved already. The default promises nothing.
@@ -64,6 +68,9 @@ pub trait Volume: 'static {
     /// Whether the operator has capped its rate.
     fn is_throttled(&self) -> bool {
         false
+    }
+    fn outage(&self) -> OutagePolicy {
+        OutagePolicy::Fail
     }
     /// The parts add up to `length`.
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError>;
@@ -77,12 +84,18 @@ pub trait Volume: 'static {
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError>;
 }
 
-/// The disks that a node serves, by export name: `NAME` or `NAME@SNAP`.
+/// The disks that a node serves, by export name: `NAME`, `NAME@SNAP`, or a reserved export.
 pub trait Exports: 'static {
     type Volume: Volume;
 
     async fn names(&self) -> Result<Vec<String>, Error>;
     /// Looks without attaching.
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error>;
+    /// A reserved export has one volume at a node. Until that is dropped, another is refused as in use.
     async fn open(&self, export: &str) -> Result<Self::Volume, Error>;
+    /// Like `open`, for a client that is known to be waiting on no unflushed write from an earlier
+    /// connection. It can't be deceived by the loss of one, so a reservation that has lost some serves again.
+    async fn open_flushed(&self, export: &str) -> Result<Self::Volume, Error> {
+        self.open(export).await
+    }
 }

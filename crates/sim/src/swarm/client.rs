@@ -181,7 +181,7 @@ impl Client {
         let is_excused = match error {
             IoError::Fenced | IoError::ShuttingDown => true,
             IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
-            IoError::OutOfRange | IoError::ReadOnly => false,
+            IoError::OutOfRange | IoError::ReadOnly | IoError::WritesLost => false,
         };
         let has_cause = self.superseded.get() || !self.is_healthy();
         assert!(is_excused && has_cause, "needless error: {name}: {request:?} gave {error:?} after {took:?}");

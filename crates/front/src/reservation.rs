@@ -1,0 +1,157 @@
+//! Reserving a disk for one VM: the commands, the export's name, and the sockets that serve it.
+
+use std::fmt;
+
+use kelpie_types::{DiskId, LogId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// No disk's name can begin with this, so a reserved export is known by sight.
+const RESERVED_PREFIX: char = '_';
+
+/// What becomes of a request that can't be served.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum OutagePolicy {
+    /// It fails after [`PATIENCE`](crate::PATIENCE).
+    #[default]
+    Fail,
+    /// It waits for as long as it takes.
+    Wait,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    Nbd,
+    Vhost,
+}
+
+/// A Unix socket that serves one reservation and nothing else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GuestSocket {
+    pub protocol: Protocol,
+    pub path: String,
+}
+
+/// A change to the reservation of the disk that it is addressed to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReservationCommand {
+    /// Reserves the disk for a VM at `node`. Repeated with the same node and owner, it returns the same
+    /// export, and changes only the settings that it gives.
+    Attach {
+        node: String,
+        owner: Option<String>,
+        socket: Option<GuestSocket>,
+        outage: Option<OutagePolicy>,
+        /// Ends any earlier reservation or client.
+        #[serde(default)]
+        force: bool,
+    },
+    /// Lets the same export be opened at a second node too.
+    Migrate { to: String, socket: Option<GuestSocket> },
+    /// Ends this node's part, and the reservation with the last part.
+    Detach {
+        node: String,
+        /// Even if the node has a client on the disk, or doesn't answer.
+        #[serde(default)]
+        force: bool,
+    },
+}
+
+/// All that may be shown of a reservation, which leaves out its export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReservationInfo {
+    pub owner: Option<String>,
+    pub outage: OutagePolicy,
+    /// One node, or during a migration the source and then the destination.
+    pub nodes: Vec<ReservedNode>,
+    /// Answered writes may have been lost, so the export gives only errors.
+    pub writes_lost: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReservedNode {
+    pub node: String,
+    pub socket: Option<GuestSocket>,
+}
+
+/// The answer to `Attach` and `Migrate`. It has no `Debug`, so that it can't end up in a log.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Grant {
+    /// The secret name under which the VM opens the disk.
+    pub export: String,
+    #[serde(flatten)]
+    pub reservation: ReservationInfo,
+}
+
+/// The secret that tells a disk's VM from every other client.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token(pub u128);
+
+impl fmt::Debug for Token {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("Token(..)")
+    }
+}
+
+/// A reserved export. It names its disk by id, so opening it needs no catalog, and can never reach
+/// another disk that has come to have the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReservedExport {
+    pub disk: DiskId,
+    pub token: Token,
+}
+
+impl ReservedExport {
+    /// The name that clients give. It is a secret.
+    pub fn name(&self) -> String {
+        format!("{RESERVED_PREFIX}{:x}-{:032x}", self.disk.0, self.token.0)
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        let (disk, token) = name.strip_prefix(RESERVED_PREFIX)?.split_once('-')?;
+        let disk = LogId(u64::from_str_radix(disk, 16).ok()?).disk()?;
+        let export = Self { disk, token: Token(u128::from_str_radix(token, 16).ok()?) };
+        (export.name() == name).then_some(export)
+    }
+}
+
+/// Whether an export's name is meant as a reserved export's, rightly spelt or not.
+pub fn is_reserved(export: &str) -> bool {
+    export.starts_with(RESERVED_PREFIX)
+}
+
+/// As much of an export's name as may be logged.
+pub fn loggable(export: &str) -> &str {
+    if is_reserved(export) { "(a reserved export)" } else { export }
+}
+
+/// The part of a node's process that listens on reservations' sockets. The node decides which, and
+/// remembers them across restarts. Errors are sentences for the operator.
+pub trait Listeners: 'static {
+    /// Whether this node may serve at that path, and could. It changes nothing.
+    fn check(&self, socket: &GuestSocket) -> Result<(), String>;
+    /// Serves `export` there from the moment that it returns. `disk` is the disk's name.
+    fn open(&self, socket: &GuestSocket, disk: &str, export: &str) -> Result<(), String>;
+    /// Stops accepting there. Connections that are open stay so, and their volumes give only errors.
+    fn close(&self, socket: &GuestSocket);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_export_has_one_spelling_which_no_disk_can_have_and_no_log_shows() {
+        let export = ReservedExport { disk: DiskId(0x1a3), token: Token(0xfeed) };
+        let name = export.name();
+        assert_eq!(ReservedExport::parse(&name), Some(export));
+        assert!(is_reserved(&name) && crate::check_export_name(&name).is_err());
+        assert!(!loggable(&name).contains("feed") && !format!("{export:?}").contains(&0xfeed.to_string()));
+        for other in ["_1a3-feed", "_", "vm", &name.to_uppercase(), &name.replace("_1a3", "_3")] {
+            assert_eq!(ReservedExport::parse(other), None, "{other}");
+        }
+    }
+}
