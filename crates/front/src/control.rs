@@ -73,9 +73,12 @@ pub enum ClusterCommand {
         node: String,
         on: bool,
     },
-    /// Forgets a node that is down, out or drained.
+    /// The operator's word that these nodes are gone for good. Each must be silent or drained.
     Remove {
-        node: String,
+        nodes: Vec<String>,
+        /// Go ahead even if data may be lost.
+        #[serde(default)]
+        yes: bool,
     },
     /// Bytes a second on each node. Zero pauses; unset is the default pace.
     RecoveryRate {

@@ -145,15 +145,18 @@ impl<'a> Draft<'a> {
                 listed(node)?;
                 self.edit(node, |member| member.maintenance = on);
             }
-            Request::Remove { node } if self.base.is_removed(node) => {}
-            Request::Remove { node } => {
-                let member = listed(node)?;
-                if member.state == State::Up && !member.draining {
-                    return Err(Objection::HoldsData { name: member.name.clone() });
+            Request::Remove { ref nodes } => {
+                let nodes: Vec<_> =
+                    nodes.iter().copied().filter(|&node| !self.base.is_removed(node)).collect();
+                for &node in &nodes {
+                    let member = listed(node)?;
+                    if member.state == State::Up && !member.draining {
+                        return Err(Objection::HoldsData { name: member.name.clone() });
+                    }
+                    needed(member)?;
                 }
-                needed(member)?;
-                self.edits.insert(node, None);
-                self.removed.push(node);
+                self.edits.extend(nodes.iter().map(|&node| (node, None)));
+                self.removed.extend(nodes);
             }
             Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
             Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
@@ -247,7 +250,7 @@ mod tests {
         let ledger = Ledger::sample(4, 1);
         let mut draft = Draft::new(&ledger);
         assert!(matches!(
-            draft.order(1, &Request::Remove { node: NodeId(0) }),
+            draft.order(1, &Request::Remove { nodes: vec![NodeId(0)] }),
             Err(Objection::HoldsData { .. })
         ));
         let drain = |node| Request::Drain { node: NodeId(node), on: true };
@@ -255,7 +258,7 @@ mod tests {
         assert!(draft.is_empty());
         assert!(draft.order(1, &drain(0)).is_ok());
         assert_eq!(draft.order(1, &drain(1)), Err(Objection::Needed { name: "n1".into() }));
-        assert!(draft.order(1, &Request::Remove { node: NodeId(0) }).is_ok());
+        assert!(draft.order(1, &Request::Remove { nodes: vec![NodeId(0)] }).is_ok());
         let next = ledger.apply(&draft.finish(|_| false));
         assert!(next.members.len() == 3 && next.is_removed(NodeId(0)) && !next.is_replaced(NodeId(0)));
     }

@@ -34,9 +34,9 @@ pub enum Request {
         node: NodeId,
         on: bool,
     },
-    /// For good: that folder is never admitted again. The node must be draining, down or out.
+    /// For good: those folders are never admitted again. Each node must be draining, down or out.
     Remove {
-        node: NodeId,
+        nodes: Vec<NodeId>,
     },
     RecoveryRate(Option<u64>),
     ScrubRate(Option<u64>),

@@ -41,7 +41,10 @@ impl Node {
             ClusterCommand::Maintenance { node, on } => {
                 Request::Maintenance { node: id_of(&view, &node)?, on }
             }
-            ClusterCommand::Remove { node } => Request::Remove { node: self.removable(&view, &node).await? },
+            ClusterCommand::Remove { nodes, .. } => {
+                let checks = nodes.iter().map(|name| self.removable(&view, name));
+                Request::Remove { nodes: futures::future::try_join_all(checks).await? }
+            }
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
             ClusterCommand::DismissLoss => Request::ClearLosses { serial: view.losses.serial },

@@ -23,9 +23,15 @@ pub enum Command {
         #[arg(long, conflicts_with = "no_wait")]
         cancel: bool,
     },
-    /// Forget a node that is drained, or gone for good
+    /// Forget nodes that are drained, or gone for good
     #[command(visible_alias = "rm")]
-    Remove { name: String },
+    Remove {
+        #[arg(required = true, value_name = "NODE")]
+        names: Vec<String>,
+        /// Go ahead even if data may be lost
+        #[arg(long)]
+        yes: bool,
+    },
     /// Let a node be down, as for a reboot, without its data being copied elsewhere
     Maintenance {
         name: String,
@@ -59,9 +65,9 @@ impl Command {
                 })?;
                 output.done(format!("{name} holds nothing. Stop it, then run `kelpie member remove {name}`."))
             }
-            Self::Remove { name } => {
-                client.administer(ClusterCommand::Remove { node: name.clone() }).await?;
-                output.done(format!("Removed {name}."))
+            Self::Remove { names, yes } => {
+                client.administer(ClusterCommand::Remove { nodes: names.clone(), yes }).await?;
+                output.done(format!("Removed {}.", names.join(", ")))
             }
             Self::Maintenance { name, switch } => {
                 let on = switch == Switch::On;

@@ -32,9 +32,12 @@ fn a_node_in_maintenance_never_goes_out() {
 fn a_removed_node_stays_removed_until_its_folder_is_emptied() {
     let mut cluster = Cluster::formed(1, 5);
     let node = cluster.id(1);
-    assert!(matches!(cluster.request(0, Request::Remove { node }), Err(RequestError::Refused(_))));
+    assert!(matches!(
+        cluster.request(0, Request::Remove { nodes: vec![node] }),
+        Err(RequestError::Refused(_))
+    ));
     assert_eq!(cluster.request(0, Request::Drain { node, on: true }), Ok(()));
-    assert_eq!(cluster.request(0, Request::Remove { node }), Ok(()));
+    assert_eq!(cluster.request(0, Request::Remove { nodes: vec![node] }), Ok(()));
     cluster.run_for(secs(10));
     assert_eq!((cluster.state(1), cluster.voters().len()), (None, 4));
     cluster.start(1);
