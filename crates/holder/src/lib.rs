@@ -10,16 +10,18 @@ mod recovery;
 mod scrub;
 mod serve;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-pub use client::{Fault, Inspection, Objects, ReadError, Staging, Stagings, StoreError, Terms};
+pub use client::{Fault, Inspection, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms};
 use kelpie_env::{Instant, Pacer, Signal};
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
 use kelpie_store::Store;
 use kelpie_types::{ObjectId, Partition};
 pub use messages::Garbage;
+use recovery::Cause;
 use serde::{Deserialize, Serialize};
 
 /// How far down the placement order a copy is looked for, short of asking everybody.
@@ -36,6 +38,9 @@ pub struct Holder {
     store: Store,
     doubts: recovery::Doubts,
     intake: recovery::Intake,
+    repairs: RefCell<recovery::Summary>,
+    /// Patches that no other home can add anything to. Whether that is a loss takes the inodes to tell.
+    final_patches: RefCell<BTreeSet<ObjectId>>,
     /// Paces what recovery reads from this node.
     outflow: Pacer,
     /// When a guest last needed this node.
@@ -55,7 +60,7 @@ pub struct HolderReport {
     pub doubted_partitions: u64,
     /// Copies in those, less the ones already seen to.
     pub objects_left: u64,
-    /// Copies that are only patches.
+    /// Copies that are only patches, and that recovery may yet complete.
     pub patches: u64,
     pub damaged: u64,
     pub bytes_copied: u64,
@@ -68,6 +73,8 @@ impl Holder {
         let holder = Rc::new(Self {
             doubts: recovery::Doubts::default(),
             intake: recovery::Intake::new(peers.rt()),
+            repairs: RefCell::default(),
+            final_patches: RefCell::default(),
             outflow: Pacer::new(peers.rt().clone(), recovery::BURST),
             last_guest: Cell::default(),
             may_hold_garbage: Cell::new(true),
@@ -76,7 +83,7 @@ impl Holder {
             peers: peers.clone(),
             store,
         });
-        holder.store.partitions().into_iter().for_each(|partition| holder.doubt(partition));
+        holder.store.partitions().into_iter().for_each(|partition| holder.doubt(partition, Cause::Started));
         peers.serve(&holder, Self::read);
         peers.serve(&holder, Self::merge);
         peers.serve(&holder, Self::stage);
@@ -84,6 +91,7 @@ impl Holder {
         peers.serve(&holder, Self::take_doubts);
         peers.serve(&holder, Self::inspect);
         peers.serve(&holder, Self::outrun);
+        peers.serve(&holder, Self::missed);
         peers.serve(&holder, Self::compare);
         peers.serve(&holder, Self::consider_offer);
         peers.serve(&holder, Self::fetch);
@@ -107,9 +115,9 @@ impl Holder {
     }
 
     /// Has this node make sure that the partition's homes have all that it has.
-    fn doubt(&self, partition: Partition) {
+    fn doubt(&self, partition: Partition, cause: Cause) {
         if self.store.count(partition) > 0 {
-            self.doubts.raise(partition);
+            self.doubts.raise(partition, cause);
         }
     }
 
@@ -121,13 +129,14 @@ impl Holder {
     pub fn report(&self) -> HolderReport {
         let usage = self.store.usage();
         let (doubted_partitions, objects_left) = self.doubts.left(|partition| self.store.count(partition));
+        let final_patches = self.final_patches.borrow();
         HolderReport {
             objects: usage.objects,
             used_bytes: usage.used_bytes,
             free_bytes: usage.free_bytes,
             doubted_partitions,
             objects_left,
-            patches: self.store.incomplete().len() as u64,
+            patches: self.store.incomplete().iter().filter(|it| !final_patches.contains(it)).count() as u64,
             damaged: self.store.damaged().len() as u64,
             bytes_copied: self.intake.bytes_copied(),
             scrubbed_bytes: self.scrubbed_bytes.get(),

@@ -120,6 +120,14 @@ pub(crate) struct Outrun {
 }
 call!(Outrun -> bool, Lane::Repair);
 
+/// Asks which of these blocks a copy can't vouch for. There is no answer without a copy that is undamaged.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Missed {
+    pub object: ObjectId,
+    pub pins: Vec<Pin>,
+}
+call!(Missed -> Option<Vec<BlockMask>>, Lane::Repair);
+
 /// Digests of partitions. The reply says which are the same.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare(pub Vec<(Partition, u64)>);

@@ -9,6 +9,7 @@ use kelpie_types::{BLOCK_SIZE, NodeId, ObjectId};
 
 use crate::Holder;
 use crate::messages::{Match, Offer};
+use crate::recovery::Cause;
 
 const SCRUB_RATE_IDLE: u64 = 16 << 20;
 const SCRUB_RATE_BUSY: u64 = 4 << 20;
@@ -67,7 +68,7 @@ impl Holder {
             while self.store.info(object).as_ref() == Some(&copy) && self.lacks(home, &copy).await {
                 looks += 1;
                 if looks == LOOKS_MAX {
-                    return self.doubt(object.partition());
+                    return self.doubt(object.partition(), Cause::SpotCheck);
                 }
                 self.peers.rt().sleep(BETWEEN_LOOKS).await;
             }

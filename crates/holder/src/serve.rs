@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use kelpie_env::yield_now;
 use kelpie_store::{ReadError, Space, WriteError};
-use kelpie_types::{BlockData, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BlockData, BlockMask, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::Holder;
-use crate::messages::{Doubt, Free, Garbage, Inspect, Inspected, Merge, NotStored, Outrun, Read, Stage};
+use crate::messages::{
+    Doubt, Free, Garbage, Inspect, Inspected, Merge, Missed, NotStored, Outrun, Read, Stage,
+};
+use crate::recovery::Cause;
 
 /// For this long after a guest's request, background work holds back.
 const GUEST_MEMORY: Duration = Duration::from_secs(20);
@@ -37,7 +40,7 @@ impl Holder {
         let view = self.peers.view();
         for partition in partitions {
             if merge.epoch != view.number || !view.holders(partition).contains(&self.peers.me()) {
-                self.doubt(partition);
+                self.doubt(partition, Cause::StandIn);
             }
         }
         stored.map_err(|error| match error {
@@ -82,11 +85,16 @@ impl Holder {
     }
 
     pub(crate) async fn take_doubts(self: Rc<Self>, _: NodeId, Doubt(partitions): Doubt) {
-        partitions.into_iter().for_each(|partition| self.doubt(partition));
+        partitions.into_iter().for_each(|partition| self.doubt(partition, Cause::Asked));
     }
 
     pub(crate) async fn outrun(self: Rc<Self>, _: NodeId, outrun: Outrun) -> bool {
         self.store.has_outrun(outrun.object, &outrun.pins).await
+    }
+
+    pub(crate) async fn missed(self: Rc<Self>, _: NodeId, request: Missed) -> Option<Vec<BlockMask>> {
+        self.store.info(request.object).filter(|copy| !copy.damaged)?;
+        self.store.missed(request.object, &request.pins).await.ok()
     }
 
     pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> Inspected {

@@ -143,6 +143,23 @@ impl<P: Pages> Census<'_, P> {
         Ok(named)
     }
 
+    /// What these inodes need of an object that holds a disk's data, this disk's or an ancestor's.
+    pub async fn pins_on(
+        &self,
+        object: ObjectId,
+        roots: impl Iterator<Item = ObjectId>,
+    ) -> Result<Vec<Pin>, Unreadable> {
+        let mut versions = Versions::new();
+        for root in roots {
+            let Some(&page) = self.pages.root(root).await?.page_for(object.slot) else { continue };
+            let page = self.pages.page(&page).await?;
+            for layer in page.layers_of(object.slot).iter().filter(|layer| layer.object == object) {
+                versions.entry(layer.version).or_default().add(&layer.blocks);
+            }
+        }
+        Ok(versions.into_iter().map(|(version, blocks)| Pin { version, blocks }).collect())
+    }
+
     async fn names_page(&self, object: ObjectId) -> Result<bool, Unreadable> {
         if object.slot == Slot::ROOT {
             return Ok(self.meta.roots().any(|root| root == object));

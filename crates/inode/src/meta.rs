@@ -24,7 +24,7 @@ pub struct Meta {
     /// The last rollback. Objects born before it may have blocks from the abandoned future, so they
     /// take no more writes.
     pub rolled_back: Position,
-    /// Nor do objects born before this, because some are lost: a write to one could never be read.
+    /// Nor do objects born before this, because some are lost in part or whole, and can never be complete.
     pub frozen: Position,
     /// When its log was last salvaged, if ever.
     pub salvaged: Option<Position>,

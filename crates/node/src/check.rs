@@ -6,14 +6,16 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_epoch::View;
 use kelpie_front::{CheckReport, Error};
-use kelpie_holder::Inspection;
+use kelpie_holder::{Fault, Inspection};
 use kelpie_membership::Request;
-use kelpie_types::{COPIES, DiskId, ObjectId, Position};
+use kelpie_types::{BLOCK_SIZE, BlockMask, COPIES, DiskId, ObjectId, Position};
 
 use crate::Node;
 use crate::inventory::{Inventory, Named, OBJECTS_AT_ONCE};
 
 const FINDINGS_MAX: usize = 20;
+/// How many stretches of lost bytes one finding lists.
+const RANGES_MAX: usize = 16;
 const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 /// Repair is given up after this many pauses in a row with no progress.
 const REPAIR_STALLS_MAX: u32 = 8;
@@ -45,6 +47,7 @@ impl Node {
         report.objects = named.len() as u64;
         let mut faulty = self.inspect(named, &mut report).await;
         self.drop_unnamed(disk, &mut faulty).await?;
+        let lost_blocks = self.excuse_sufficient_patches(disk, &mut faulty).await?;
         let found = faulty.len();
         if repair {
             faulty = self.repair(disk, faulty, &mut report).await?;
@@ -70,9 +73,38 @@ impl Node {
         }
         for (object, (_, inspection)) in faulty {
             count_fault(&mut report, &inspection);
-            note(&mut report, || format!("{name}: object {object} has {}", describe(&view, &inspection)));
+            let lost = lost_blocks.get(&object).filter(|_| inspection.is_lacking_everywhere());
+            let lost = lost.map(|blocks| describe_lost(object, blocks)).unwrap_or_default();
+            note(&mut report, || {
+                format!("{name}: object {object} has {}{lost}", describe(&view, &inspection))
+            });
         }
         Ok(report)
+    }
+
+    /// Counts as good each copy that is behind only in blocks that nothing needs. Returns, of the objects that
+    /// no home has all of, the blocks that the live disk has lost.
+    async fn excuse_sufficient_patches(
+        &self,
+        disk: DiskId,
+        faulty: &mut Faulty,
+    ) -> Result<BTreeMap<ObjectId, BlockMask>, Error> {
+        let is_partial = |inspection: &Inspection| {
+            inspection.is_lacking_everywhere() || inspection.faults.iter().any(|(_, it)| *it == Fault::Behind)
+        };
+        let partial = faulty.iter().filter(|(_, (_, inspection))| is_partial(inspection));
+        let remains = self.remains(disk, partial.map(|(&object, _)| object).collect()).await?;
+        faulty.retain(|object, (_, inspection)| {
+            let suffices =
+                |node| remains.get(object).is_some_and(|remains| remains.sufficient.contains(node));
+            let excused =
+                inspection.faults.iter().filter(|(node, it)| *it == Fault::Behind && suffices(node));
+            let excused: Vec<_> = excused.copied().collect();
+            inspection.faults.retain(|fault| !excused.contains(fault));
+            inspection.good += excused.len();
+            inspection.good < COPIES
+        });
+        Ok(remains.into_iter().map(|(object, remains)| (object, remains.lost)).collect())
     }
 
     /// Prompts recovery for as long as that helps, and returns what is still faulty.
@@ -92,6 +124,7 @@ impl Node {
             let named = faulty.into_iter().map(|(object, (version, _))| (object, version)).collect();
             faulty = self.inspect(named, report).await;
             self.drop_unnamed(disk, &mut faulty).await?;
+            self.excuse_sufficient_patches(disk, &mut faulty).await?;
             stalls = if faulty.len() < before { 0 } else { stalls + 1 };
         }
         Ok(faulty)
@@ -125,4 +158,18 @@ fn count_fault(report: &mut CheckReport, inspection: &Inspection) {
 fn describe(view: &View, inspection: &Inspection) -> String {
     let faults = inspection.faults.iter().map(|&(node, fault)| format!("{} {fault}", view.name_of(node)));
     format!("{} good copies: {}", inspection.good, faults.collect::<Vec<_>>().join(", "))
+}
+
+/// Exact, since an operator who overwrote the whole slot would destroy the blocks that are left.
+fn describe_lost(object: ObjectId, blocks: &BlockMask) -> String {
+    let mut runs = blocks.runs().map(|run| {
+        let offset = object.slot.block(run.start) * BLOCK_SIZE as u64;
+        format!("{} bytes at {offset}", run.len() * BLOCK_SIZE)
+    });
+    let listed = runs.by_ref().take(RANGES_MAX).collect::<Vec<_>>().join(", ");
+    match runs.count() {
+        0 if blocks.is_empty() => "; only snapshots need what is lost".into(),
+        0 => format!("; the disk has lost {listed}"),
+        more => format!("; the disk has lost {listed}, and {more} more stretches"),
+    }
 }

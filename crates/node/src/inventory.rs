@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_front::Error;
 use kelpie_gateway::Settle;
+use kelpie_holder::Remains;
 use kelpie_inode::{Census, Meta, Suspect};
 use kelpie_types::{DiskId, ObjectId, Position};
 
@@ -77,6 +78,36 @@ impl Node {
             let outrun: Vec<_> = looks.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
             found = Some(outrun.into_iter().flatten().collect());
         }
+    }
+
+    /// What is left, block by block, of data objects that some home has less than all of.
+    ///
+    /// An object whose older part is lost never becomes whole. It is sound all the same, once the inodes need
+    /// only what was written since.
+    pub(crate) async fn remains(
+        &self,
+        disk: DiskId,
+        mut objects: Vec<ObjectId>,
+    ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
+        let mut found = BTreeMap::new();
+        objects.retain(|object| !object.slot.is_inode());
+        // A newer checkpoint may free a page meanwhile. One that is lost leaves the inventory short.
+        while !objects.is_empty()
+            && let Inventory { meta, as_of, is_whole: true, .. } = self.inventory(disk).await?
+        {
+            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let looks = stream::iter(&objects).map(async |&object| {
+                let live = census.pins_on(object, meta.root.into_iter()).await.ok()?;
+                let snapshots = meta.snapshots.iter().filter_map(|snapshot| snapshot.root);
+                let snapshots = census.pins_on(object, snapshots).await.ok()?;
+                Some((object, self.gateway.objects().remains(object, &live, &snapshots).await))
+            });
+            found.extend(
+                looks.buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten(),
+            );
+            objects.retain(|object| !found.contains_key(object));
+        }
+        Ok(found)
     }
 
     /// The disk is live, so something that is missing may have been rightly freed since.

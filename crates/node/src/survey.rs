@@ -131,6 +131,9 @@ impl Node {
         let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk).await?;
         let mut missing = self.gateway.objects().missing(named).await;
         self.drop_unnamed(disk, &mut missing).await?;
+        let remains = self.remains(disk, missing.keys().copied().collect()).await?;
+        missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
+        // Writes then go to new objects, which can be whole.
         if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
             self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
         }

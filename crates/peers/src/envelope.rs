@@ -34,6 +34,7 @@ pub enum Kind {
     Inspect = 39,
     Stage = 40,
     Outrun = 45,
+    Missed = 46,
 
     Catalog = 50,
     Disk = 51,

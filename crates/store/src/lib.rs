@@ -83,7 +83,7 @@ pub enum WriteError {
 pub enum ReadError {
     #[error("there is no copy of the object here")]
     Unknown,
-    #[error("the copy hasn't reached that version")]
+    #[error("the copy has missed writes that may be to those blocks")]
     Behind,
     #[error("a block has been replaced or discarded since that version")]
     Gone,

@@ -40,10 +40,9 @@ impl Store {
         };
         self.shared.last_read.set(self.shared.rt.now());
         let (info, map) = self.copy(object).await?;
-        if info.coverage.version() < version && !broken(Rule::IgnoreVersion) {
-            return Err(ReadError::Behind);
-        }
-        let entries = blocks.iter().map(|index| rules::visible(&map, index, version));
+        let since =
+            if broken(Rule::IgnoreVersion) { Position::ZERO } else { info.coverage.unbroken_since(version) };
+        let entries = blocks.iter().map(|index| rules::served(&map, index, since, version));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         drop(map);
         let data = |block: Block| match block.content {
@@ -53,11 +52,26 @@ impl Store {
         self.blocks(object, &entries).await.into_iter().map(data).collect()
     }
 
-    /// Whether a read of some pinned block would be answered with [`ReadError::Gone`].
+    /// Whether some pinned block has been replaced or discarded here.
     pub async fn has_outrun(&self, object: ObjectId, pins: &[Pin]) -> bool {
         let Ok((info, map)) = self.copy(object).await else { return false };
-        let mut covered = pins.iter().filter(|pin| pin.version <= info.coverage.version());
-        covered.any(|pin| pin.blocks.iter().any(|index| rules::visible(&map, index, pin.version).is_err()))
+        pins.iter().any(|pin| {
+            let since = info.coverage.unbroken_since(pin.version);
+            let mut known = pin.blocks.iter().filter(|&index| rules::knows(&map, index, since, pin.version));
+            known.any(|index| rules::visible(&map, index, pin.version).is_err())
+        })
+    }
+
+    /// For each pin, the blocks that this copy can't vouch for, because of writes that it has missed.
+    pub async fn missed(&self, object: ObjectId, pins: &[Pin]) -> Result<Vec<BlockMask>, ReadError> {
+        let (info, map) = self.copy(object).await?;
+        let missed = |pin: &Pin| {
+            let (since, mut missed) = (info.coverage.unbroken_since(pin.version), BlockMask::default());
+            let unknown = pin.blocks.iter().filter(|&index| !rules::knows(&map, index, since, pin.version));
+            unknown.for_each(|index| missed.insert(index..index + 1));
+            missed
+        };
+        Ok(pins.iter().map(missed).collect())
     }
 
     /// The blocks from `from` on, in order of index and position, but for those that `except` accounts for.

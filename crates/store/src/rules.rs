@@ -120,12 +120,29 @@ fn drop_replaced(versions: &mut Vec<Entry>) {
     versions.reverse();
 }
 
-/// The entry that a read of `index` at `version` is served from. It may be damaged.
+/// The entry that a whole copy serves a read of `index` at `version` from. It may be damaged.
 pub fn visible(map: &[Entry], index: u16, version: Position) -> Result<Entry, ReadError> {
     let versions = &map[map::range_of(map, index)];
     let (earlier, later) = versions.split_at(versions.partition_point(|entry| entry.position <= version));
     let replaced = later.first().is_some_and(|next| next.floor < version);
     earlier.last().copied().filter(|entry| !replaced && entry.kind != Kind::Discarded).ok_or(ReadError::Gone)
+}
+
+/// Whether a copy that has missed nothing after `since`, up to `version`, knows what became of `index` by then.
+/// It does if it has a write from that stretch, or one that has replaced the write of that time.
+pub fn knows(map: &[Entry], index: u16, since: Position, version: Position) -> bool {
+    let mut versions = map[map::range_of(map, index)].iter();
+    since == Position::ZERO || versions.any(|entry| entry.position >= since && entry.floor < version)
+}
+
+/// Like [`visible`], for a copy that may have missed writes up to `since`. An older block than that may have
+/// been overwritten unseen, and a refusal must send the reader on to a copy that knows more.
+pub fn served(map: &[Entry], index: u16, since: Position, version: Position) -> Result<Entry, ReadError> {
+    match visible(map, index, version) {
+        outcome if since == Position::ZERO => outcome,
+        Ok(entry) if entry.position >= since => Ok(entry),
+        _ => Err(ReadError::Behind),
+    }
 }
 
 /// The entry for the write at `position`, or for the one that replaces it.

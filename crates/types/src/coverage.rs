@@ -47,6 +47,12 @@ impl Coverage {
         }
     }
 
+    /// The earliest position after which nothing is missing up to `version`. It is `version` itself if that
+    /// isn't covered.
+    pub fn unbroken_since(&self, version: Position) -> Position {
+        self.0.iter().find(|&&(from, to)| from < version && version <= to).map_or(version, |&(from, _)| from)
+    }
+
     /// Whether there is a version, and no patch beyond it.
     pub fn is_whole(&self) -> bool {
         matches!(self.0[..], [(Position::ZERO, _)])
@@ -95,6 +101,8 @@ mod tests {
             let has = |p: u64| spans.iter().any(|&(from, to)| from < p && p <= to);
             for p in 0..32 {
                 prop_assert_eq!(coverage.contains(Position(p)), has(p));
+                let since = (0..=p).rev().find(|&earlier| !has(earlier));
+                prop_assert_eq!(Some(coverage.unbroken_since(Position(p)).0), since);
             }
             let version = (1..).take_while(|&p| has(p)).count() as u64;
             prop_assert_eq!(coverage.version(), Position(version));

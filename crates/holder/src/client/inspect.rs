@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_types::{COPIES, NodeId, ObjectId, Pin, Position};
+use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
-use crate::messages::{Doubt, Inspect, Outrun};
+use crate::messages::{Doubt, Inspect, Missed, Outrun};
 
 const INSPECTIONS_PER_MESSAGE: usize = 1024;
 const CALLS_AT_ONCE: usize = 16;
@@ -25,6 +25,15 @@ pub struct Inspection {
     /// The others, and what is wrong with each.
     pub faults: Vec<(NodeId, Fault)>,
     pub bytes_read: u64,
+}
+
+/// What the homes of an object can serve of the blocks that are needed, when none has all of the object.
+#[derive(Clone, Debug, Default)]
+pub struct Remains {
+    /// The homes that can serve them all.
+    pub sufficient: Vec<NodeId>,
+    /// The blocks that the live disk needs and no home can serve.
+    pub lost: BlockMask,
 }
 
 /// Why a home doesn't count as having a good copy. It displays as the end of a sentence about the node.
@@ -48,6 +57,11 @@ impl fmt::Display for Fault {
 }
 
 impl Inspection {
+    /// Whether every home has said that it lacks the object, or a part of it.
+    pub fn is_lacking_everywhere(&self) -> bool {
+        self.good == 0 && self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind))
+    }
+
     /// How many homes didn't answer.
     pub fn silent(&self) -> usize {
         self.faults.iter().filter(|(_, fault)| *fault == Fault::Silent).count()
@@ -111,6 +125,26 @@ impl Objects {
             }
         }
         objects
+    }
+
+    /// Asks the homes about each block that the live disk or a snapshot needs.
+    pub async fn remains(&self, object: ObjectId, live: &[Pin], snapshots: &[Pin]) -> Remains {
+        let pins = [live, snapshots].concat();
+        let homes = self.peers.view().homes(object.partition());
+        let ask = |&home| {
+            self.peers.call_while_alive(home, Missed { object, pins: pins.clone() }, PATIENCE, SILENCE)
+        };
+        let mut lost: Vec<_> = live.iter().map(|pin| pin.blocks.clone()).collect();
+        let mut remains = Remains::default();
+        for (&home, reply) in homes.iter().zip(join_all(homes.iter().map(ask)).await) {
+            let Some(missed) = reply.ok().flatten().filter(|missed| missed.len() == pins.len()) else {
+                continue;
+            };
+            remains.sufficient.extend(missed.iter().all(BlockMask::is_empty).then_some(home));
+            lost.iter_mut().zip(&missed).for_each(|(lost, missed)| lost.intersect(missed));
+        }
+        lost.iter().for_each(|blocks| remains.lost.add(blocks));
+        remains
     }
 
     /// Whether some home has replaced a pinned block by a later one. `None` if none answers.

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-pub use inspect::{Fault, Inspection};
+pub use inspect::{Fault, Inspection, Remains};
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
 use kelpie_types::NodeId;

@@ -110,12 +110,7 @@ impl Objects {
         let mut near = view.first_up(object.partition(), NEAR_NODES).into_vec();
         near.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
         let (mut copies, answered) = self.copies(object, &near).await;
-        let is_enough = |copies: &[(NodeId, Coverage)]| {
-            let mut all = Coverage::default();
-            copies.iter().for_each(|(_, coverage)| all.merge(coverage));
-            all.version() >= wanted.version
-        };
-        if !is_enough(&copies) {
+        if joined(&copies).version() < wanted.version {
             let far =
                 view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
             if let Some(_leave) = self.peers.broadcast(answered, near.len()) {
@@ -123,18 +118,31 @@ impl Objects {
             }
         }
 
+        // A copy serves the blocks that were written since it last missed anything.
+        let since = |coverage: &Coverage| coverage.unbroken_since(wanted.version);
+        copies.sort_by_key(|(_, coverage)| since(coverage));
+        let current = copies.iter().filter(|(_, coverage)| coverage.contains(wanted.version));
+        let outcome = self.read_hedged(wanted, current.map(|&(node, _)| node).collect()).await;
+        let joining_helps = copies.first().is_some_and(|(_, best)| since(&joined(&copies)) < since(best));
+        if outcome != Err(ReadError::Unavailable) || !joining_helps {
+            return outcome;
+        }
+        self.join_and_read(wanted, copies).await
+    }
+
+    /// Has the node with the oldest part of the object, which is likely the largest, fetch the other parts.
+    async fn join_and_read(
+        &self,
+        wanted: Wanted<'_>,
+        mut copies: Vec<(NodeId, Coverage)>,
+    ) -> Result<Vec<BlockData>, ReadError> {
         copies.sort_by_key(|(_, coverage)| std::cmp::Reverse(coverage.version()));
-        let whole = copies.iter().filter(|(_, coverage)| coverage.version() >= wanted.version);
-        let whole: Nodes = whole.map(|&(node, _)| node).collect();
-        if !whole.is_empty() || !is_enough(&copies) {
-            return self.read_hedged(wanted, whole).await;
+        let (target, _) = copies.remove(0);
+        for (source, coverage) in copies {
+            let fetch = Fetch { object: wanted.object, coverage, source, urgent: true };
+            let _ = self.peers.call_while_alive(target, fetch, PATIENCE, SILENCE).await;
         }
-        let best = copies[0].0;
-        for (source, coverage) in copies.drain(1..) {
-            let fetch = Fetch { object, coverage, source, urgent: true };
-            let _ = self.peers.call_while_alive(best, fetch, PATIENCE, SILENCE).await;
-        }
-        self.read_from(best, wanted).await
+        self.read_from(target, wanted).await
     }
 
     /// The coverage of each of these nodes that has a copy, and how many answered.
@@ -147,4 +155,10 @@ impl Objects {
         let answered = answers.len();
         (answers.into_iter().flatten().collect(), answered)
     }
+}
+
+fn joined(copies: &[(NodeId, Coverage)]) -> Coverage {
+    let mut all = Coverage::default();
+    copies.iter().for_each(|(_, coverage)| all.merge(coverage));
+    all
 }

@@ -78,6 +78,8 @@ impl Objects {
             let mut mask = BlockMask::default();
             blocks.iter().for_each(|block| mask.insert(block.index..block.index + 1));
             let wanted: Vec<_> = blocks.iter().map(|block| (block.index, block.position)).collect();
+            // The bytes come back in index order, and are matched to the blocks by that alone.
+            assert!(wanted.is_sorted_by(|one, next| one.0 < next.0), "a change to {object} is out of order");
             let staged = ObjectId { birth, ..object };
             let contents: Vec<_> = match self.read(staged, birth, &mask).await {
                 Ok(data) => mask

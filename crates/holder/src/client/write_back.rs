@@ -61,6 +61,14 @@ struct Progress {
     stored: RefCell<Nodes>,
 }
 
+impl Progress {
+    fn note_stored(&self, node: NodeId) {
+        let mut stored = self.stored.borrow_mut();
+        assert!(!stored.contains(&node), "{node} would count as two copies of {}", self.change.object);
+        stored.push(node);
+    }
+}
+
 /// Spreads one checkpoint's messages over its leisure.
 struct Pace {
     pacer: Mutex<Pacer>,
@@ -80,6 +88,11 @@ struct Round<'a> {
 impl Objects {
     /// Returns when every change is durable on three hosts, however long that takes.
     pub async fn store(&self, changes: &[Rc<Change>], terms: &Terms<'_>) -> Result<(), StoreError> {
+        for change in changes {
+            // A stand-in serves a block on the strength of the coverage that came with it.
+            let is_covered = change.blocks.iter().all(|block| change.coverage.contains(block.position));
+            assert!(is_covered, "a change to {} has a block that it doesn't cover", change.object);
+        }
         let weight = changes.iter().map(|change| change.weight() as u64).sum::<u64>() * COPIES as u64;
         let rate = ((weight as f64 / terms.leisure.as_secs_f64()) as u64).max(PACE_MIN);
         let pace = Pace { pacer: Mutex::new(Pacer::new(self.peers.rt().clone(), PACE_STEP)), rate };
@@ -163,7 +176,7 @@ impl Round<'_> {
                 }
                 outcome => outcome?,
             }
-            message.iter().for_each(|(progress, _)| progress.stored.borrow_mut().push(node));
+            message.iter().for_each(|(progress, _)| progress.note_stored(node));
             Ok(())
         });
         sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await

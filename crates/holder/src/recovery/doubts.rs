@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use kelpie_env::{Instant, Signal};
 use kelpie_types::Partition;
 
+use super::Cause;
+
 #[derive(Default)]
 pub(crate) struct Doubts {
     open: RefCell<BTreeMap<Partition, Doubt>>,
@@ -14,8 +16,10 @@ pub(crate) struct Doubts {
     pub(super) raised: Signal,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Doubt {
+    /// Why it was first raised.
+    cause: Cause,
     /// Changes each time it is raised, so that a comparison begun earlier can't settle it.
     serial: u64,
     not_before: Instant,
@@ -27,13 +31,15 @@ struct Doubt {
 #[derive(Clone, Copy)]
 pub(super) struct Claim {
     pub partition: Partition,
+    pub cause: Cause,
     serial: u64,
 }
 
 impl Doubts {
-    pub fn raise(&self, partition: Partition) {
+    pub fn raise(&self, partition: Partition, cause: Cause) {
         self.serial.update(|serial| serial + 1);
-        self.open.borrow_mut().entry(partition).or_default().serial = self.serial.get();
+        let fresh = Doubt { cause, serial: 0, not_before: Instant::default(), lacking: None };
+        self.open.borrow_mut().entry(partition).or_insert(fresh).serial = self.serial.get();
         self.raised.notify();
     }
 
@@ -41,10 +47,14 @@ impl Doubts {
         self.open.borrow().is_empty()
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.open.borrow().len()
+    }
+
     pub(super) fn due(&self, now: Instant) -> Vec<Claim> {
         let open = self.open.borrow();
         let due = open.iter().filter(|(_, doubt)| doubt.not_before <= now);
-        due.map(|(&partition, doubt)| Claim { partition, serial: doubt.serial }).collect()
+        due.map(|(&partition, doubt)| Claim { partition, cause: doubt.cause, serial: doubt.serial }).collect()
     }
 
     pub(super) fn settle(&self, claim: Claim) {

@@ -8,6 +8,7 @@ use kelpie_env::{Pacer, Rt, Signal};
 use kelpie_types::{Coverage, NodeId, ObjectId, Position, Set};
 use tokio::sync::Semaphore;
 
+use super::Cause;
 use super::ceiling::Ceiling;
 use super::gauge::Gauge;
 use super::headroom::Headroom;
@@ -44,7 +45,8 @@ struct Claim<'a>(&'a Intake, ObjectId);
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        self.0.busy.borrow_mut().remove(&self.1);
+        let was_claimed = self.0.busy.borrow_mut().remove(&self.1);
+        assert!(was_claimed, "two fetches held the claim on {}", self.1);
         self.0.freed.notify();
     }
 }
@@ -137,7 +139,7 @@ impl Holder {
             self.pull(&fetch).await;
             let (view, partition) = (self.peers.view(), fetch.object.partition());
             if !view.holders(partition).contains(&self.peers.me()) {
-                self.doubt(partition);
+                self.doubt(partition, Cause::StandIn);
             }
         } else if self.matches(fetch.object, &fetch.coverage) == Match::Damaged && !fetch.urgent {
             self.mend_from(fetch.source, fetch.object).await;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_types::{Coverage, NodeId, ObjectId, Partition};
+use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Partition};
 
 use super::pace::data_bytes;
 use crate::messages::{Doubt, Inspect, RESEND_BLOCKS, Resend};
@@ -24,6 +24,7 @@ impl Holder {
         let mut old_patches: BTreeSet<ObjectId> = BTreeSet::new();
         for round in 0u32.. {
             rt.sleep(INTERVAL).await;
+            self.repairs.borrow_mut().log_if_due(rt.now(), self.epoch(), self.doubts.len());
             wanted.extend(self.store.take_forgotten().iter().map(ObjectId::partition));
 
             let mut stubborn = Vec::new();
@@ -38,7 +39,8 @@ impl Holder {
                 }
             }
             if round % PATCH_INTERVALS == 0 {
-                stubborn.extend(self.lasting_patches(&mut old_patches));
+                let lasting = self.lasting_patches(&mut old_patches);
+                stubborn.extend(self.set_final_patches_aside(lasting).await);
                 // Nobody can complete a copy of something that has been freed.
                 stubborn.sort();
                 auditor.audit(stubborn.clone()).await;
@@ -58,9 +60,44 @@ impl Holder {
         let (view, mut patches) = (self.peers.view(), self.store.incomplete());
         let start = self.peers.rt().random() as usize % patches.len().max(1);
         patches.rotate_left(start);
-        let old = std::mem::replace(old, patches.iter().copied().collect());
+        let present: BTreeSet<_> = patches.iter().copied().collect();
+        self.final_patches.borrow_mut().retain(|object| present.contains(object));
+        let old = std::mem::replace(old, present);
         let lasting = patches.into_iter().filter(|object| old.contains(object)).take(PATCHES_AT_ONCE);
         lasting.filter(|object| view.homes(object.partition()).contains(&self.peers.me())).collect()
+    }
+
+    /// Notes the patches that both other homes have exactly as this one does, and returns the rest.
+    ///
+    /// The older part of such an object has gone with three hosts, or is on a node that will bring it unasked.
+    /// Either way there is nothing here to wait for.
+    async fn set_final_patches_aside(&self, mut patches: Vec<ObjectId>) -> Vec<ObjectId> {
+        let (view, mut by_home) = (self.peers.view(), BTreeMap::<NodeId, Vec<ObjectId>>::new());
+        for &object in &patches {
+            let others = view.homes(object.partition()).into_iter().filter(|&home| home != self.peers.me());
+            others
+                .filter(|&home| view.is_up(home))
+                .for_each(|home| by_home.entry(home).or_default().push(object));
+        }
+        let ask = |(home, objects)| self.peers.call(home, Inspect { objects, verify: false }, PATIENCE);
+        let replies = join_all(by_home.into_iter().map(ask)).await;
+        let mut alike = BTreeMap::<ObjectId, usize>::new();
+        for theirs in replies.into_iter().flatten().flat_map(|reply| reply.copies).flatten() {
+            let is_alike =
+                self.store.info(theirs.object).is_some_and(|mine| mine.coverage == theirs.coverage);
+            *alike.entry(theirs.object).or_default() += usize::from(is_alike);
+        }
+        let mut final_patches = self.final_patches.borrow_mut();
+        patches.retain(|&object| {
+            let is_final = alike.get(&object) == Some(&(COPIES - 1));
+            if is_final {
+                final_patches.insert(object);
+            } else {
+                final_patches.remove(&object);
+            }
+            !is_final
+        });
+        patches
     }
 
     /// Replaces the copy's damaged blocks from other nodes, and says whether none is left.

@@ -11,6 +11,7 @@ mod mend;
 mod offer;
 mod pace;
 mod source;
+mod summary;
 
 use std::rc::Rc;
 
@@ -20,6 +21,7 @@ use kelpie_env::yield_now;
 use kelpie_epoch::{Nodes, View};
 use kelpie_types::{COPIES, Life, NodeId, Partition};
 pub(crate) use pace::BURST;
+pub(crate) use summary::{Cause, Summary};
 
 use crate::Holder;
 
@@ -69,6 +71,7 @@ impl Holder {
         self.doubts.examined(old.number);
         while views.changed().await.is_ok() {
             let new = views.borrow_and_update().clone();
+            assert!(new.number >= old.number, "epoch {} came after {}", new.number, old.number);
             let me = self.peers.me();
             if !old.is_up(me) && new.is_up(me) {
                 self.may_hold_garbage.set(true);
@@ -77,7 +80,7 @@ impl Holder {
             for partitions in self.store.partitions().chunks(PARTITIONS_PER_TURN) {
                 for &partition in partitions {
                     if circumstances(&old, partition) != circumstances(&new, partition) {
-                        self.doubt(partition);
+                        self.doubt(partition, Cause::Epoch);
                     }
                 }
                 yield_now().await;

@@ -12,7 +12,7 @@ use kelpie_env::{race, yield_now};
 use kelpie_epoch::View;
 use kelpie_peers::Call;
 use kelpie_store::CopyInfo;
-use kelpie_types::{NodeId, Partition, Set};
+use kelpie_types::{COPIES, NodeId, Partition, Set};
 use tokio::sync::Semaphore;
 
 use super::Duty;
@@ -116,13 +116,24 @@ impl Holder {
                 self.doubts.postpone(job.claim.partition, self.peers.rt().now() + RETRY);
                 continue;
             }
-            for copy in job.copies.iter().filter(|_| job.duty.surplus) {
-                if self.store.info(copy.object).is_some_and(|now| copy.coverage.includes(&now.coverage)) {
-                    self.store.remove(copy.object);
-                }
+            if job.duty.surplus {
+                self.drop_surplus(view, job);
             }
             if !job.duty.surplus || self.store.count(job.claim.partition) == 0 {
                 self.doubts.settle(job.claim);
+            }
+        }
+    }
+
+    /// Drops the copies that the homes have confirmed, but for those that have grown since.
+    fn drop_surplus(&self, view: &View, job: &Job) {
+        let (partition, confirmed) = (job.claim.partition, &job.duty.targets);
+        let are_the_homes = confirmed.len() == COPIES && *confirmed == view.homes(partition);
+        assert!(are_the_homes, "{partition} would be dropped on the word of {confirmed:?}");
+        for copy in &job.copies {
+            if self.store.info(copy.object).is_some_and(|now| copy.coverage.includes(&now.coverage)) {
+                self.store.remove(copy.object);
+                self.repairs.borrow_mut().of(job.claim.cause).dropped += 1;
             }
         }
     }
@@ -186,6 +197,7 @@ impl Holder {
             if !epoch.is_some_and(|epoch| !job.duty.surplus || epoch == batch.view.number) {
                 return batch.fail(job);
             }
+            self.repairs.borrow_mut().of(job.claim.cause).sent += 1;
         }
         self.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
     }

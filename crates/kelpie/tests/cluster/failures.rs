@@ -139,3 +139,32 @@ fn nothing_is_saved_on_fewer_than_three_hosts() {
     drop(client);
     cluster.assert_heals(&[("vm", &image)]);
 }
+
+#[test]
+fn a_write_whose_third_copy_went_to_a_stand_in_survives_its_other_two_holders() {
+    let mut cluster = Cluster::start(9);
+    let mut image = cluster.fill("vm", MIB);
+    let homes = cluster.holders("vm", 0);
+    let gateway = cluster.other_than(&homes);
+    // So that logs can move away from each node that is lost, and the object can't.
+    cluster.run("recovery pause");
+    cluster.destroy(&homes[..1]);
+    cluster.await_state(homes[0], "down");
+    image.scribble(&mut cluster.connect(gateway, "vm"), BLOCK, 2 * BLOCK);
+    cluster.await_checkpoints();
+    for &home in &homes[1..] {
+        cluster.destroy(&[home]);
+        cluster.await_state(home, "down");
+        until("logs to move", || cluster.total("logs_unsettled"), |&unsettled| unsettled == 0);
+    }
+
+    let mut client = cluster.connect(cluster.other_than(&[gateway]), "vm");
+    assert_same(&client.read(BLOCK, 2 * BLOCK).unwrap(), &image[BLOCK..3 * BLOCK], "the stand-in's blocks");
+    assert!(client.read(0, BLOCK).is_err());
+    image.scribble(&mut client, 0, BLOCK);
+    image.scribble(&mut client, 3 * BLOCK, MIB - 3 * BLOCK);
+    drop(client);
+    homes.iter().for_each(|home| _ = cluster.run(&format!("member remove n{home}")));
+    cluster.run("recovery resume");
+    cluster.assert_heals(&[("vm", &image)]);
+}

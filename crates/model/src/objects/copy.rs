@@ -142,12 +142,15 @@ impl Store<'_> {
 
     /// The position of the block that is served, or nothing for any kind of refusal.
     pub fn read(&self, copy: &Replica, index: u8, version: u8) -> Option<u8> {
-        let behind = self.version(copy) < version && self.keeps(Rule::ReadChecksVersion);
+        let position = self.newest(copy, index, version)?;
+        let is_whole = self.version(copy) >= version;
+        let since = if self.keeps(Rule::PatchReadChecksGaps) { position } else { version - 1 };
+        let is_current = copy.covers(span(since, version)) && self.keeps(Rule::PatchServesReads);
+        let behind = !is_whole && !is_current && self.keeps(Rule::ReadChecksVersion);
         let mut later =
             self.history.writes_to(index).filter(|&at| at > version).filter_map(|at| copy.block(at));
         let gone = later.any(|block| block.floor < version) && self.keeps(Rule::LaterFloorMeansGone);
-        let position = self.newest(copy, index, version).filter(|_| !behind && !gone)?;
-        (copy.block(position)?.content == Content::Data).then_some(position)
+        (!behind && !gone && copy.block(position)?.content == Content::Data).then_some(position)
     }
 
     pub fn retain(&self, copy: &Replica, as_of: u8) -> Replica {

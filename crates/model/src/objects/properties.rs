@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use super::copy::{Replica, Store};
+use super::copy::{Replica, Store, span};
 use super::scenarios::{Gateway, Scenario, Sight};
 use super::{COPIES, Objects, State};
 
@@ -10,6 +10,7 @@ pub fn of(scenario: &Scenario) -> Vec<Property<Objects>> {
     let mut properties = vec![
         Property::always("a read gives the right block or a refusal", Objects::reads_are_right),
         Property::always("what an inode names can be recovered after two losses", Objects::is_recoverable),
+        Property::always("a copy that missed nothing since a write serves it", Objects::patches_serve),
     ];
     properties.extend(scenario.reaches.iter().map(|&sight| sometimes(sight)));
     properties
@@ -26,6 +27,17 @@ impl Objects {
                     .iter()
                     .all(|holder| store.read(&holder.copy, index, pin.version).is_none_or(|at| at == right))
             })
+        })
+    }
+
+    /// Every other copy may be lost, so each must stand by itself, however much it lacks from before.
+    fn patches_serve(&self, state: &State) -> bool {
+        let store = self.store(state);
+        let mut sound = state.holders.iter().map(|holder| &holder.copy).filter(|copy| copy.damaged() == 0);
+        sound.all(|copy| {
+            let mut covered =
+                needed(store, state).filter(|it| copy.covers(span(it.position - 1, it.version)));
+            covered.all(|block| block.is_served(store, copy))
         })
     }
 
@@ -49,22 +61,46 @@ impl Objects {
     }
 }
 
-/// Whether `copy` serves every block that a gateway would have to ask for: those that the checkpoint names,
-/// and that the disk or a snapshot still has after the committed records. It has the later ones in memory.
-fn serves_all(store: Store, state: &State, copy: &Replica) -> bool {
+/// A block that a gateway may ask for, and the write that is the right answer.
+struct Needed {
+    index: u8,
+    version: u8,
+    position: u8,
+}
+
+impl Needed {
+    fn is_served(&self, store: Store, copy: &Replica) -> bool {
+        store.read(copy, self.index, self.version) == Some(self.position)
+    }
+}
+
+/// The blocks that the checkpoint names, and that the disk or a snapshot still has after the committed
+/// records. A gateway has the later ones in memory.
+fn needed<'a>(store: Store<'a>, state: &State) -> impl Iterator<Item = Needed> + use<'a> {
     let checkpoint = store.history.at(state.checkpoint());
-    store.history.at(state.committed).pins().all(|pin| {
+    store.history.at(state.committed).pins().flat_map(move |pin| {
         // An inode that has been written since reads its older blocks through the checkpoint's version.
         let version = pin.version.min(checkpoint.version);
-        let mut stored = pin.blocks().filter(|&(_, right)| right <= version);
-        stored.all(|(index, right)| store.read(copy, index, version) == Some(right))
+        let stored = pin.blocks().filter(move |&(_, position)| position <= version);
+        stored.map(move |(index, position)| Needed { index, version, position })
     })
+}
+
+fn serves_all(store: Store, state: &State, copy: &Replica) -> bool {
+    needed(store, state).all(|block| block.is_served(store, copy))
 }
 
 fn sometimes(sight: Sight) -> Property<Objects> {
     match sight {
         Sight::Patch => {
             Property::sometimes("a holder has a patch", |_, state| any_copy(state, Replica::has_patch))
+        }
+        Sight::PatchServes => {
+            Property::sometimes("a copy with no version serves a read", |objects: &Objects, state| {
+                let store = objects.store(state);
+                let serves = |copy: &Replica| needed(store, state).any(|block| block.is_served(store, copy));
+                any_copy(state, |copy| !copy.covers(span(0, 1)) && serves(copy))
+            })
         }
         Sight::Discarded => Property::sometimes("Retain discards a block", |_, state| {
             any_copy(state, |copy| copy.discarded() != 0)

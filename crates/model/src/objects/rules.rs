@@ -10,6 +10,10 @@ pub enum Rule {
     PatchIsNoVersion,
     /// A copy that is behind serves what it has.
     ReadChecksVersion,
+    /// Only a copy that covers everything up to the version serves a read.
+    PatchServesReads,
+    /// A copy that covers the version serves its newest block, whatever it missed between the two.
+    PatchReadChecksGaps,
     /// A read pays no attention to later blocks.
     LaterFloorMeansGone,
     /// A checkpoint waits for two holders.

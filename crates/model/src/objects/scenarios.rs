@@ -38,6 +38,7 @@ pub struct Budget {
 #[derive(Clone, Copy, Debug)]
 pub enum Sight {
     Patch,
+    PatchServes,
     Discarded,
     Torn,
     AheadOfSuccessor,
@@ -110,7 +111,7 @@ impl Scenario {
 
 /// Merges, one of them torn, and Retains in every order.
 const ONE_COPY: Scenario =
-    Scenario::finished("one_copy", 1, UpTo(8)).tears(1).reaching(&[Patch, Discarded, Torn]);
+    Scenario::finished("one_copy", 1, UpTo(8)).tears(1).reaching(&[Patch, PatchServes, Discarded, Torn]);
 
 /// Either end of a fetch changes, or loses its copy, half way.
 const FETCH: Scenario =
@@ -164,6 +165,12 @@ const DROP_DURING_WRITES: Scenario = Scenario::running("drop_during_writes", Jus
     .drops(1)
     .reaching(&[SurplusConfirmed]);
 
+/// Two stand-ins have a patch each, and one fetches the other's.
+const PATCHES: Scenario =
+    Scenario::finished("patches", 2, Just(&[Write(0), Write(1), Snapshot, Write(0), Write(0)]))
+        .fetches(2)
+        .reaching(&[PatchServes, SourceMovesOn]);
+
 /// Longer logs around a fetch.
 const LONG_FETCH: Scenario =
     Scenario::finished("long_fetch", 2, UpTo(5)).losses(1).fetches(1).reaching(&[SourceMovesOn]);
@@ -203,6 +210,7 @@ pub const QUICK: &[Scenario] = &[
     ONE_COPY,
     FETCH,
     FETCH_AFTER_FOLD,
+    PATCHES,
     WRITE_BACK,
     TORN_WRITE_BACK,
     SNAPSHOT_WRITE_BACK,
@@ -219,6 +227,8 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::ReplacerInheritsFloor, ONE_COPY),
     (Rule::PatchIsNoVersion, ONE_COPY),
     (Rule::ReadChecksVersion, ONE_COPY),
+    (Rule::PatchServesReads, ONE_COPY),
+    (Rule::PatchReadChecksGaps, ONE_COPY),
     (Rule::LaterFloorMeansGone, ONE_COPY),
     (Rule::WriteBackOnThree, WRITE_BACK),
     (Rule::RetainSparesNewerBlocks, ONE_COPY),

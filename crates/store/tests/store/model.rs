@@ -57,9 +57,18 @@ impl Copy {
 
     /// The position of the block that is served.
     pub fn read(&self, index: u16, version: Position) -> Result<Position, ReadError> {
-        if self.coverage.version() < version {
-            return Err(ReadError::Behind);
+        if self.coverage.version() >= version {
+            return self.read_whole(index, version);
         }
+        let is_current = |(_, position)| self.coverage.includes(&Coverage::span(position, version));
+        match self.read_whole(index, version) {
+            Err(ReadError::Gone) => Err(ReadError::Behind),
+            outcome if self.newest(index, version).is_some_and(is_current) => outcome,
+            _ => Err(ReadError::Behind),
+        }
+    }
+
+    fn read_whole(&self, index: u16, version: Position) -> Result<Position, ReadError> {
         let key = self.newest(index, version).ok_or(ReadError::Gone)?;
         let mut later = self.blocks.range((index, version.next())..(index + 1, Position::ZERO));
         match self.blocks[&key].1 {
