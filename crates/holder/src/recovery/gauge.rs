@@ -49,13 +49,16 @@ impl Gauge {
         self.speed.filter(|_| now - oldest.arrived < CURRENT_FOR)
     }
 
-    /// How much to ask for next. Chunks at most double, so one lucky sample can't flood a slow link.
+    /// How much to ask for next. A few lucky samples mustn't flood a slow link, so a chunk is at most twice
+    /// the size that half a full set of samples have reached.
     pub fn next_chunk(&mut self, wanted: u64) -> u64 {
         self.asked += 1;
         if self.light.is_empty() || self.asked.is_multiple_of(PROBE_EVERY) {
             return BLOCK;
         }
-        wanted.min(2 * self.heavy.iter().map(|chunk| chunk.bytes).max().unwrap_or(BLOCK))
+        let mut sizes: Vec<_> = self.heavy.iter().map(|chunk| chunk.bytes).collect();
+        sizes.sort_unstable_by_key(|&bytes| std::cmp::Reverse(bytes));
+        wanted.min(2 * sizes.get(SAMPLES / 2).unwrap_or(&BLOCK))
     }
 
     pub fn record(&mut self, now: Instant, bytes: u64, round_trip: Duration) {
