@@ -92,7 +92,7 @@ impl Node {
             let (view, mut left) = (self.peers.view(), 0);
             for member in view.members.iter().filter(|member| member.state == State::Up) {
                 let salvage = Salvage { epoch: view.number };
-                left += self.peers.call(member.id, salvage, SALVAGE_PATIENCE).await.unwrap_or(1);
+                left += self.peers.call_untimed(member.id, salvage, SALVAGE_PATIENCE).await.unwrap_or(1);
             }
             if left == 0 {
                 return Ok(());

@@ -80,7 +80,7 @@ impl Node {
     pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
         let is_expected = absent.is_empty() && self.peers.view().is_up(node);
         let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
-        self.peers.call(node, Report { absent }, patience).await.ok()
+        self.peers.call_repeatedly(node, Report { absent }, patience).await.ok()
     }
 
     /// One entry for each member, in order.

@@ -1,14 +1,16 @@
 //! The ways to call a node. They differ in which way the request goes, and in when they give up.
 //!
-//! | Call                      | Goes by                             | Gives up, besides at its time limit |
-//! |---------------------------|-------------------------------------|-------------------------------------|
-//! | `call`, `call_untimed`    | the way in use                      |                                     |
-//! | `call_while_alive`        | the way in use                      | when pings go unanswered            |
-//! | `call_by_any_way`         | that, and then a newly found detour | the same                            |
-//! | `call_around_while_alive` | a few relays at once                | when relayed pings go unanswered    |
-//! | `call_if_relayed`         | the relay in use, or not at all     |                                     |
+//! | Call                      | Goes by                   | Is sent again | Gives up, besides at its time limit |
+//! |---------------------------|---------------------------|---------------|-------------------------------------|
+//! | `call`                    | the way in use            |               |                                     |
+//! | `call_repeatedly`         | the way in use            | if it is late |                                     |
+//! | `call_untimed`            | the way in use            | if it is lost |                                     |
+//! | `call_while_alive`        | the way in use            | if it is lost | when pings go unanswered            |
+//! | `call_by_any_way`         | that, then a new detour   | if it is lost | the same                            |
+//! | `call_around_while_alive` | a few relays at once      |               | when relayed pings go unanswered    |
+//! | `call_if_relayed`         | the relay in use, or none |               |                                     |
 //!
-//! Only `call` counts towards the node's promptness.
+//! Only the first two count towards the node's promptness.
 
 use std::time::Duration;
 
@@ -51,31 +53,54 @@ impl Peers {
         // A call that is bound to a link known to be broken says nothing about the node.
         let is_telling = request.may_be_relayed() || !self.is_relayed(to);
         let timing = is_telling.then(|| self.0.promptness.begin(to, C::KIND));
-        self.call_untimed(to, request, patience).inspect(|reply| {
+        self.notice_kind(C::KIND as u8);
+        let reply = if to == self.me() {
+            self.call_myself(request).left_future()
+        } else {
+            self.send(self.way_for(to, &request), to, &request, None).right_future()
+        };
+        self.wait(to, patience, reply).inspect(|reply| {
             if let Some(timing) = timing {
                 timing.end(reply.is_ok());
             }
         })
     }
 
-    /// Like [`call`](Self::call), for one that is long by nature and says nothing of the node's promptness.
-    pub fn call_untimed<C: Call>(
+    /// For a call that is cheap to repeat and answered at once, by a node that no other can stand in for.
+    pub async fn call_repeatedly<C: Call>(&self, to: NodeId, request: C, limit: Duration) -> Outcome<C> {
+        if to == self.me() {
+            return self.call(to, request, limit).await;
+        }
+        let timing = self.0.promptness.begin(to, C::KIND);
+        let reply = self.send_repeatedly(self.way_for(to, &request), to, &request, limit);
+        let reply = self.wait(to, limit, reply).await;
+        timing.end(reply.is_ok());
+        reply
+    }
+
+    /// For a call that is long by nature, and says nothing of the node's promptness.
+    pub async fn call_untimed<C: Call>(&self, to: NodeId, request: C, patience: Duration) -> Outcome<C> {
+        if to == self.me() {
+            return self.wait(to, patience, self.call_myself(request)).await;
+        }
+        self.wait(to, patience, self.send_until_answered(self.way_for(to, &request), to, &request)).await
+    }
+
+    fn way_for(&self, to: NodeId, request: &impl Call) -> Way {
+        match self.way_to(to) {
+            Way::Relay(_) if !request.may_be_relayed() => Way::Listed,
+            way => way,
+        }
+    }
+
+    /// Waits up to `limit` for the reply, and has another way to the node looked for if there is none.
+    fn wait<T, F: Future<Output = Result<T, CallError>>>(
         &self,
         to: NodeId,
-        request: C,
-        patience: Duration,
-    ) -> impl Future<Output = Outcome<C>> + use<C> {
-        self.notice_kind(C::KIND as u8);
-        let reply = if to == self.me() {
-            self.call_myself(request).left_future()
-        } else {
-            let way = match self.way_to(to) {
-                Way::Relay(_) if !request.may_be_relayed() => Way::Listed,
-                way => way,
-            };
-            self.send(way, to, &request).right_future()
-        };
-        let (this, deadline) = (self.clone(), self.rt().now() + patience);
+        limit: Duration,
+        reply: F,
+    ) -> impl Future<Output = F::Output> + use<T, F> {
+        let (this, deadline) = (self.clone(), self.rt().now() + limit);
         async move {
             let reply = this.rt().deadline(deadline, reply).await.unwrap_or(Err(CallError::TimedOut));
             if reply.is_err() {
@@ -85,7 +110,7 @@ impl Peers {
         }
     }
 
-    /// Like [`call`](Self::call), but gives up as soon as the node has answered nothing at all for
+    /// Like [`call_untimed`](Self::call_untimed), but gives up once the node has answered nothing at all for
     /// `silence`. So a slow answer from a busy node is waited for, and a dead node is not.
     pub async fn call_while_alive<C: Call>(
         &self,
@@ -143,7 +168,7 @@ impl Peers {
         patience: Duration,
     ) -> Option<impl Future<Output = Option<C::Reply>> + use<C>> {
         let way = Some(self.way_to(to)).filter(|way| matches!(way, Way::Relay(_)))?;
-        let (reply, rt) = (self.send(way, to, request), self.rt().clone());
+        let (reply, rt) = (self.send(way, to, request, None), self.rt().clone());
         Some(async move { rt.timeout(patience, reply).await.ok()?.ok() })
     }
 
@@ -158,10 +183,13 @@ impl Peers {
                 !self.ping_by(way.clone(), node, silence).await
             } else if self.0.promptness.answered_within(node, pause) {
                 false
-            } else if self.0.promptness.is_being_pinged(node) {
-                self.rt().now() - began >= pause + silence && self.silence(node) >= silence
             } else {
-                self.call(node, Ping, silence).await.is_err() && self.silence(node) >= silence
+                let is_silent = self.rt().now() - began >= pause + silence && self.silence(node) >= silence;
+                // One for each look, since a single ping may be lost.
+                if !is_silent && !self.0.promptness.pinged_within(node, pause) {
+                    self.rt().spawn(self.call(node, Ping, silence).map(drop));
+                }
+                is_silent
             };
             if is_silent {
                 return CallError::TimedOut;
@@ -175,7 +203,7 @@ impl Peers {
             let Some(via) = self.draw_relay(to, &Way::Listed) else {
                 return self.call(to, request.clone(), patience).await;
             };
-            let reply = self.send(Way::Relay(via), to, &request);
+            let reply = self.send(Way::Relay(via), to, &request, None);
             self.rt().timeout(patience, reply).await.unwrap_or(Err(CallError::TimedOut))
         };
         Ok(select_ok((0..RELAYS_AT_ONCE).map(|_| Box::pin(by_one_relay()))).await?.0)

@@ -7,7 +7,6 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use futures::FutureExt;
 use kelpie_env::{Address, Signal, race};
 use kelpie_epoch::State;
 use kelpie_types::{Map, NodeId};
@@ -199,7 +198,7 @@ impl Peers {
         draw().filter(|&other| self.0.promptness.answered_within(other, RECENT)).or_else(draw)
     }
 
-    pub(crate) fn ping_by(&self, way: Way, node: NodeId, patience: Duration) -> impl Future<Output = bool> {
-        self.rt().timeout(patience, self.send(way, node, &Ping)).map(|reply| matches!(reply, Ok(Ok(()))))
+    pub(crate) async fn ping_by(&self, way: Way, node: NodeId, patience: Duration) -> bool {
+        self.send_repeatedly(way, node, &Ping, patience).await.is_ok()
     }
 }

@@ -6,12 +6,15 @@ use kelpie_types::{ClusterId, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::resending::CallId;
+
 /// The first byte of every request. Zero belongs to the membership protocol, which has its own envelope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[repr(u8)]
 pub enum Kind {
     Relay = 1,
     Ping = 2,
+    IsRunning = 5,
 
     Ask = 10,
     Install = 11,
@@ -81,6 +84,8 @@ pub(crate) struct Header {
     pub from: NodeId,
     /// An address can pass to a new identity, which must not answer for the old one.
     pub to: NodeId,
+    /// Set if the caller may ask whether the call is still running.
+    pub call: Option<CallId>,
 }
 
 #[derive(Serialize, Deserialize)]

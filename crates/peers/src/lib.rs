@@ -2,12 +2,14 @@
 //!
 //! Every message carries its sender's epoch number, which is how a node learns that it is behind.
 //! `calls` has the ways to make one, and `sending` and `serving` are its two ends.
+//! A call that the network has lost is sent again (`resending`).
 //! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
 
 mod calls;
 mod detours;
 mod envelope;
 mod promptness;
+mod resending;
 mod sending;
 mod serving;
 mod traffic;
@@ -22,6 +24,7 @@ use kelpie_env::{Address, Network, Rt};
 use kelpie_epoch::{View, Views};
 use kelpie_types::NodeId;
 use promptness::Promptness;
+use resending::LongCalls;
 use serving::Handlers;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use traffic::Traffic;
@@ -49,6 +52,7 @@ struct Inner {
     membership: Box<dyn Membership>,
     detours: Detours,
     handlers: Handlers,
+    long_calls: Rc<LongCalls>,
     promptness: Promptness,
     broadcasts: Semaphore,
     traffic: Traffic,
@@ -72,10 +76,12 @@ impl Peers {
             membership: Box::new(membership),
             detours: Detours::new(),
             handlers: Handlers::default(),
+            long_calls: Rc::default(),
             broadcasts: Semaphore::new(BROADCASTS_MAX),
             traffic: Traffic::default(),
         }));
         peers.serve(&peers.0, |_, _, envelope::Ping| async {});
+        peers.serve(&peers.0.long_calls, LongCalls::is_running);
         peers
     }
 

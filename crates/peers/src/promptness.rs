@@ -33,8 +33,11 @@ struct Inner {
 /// Whether a node answers at all.
 #[derive(Default)]
 struct Node {
-    /// Calls that are waiting, of the kinds that a living node answers at once.
+    /// Calls that are waiting, of the kinds that a living node answers at once. Those from before its last
+    /// answer don't count: they are more likely lost than ignored.
     waiting: u32,
+    answers: u64,
+    last_pinged: Instant,
     /// Since when those have been waiting, or any calls failing, with no answer to any.
     silent_since: Option<Instant>,
     last_answer: Instant,
@@ -89,17 +92,20 @@ impl Node {
         if self.silence(now).is_none() {
             self.silent_since = Some(now);
         }
+        self.last_pinged = now;
         self.waiting += 1;
     }
 
     fn end_call(&mut self, call: &Timing, now: Instant) {
         let already_since = self.silence(now).and(self.silent_since);
-        self.waiting -= u32::from(is_instant(call.kind));
+        let is_overtaken = call.answers_before != self.answers;
+        self.waiting -= u32::from(is_instant(call.kind) && !is_overtaken);
         match call.ending {
             Ending::Answered => {
-                self.last_answer = now;
-                self.silent_since = (self.waiting > 0).then_some(now);
+                self.answers += 1;
+                (self.last_answer, self.waiting, self.silent_since) = (now, 0, None);
             }
+            Ending::Failed if is_overtaken && is_instant(call.kind) => {}
             Ending::Failed => {
                 let since = call.began.max(self.last_answer);
                 self.silent_since = Some(already_since.map_or(since, |old| old.min(since)));
@@ -122,6 +128,8 @@ pub(crate) struct Timing {
     node: NodeId,
     kind: Kind,
     began: Instant,
+    /// How many answers the node had given by then.
+    answers_before: u64,
     ending: Ending,
 }
 
@@ -140,11 +148,14 @@ impl Promptness {
 
     pub fn begin(&self, node: NodeId, kind: Kind) -> Timing {
         let now = self.0.rt.now();
+        let mut nodes = self.0.nodes.borrow_mut();
+        let record = nodes.entry(node).or_default();
         if is_instant(kind) {
-            self.0.nodes.borrow_mut().entry(node).or_default().begin_instant_call(now);
+            record.begin_instant_call(now);
         }
+        let answers_before = record.answers;
         self.0.estimates.borrow_mut().entry((node, kind)).or_default().begin_call(now);
-        Timing { promptness: self.clone(), node, kind, began: now, ending: Ending::Dropped }
+        Timing { promptness: self.clone(), node, kind, began: now, answers_before, ending: Ending::Dropped }
     }
 
     pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
@@ -162,9 +173,9 @@ impl Promptness {
         self.0.nodes.borrow().get(&node).is_some_and(|node| self.0.rt.now() - node.last_answer < period)
     }
 
-    /// Whether a call is waiting that a living node would answer at once.
-    pub fn is_being_pinged(&self, node: NodeId) -> bool {
-        self.0.nodes.borrow().get(&node).is_some_and(|node| node.waiting > 0)
+    /// Whether a call has lately been made that a living node would answer at once.
+    pub fn pinged_within(&self, node: NodeId, period: Duration) -> bool {
+        self.0.nodes.borrow().get(&node).is_some_and(|node| self.0.rt.now() - node.last_pinged < period)
     }
 
     pub fn silence(&self, node: NodeId) -> Duration {
@@ -214,6 +225,18 @@ mod tests {
 
         promptness.begin(NODE, Kind::Brief).end(true);
         assert_eq!((expected(), promptness.silence(NODE)), ([2 * SECOND, Duration::ZERO], Duration::ZERO));
+    }
+
+    #[test]
+    fn a_lost_ping_is_no_silence_once_a_later_one_is_answered() {
+        let world = World::new(0);
+        let promptness = Promptness::new(world.rt());
+        let lost = promptness.begin(NODE, Kind::Ping);
+        promptness.begin(NODE, Kind::Ping).end(true);
+        world.run_for(SECOND);
+        assert_eq!(promptness.silence(NODE), Duration::ZERO);
+        lost.end(false);
+        assert_eq!(promptness.silence(NODE), Duration::ZERO);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use kelpie_types::{NodeId, codec};
 use crate::calls::Outcome;
 use crate::detours::Way;
 use crate::envelope::{Header, Rejection};
+use crate::resending::CallId;
 use crate::{Call, CallError, Kind, Peers};
 
 type Transmission = Local<'static, Result<Bytes, NetError>>;
@@ -18,9 +19,10 @@ impl Peers {
         way: Way,
         to: NodeId,
         request: &C,
+        id: Option<CallId>,
     ) -> impl Future<Output = Outcome<C>> + use<C> {
         self.count_call(C::KIND);
-        let (lane, message) = (request.lane(), (self.header(C::KIND, to), request));
+        let (lane, message) = (request.lane(), (Header { call: id, ..self.header(C::KIND, to) }, request));
         // That a relay is gone says nothing about the node.
         let absent = if way == Way::Listed { CallError::NoSuchNode } else { NetError::Unreachable.into() };
         let (address, parts) = match way {
@@ -48,7 +50,14 @@ impl Peers {
 
     fn header(&self, kind: Kind, to: NodeId) -> Header {
         let view = self.0.views.borrow();
-        Header { kind: kind as u8, cluster: view.cluster, epoch: view.number, from: self.me(), to }
+        Header {
+            kind: kind as u8,
+            cluster: view.cluster,
+            epoch: view.number,
+            from: self.me(),
+            to,
+            call: None,
+        }
     }
 
     fn listed_address(&self, node: NodeId) -> Option<Address> {

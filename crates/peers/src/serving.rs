@@ -86,9 +86,11 @@ impl Peers {
             return envelope::reject(Rejection::Unreadable);
         };
         let this = self.clone();
-        Box::pin(
-            handler(header.from, request.slice_ref(body)).inspect(move |reply| this.count_bytes(reply.len())),
-        )
+        let running = header.call.map(|call| self.0.long_calls.begin(header.from, call));
+        Box::pin(handler(header.from, request.slice_ref(body)).inspect(move |reply| {
+            drop(running);
+            this.count_bytes(reply.len());
+        }))
     }
 
     /// Passes a request on, always directly, so that none can go round in circles.

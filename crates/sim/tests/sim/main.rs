@@ -5,6 +5,7 @@ mod failover;
 mod lineage;
 mod links;
 mod losses;
+mod message_loss;
 mod patches;
 mod recovery;
 mod regressions;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use budget::Budget;
 pub use faults::Fault;
 use kelpie_env::Task;
-use kelpie_fake::{Conditions, DriveImage, Process};
+use kelpie_fake::{DriveImage, Process};
 use kelpie_front::{ClusterCommand, Control, NodeState};
 
 use super::RECOVERY;
@@ -55,7 +55,8 @@ impl Nemesis {
         }
     }
 
-    /// Returns with the cluster healthy, and says whether any bits were flipped.
+    /// Returns with the cluster healthy, and says whether any bits were flipped. The seed's usual loss of
+    /// messages goes on to the end.
     pub async fn run(mut self) -> bool {
         let (stage, cluster) = (self.stage.clone(), self.cluster.clone());
         let (plan, random) = (&stage.plan, cluster.random());
@@ -142,7 +143,6 @@ impl Nemesis {
 
     async fn until_healthy(&mut self) {
         let cluster = self.cluster.clone();
-        cluster.world.set_conditions(Conditions::default());
         let operator = async {
             for second in 1.. {
                 cluster.sleep(Duration::from_secs(1)).await;
@@ -158,11 +158,10 @@ impl Nemesis {
         self.budget.renew();
     }
 
-    /// Brings back the seed's usual weather. Unless that loses messages, no error has an excuse from now on.
+    /// Only the seed's usual weather is left, which may slow things down but is no excuse for an error.
     fn begin_calm(&self) {
-        let weather = &self.stage.plan.weather;
-        self.cluster.world.set_conditions(weather.clone());
-        self.stage.calm_since.set(if weather.loss == 0.0 { self.stage.tick() } else { NEVER });
+        self.cluster.world.set_conditions(self.stage.plan.weather.clone());
+        self.stage.calm_since.set(self.stage.tick());
     }
 
     fn any_node(&self) -> usize {

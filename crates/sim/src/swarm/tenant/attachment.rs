@@ -79,6 +79,8 @@ impl Tenant {
                 stage.work.borrow_mut().at_rest.takeovers += at_rest;
                 self.begin_era(server, handles).await;
             }
+            // A message may be held up for longer than an impatient client waits.
+            Err(None) if stage.plan.weather.straggle > 0.0 => {}
             Err(failure) => {
                 if was_healthy && stage.is_calm_since(began) {
                     let is_refused = matches!(failure, Some(Error::Refused(_)));

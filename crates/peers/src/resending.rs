@@ -1,0 +1,144 @@
+//! Getting a call through a network that loses some messages.
+//!
+//! A node that answers pings may never have had the request, or its reply may be what was lost. A call that
+//! is quick and cheap is simply sent a few times. A long one would pile work on a node that is busy already,
+//! so its caller asks whether it is still running, and sends it again only if not. The question goes by the
+//! call's own lane, so it can't overtake a request or a reply that is merely waiting in a queue.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_env::{Lane, NetError, race};
+use kelpie_types::{Map, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::Outcome;
+use crate::detours::Way;
+use crate::{Call, CallError, Kind, Peers};
+
+/// How often a quick call is sent, evenly over its time limit.
+const COPIES_MAX: u32 = 4;
+/// A broken connection says little about the node, but so many in a row say that it isn't listening.
+const RESETS_MAX: u32 = 4;
+/// Between questions about a long call. It doubles each time.
+const INQUIRY_INTERVAL_MIN: Duration = Duration::from_millis(500);
+const INQUIRY_INTERVAL_MAX: Duration = Duration::from_secs(4);
+
+/// Tells one node's long calls apart. After a restart an id may match an old call's, which only delays
+/// the resending until that call has ended.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct CallId(u64);
+
+/// Asks whether the sender's call is being worked on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsRunning {
+    call: CallId,
+    lane: Lane,
+}
+
+impl Call for IsRunning {
+    const KIND: Kind = Kind::IsRunning;
+    type Reply = bool;
+
+    fn lane(&self) -> Lane {
+        self.lane
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LongCalls {
+    /// Of those that this node has made.
+    last_id: Cell<u64>,
+    /// Of those that it serves: how many copies of each are being worked on.
+    running: RefCell<Map<(NodeId, CallId), u32>>,
+}
+
+/// Keeps a call listed as running until it is dropped.
+pub(crate) struct Running {
+    calls: Rc<LongCalls>,
+    key: (NodeId, CallId),
+}
+
+impl LongCalls {
+    fn next_id(&self) -> CallId {
+        self.last_id.update(|id| id + 1);
+        CallId(self.last_id.get())
+    }
+
+    pub fn begin(self: &Rc<Self>, caller: NodeId, call: CallId) -> Running {
+        *self.running.borrow_mut().entry((caller, call)).or_default() += 1;
+        Running { calls: self.clone(), key: (caller, call) }
+    }
+
+    pub async fn is_running(self: Rc<Self>, caller: NodeId, question: IsRunning) -> bool {
+        self.running.borrow().contains_key(&(caller, question.call))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let mut running = self.calls.running.borrow_mut();
+        let copies = running.get_mut(&self.key).expect("a call is listed while a copy of it runs");
+        *copies -= 1;
+        if *copies == 0 {
+            running.remove(&self.key);
+        }
+    }
+}
+
+impl Peers {
+    /// Sends a quick call, and again whenever it has failed or is late, and gives the first answer.
+    pub(crate) async fn send_repeatedly<C: Call>(
+        &self,
+        way: Way,
+        to: NodeId,
+        request: &C,
+        limit: Duration,
+    ) -> Outcome<C> {
+        let (rt, mut copies) = (self.rt(), FuturesUnordered::new());
+        let (deadline, mut failure) = (rt.now() + limit, CallError::TimedOut);
+        for _ in 0..COPIES_MAX {
+            copies.push(self.send(way.clone(), to, request, None));
+            match rt.timeout(limit / COPIES_MAX, copies.select_next_some()).await {
+                Ok(Err(error)) => failure = error,
+                Ok(reply) => return reply,
+                Err(_) => {}
+            }
+        }
+        while let Some(reply) = rt.deadline(deadline, copies.next()).await.map_err(|_| CallError::TimedOut)? {
+            if reply.is_ok() {
+                return reply;
+            }
+        }
+        Err(failure)
+    }
+
+    /// Sends a long call, and again whenever it turns out to have been lost. The wait has no limit.
+    pub(crate) async fn send_until_answered<C: Call>(&self, way: Way, to: NodeId, request: &C) -> Outcome<C> {
+        let call = self.0.long_calls.next_id();
+        let question = IsRunning { call, lane: request.lane() };
+        let (mut interval, mut resets) = (INQUIRY_INTERVAL_MIN, 0);
+        loop {
+            let answered = async { Some(self.send(way.clone(), to, request, Some(call)).await) };
+            let lost = async {
+                let mut due = self.rt().now() + interval;
+                loop {
+                    self.rt().sleep_until(due).await;
+                    interval = (interval * 2).min(INQUIRY_INTERVAL_MAX);
+                    due = self.rt().now() + interval;
+                    if self.send_repeatedly(way.clone(), to, &question, interval).await == Ok(false) {
+                        return None;
+                    }
+                }
+            };
+            match race(answered, Box::pin(lost)).await {
+                Some(Err(CallError::Net(NetError::Unreachable))) if resets < RESETS_MAX => resets += 1,
+                Some(outcome) => return outcome,
+                None => tracing::debug!(node = self.view().name_of(to), kind = ?C::KIND, "a call was lost"),
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! A network that never stops losing, repeating, resetting and delaying a few of its messages.
+
+use kelpie_fake::Conditions;
+use kelpie_front::{CacheMode, Control, Health};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const ONE_PERCENT: f64 = 0.01;
+
+/// Health needs a report from every node, so one try at each would hardly ever be enough.
+#[test]
+fn a_large_cluster_reports_ok_nearly_every_time() {
+    Cluster::simulate(1, Layout::of(100), async |cluster| {
+        let epoch = cluster.until_healthy(RECOVERY).await.epoch;
+        cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
+        let mut complaints = Vec::new();
+        for _ in 0..50 {
+            let status = cluster.any_server().await.status().await.unwrap();
+            assert_eq!(status.epoch, epoch, "a node was marked down");
+            complaints.extend((status.health != Health::Ok).then_some(status.problems));
+        }
+        assert!(complaints.len() <= 2, "{complaints:?}");
+    });
+}
+
+#[test]
+fn repair_finishes_and_every_check_passes() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout { repair_after: secs(5), ..Layout::of(12) }, async |cluster| {
+            cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
+            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 200, 1).await;
+            cluster.sleep(QUIET).await;
+            cluster.destroy(11);
+            cluster.sleep(secs(10)).await;
+            cluster.until_healthy(RECOVERY).await;
+            for _ in 0..3 {
+                expect_three_copies(&cluster, "disk").await;
+                let disks = cluster.any_server().await.call(async |node| node.disks().await).await;
+                assert_eq!(disks.unwrap().unwrap().len(), 1);
+            }
+            expect_slots(&open(&cluster, "disk").await, 200, 1).await;
+        });
+    }
+}
