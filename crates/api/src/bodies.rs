@@ -1,6 +1,6 @@
 //! The JSON bodies that only the API has. The rest are `kelpie-front`'s own types.
 
-use kelpie_front::{DiskCommand, Ticket};
+use kelpie_front::{DiskCommand, ReservationCommand, Ticket};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -8,6 +8,13 @@ use utoipa::ToSchema;
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(crate) struct Execute {
     pub command: DiskCommand,
+    pub ticket: Ticket,
+}
+
+/// The second step of a change to a disk's reservation.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct Reserve {
+    pub command: ReservationCommand,
     pub ticket: Ticket,
 }
 

@@ -51,9 +51,8 @@ impl IntoResponse for Fault {
             Self::Refused(Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::NoSuchNode) => {
                 StatusCode::NOT_FOUND
             }
-            Self::Refused(Refusal::BadName { .. } | Refusal::BadSize { .. }) | Self::Malformed { .. } => {
-                StatusCode::BAD_REQUEST
-            }
+            Self::Refused(Refusal::BadName { .. } | Refusal::BadSize { .. } | Refusal::BadOwner)
+            | Self::Malformed { .. } => StatusCode::BAD_REQUEST,
             Self::Refused(_) => StatusCode::CONFLICT,
             Self::Unavailable | Self::Joining | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unknown => StatusCode::GATEWAY_TIMEOUT,

@@ -63,8 +63,17 @@ impl Catalog {
     }
 
     pub async fn list(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::List, deadline).await
+    }
+
+    /// The disks that are reserved for VMs at the node with this name, whether or not it is running.
+    pub async fn reserved_at(&self, node: &str, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::ReservedAt(node.into()), deadline).await
+    }
+
+    async fn list_by(&self, query: Query, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
         let shards =
-            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), Query::List, deadline).await? {
+            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), query.clone(), deadline).await? {
                 Answer::List(disks) => Ok(disks),
                 _ => Err(MISMATCH),
             });

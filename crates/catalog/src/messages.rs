@@ -26,6 +26,7 @@ pub(crate) enum Query {
     Fate(DiskId),
     Change(Change),
     InDoubt,
+    ReservedAt(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,12 +57,13 @@ pub(crate) enum Answer {
 }
 
 /// What the catalog shows of a disk's own state, as of a position in that disk's log.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Listing {
     pub as_of: Position,
     pub size: u64,
     pub flat: bool,
     pub deleted: bool,
+    pub reserved_at: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

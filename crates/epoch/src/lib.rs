@@ -95,6 +95,10 @@ impl Epoch {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
     }
 
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
     pub fn is_up(&self, id: NodeId) -> bool {
         self.member(id).is_some_and(|member| member.state == State::Up)
     }

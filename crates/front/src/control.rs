@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CheckReport, DiskDetails, DiskSummary, Location, NodeMetrics, SnapshotInfo, Status};
+use crate::{
+    CheckReport, DiskDetails, DiskSummary, Grant, Location, NodeMetrics, ReservationCommand, SnapshotInfo,
+    Status,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -175,6 +178,13 @@ pub enum Error {
 pub trait Control: 'static {
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error>;
     async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error>;
+    /// Grants an export, unless the command is a detach.
+    async fn reserve(
+        &self,
+        disk: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+    ) -> Result<Option<Grant>, Error>;
     async fn administer(&self, command: ClusterCommand) -> Result<(), Error>;
 
     /// Sorted by name.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CacheMode, Limits};
+use crate::{CacheMode, Limits, ReservationInfo};
 
 /// The snapshot that a clone was made from, under the names that it had then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,6 +24,8 @@ pub struct DiskSummary {
     pub parent: Option<Parent>,
     /// Seconds since 1970.
     pub created: u64,
+    /// The nodes that its reservation is served at, if it has one.
+    pub reserved_at: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -39,6 +41,7 @@ pub struct DiskDetails {
     pub shared: u64,
     /// The node that has a client on it.
     pub attached_to: Option<String>,
+    pub reservation: Option<ReservationInfo>,
     pub snapshots: u64,
     pub limits: Limits,
 }

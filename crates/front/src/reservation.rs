@@ -134,7 +134,13 @@ pub trait Listeners: 'static {
     /// Whether this node may serve at that path, and could. It changes nothing.
     fn check(&self, socket: &GuestSocket) -> Result<(), String>;
     /// Serves `export` there from the moment that it returns. `disk` is the disk's name.
-    fn open(&self, socket: &GuestSocket, disk: &str, export: &str) -> Result<(), String>;
+    fn open(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String>;
     /// Stops accepting there. Connections that are open stay so, and their volumes give only errors.
     fn close(&self, socket: &GuestSocket);
 }

@@ -8,7 +8,9 @@ mod budget;
 mod cache;
 mod dirty;
 mod disk;
+mod events;
 mod fairness;
+mod handle;
 mod image;
 mod messages;
 mod meter;
@@ -24,6 +26,7 @@ use std::rc::{Rc, Weak};
 
 use disk::Disk;
 pub use disk::StagingPolicy;
+pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::Rt;
 use kelpie_front::{DiskLoad, NodeMetrics, Traffic};
@@ -31,8 +34,7 @@ use kelpie_holder::Objects;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
 use kelpie_types::DiskId;
-pub use messages::{Description, Settle};
-pub use volume::Handle;
+pub use messages::{Description, ReservationOutcome, Settle};
 
 const CACHE_SIZE_MIN: u64 = 1 << 20;
 
@@ -44,6 +46,7 @@ pub struct Gateway {
     cache: cache::Cache,
     budget: Rc<budget::Budget>,
     fairness: Rc<fairness::Fairness>,
+    events: events::Events,
     staging: StagingPolicy,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     traffic: RefCell<Traffic>,
@@ -73,6 +76,7 @@ impl Gateway {
             cache: cache::Cache::new(half),
             budget: Rc::new(budget::Budget::new(half)),
             fairness: fairness::Fairness::new(peers.rt().clone()),
+            events: events::Events::new(peers.rt().clone()),
             staging,
             disks: RefCell::default(),
             traffic: RefCell::default(),
@@ -82,6 +86,9 @@ impl Gateway {
         peers.serve(&gateway, Self::answer);
         peers.serve(&gateway, Self::give_way);
         peers.serve(&gateway, Self::reclaim);
+        peers.serve(&gateway, Self::read_for);
+        peers.serve(&gateway, Self::hand_over);
+        peers.serve(&gateway, Self::has_client);
         gateway
     }
 

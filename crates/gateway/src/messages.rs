@@ -1,7 +1,7 @@
 //! What other nodes say to a disk's writer.
 
 use kelpie_front::Refusal;
-use kelpie_inode::{Action, Meta};
+use kelpie_inode::{Action, Meta, Reservation};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, NodeId, Position};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,14 @@ pub(crate) enum Reply {
     Refused(Refusal),
     /// It wasn't carried out now, and whether it was before is no longer known.
     Forgotten,
+    Reservation(Box<ReservationOutcome>),
+}
+
+/// A disk's reservation on either side of a command, which may have changed nothing.
+#[derive(Serialize, Deserialize)]
+pub struct ReservationOutcome {
+    pub before: Option<Reservation>,
+    pub after: Option<Reservation>,
 }
 
 impl Call for Request {

@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_env::Instant;
-use kelpie_front::{Error, Refusal};
-use kelpie_inode::{Action, Meta, Snapshot};
+use kelpie_front::{Error, Refusal, Ticket};
+use kelpie_inode::{Action, Meta, ReservationChange, Snapshot};
 use kelpie_types::DiskId;
 
 use crate::Gateway;
-use crate::messages::{Command, Description, Reply, Request, Settle};
+use crate::messages::{Command, Description, Reply, Request, ReservationOutcome, Settle};
 
 /// How long a disk's writer is sought before the catalog is asked whether there still is such a disk.
 const SEARCH: Duration = Duration::from_secs(6);
+/// The search goes on after this, since a disk must be reachable while the catalog is not.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(100);
 
 impl Gateway {
@@ -28,7 +30,7 @@ impl Gateway {
                 Ok(reply) => return Ok(reply),
                 Err(unanswered) => maybe_done |= unanswered.maybe_done && changes,
             }
-            match self.catalog.fate(disk, deadline).await {
+            match self.catalog.fate(disk, deadline.min(rt.now() + CATALOG_TIMEOUT)).await {
                 // Its log, and with it the record of who deleted it, is gone.
                 Ok(Fate::Dead) if deletes && maybe_done => return Err(Error::Unknown),
                 Ok(Fate::Dead) => return Err(Refusal::NoSuchDisk.into()),
@@ -79,6 +81,23 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<(), Error> {
         self.command(disk, Command::Act { ticket, seen, action }, deadline).await.map(drop)
+    }
+
+    pub async fn change_reservation(
+        &self,
+        disk: DiskId,
+        ticket: Ticket,
+        change: ReservationChange,
+        deadline: Instant,
+    ) -> Result<ReservationOutcome, Error> {
+        let action = Action::Reservation(change);
+        match self
+            .command(disk, Command::Act { ticket: ticket.id, seen: ticket.disk_seen, action }, deadline)
+            .await?
+        {
+            Reply::Reservation(outcome) => Ok(*outcome),
+            _ => Err(Error::Unknown),
+        }
     }
 
     /// One step of copying in what a clone inherits.

@@ -1,15 +1,16 @@
-//! A client's handle on a disk or a snapshot: bounds, time limits and counting.
+//! Requests to a disk that is attached to this node, or to a snapshot: bounds, time limits and counting.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use kelpie_env::Instant;
 use kelpie_front::{
-    CacheMode, Error, Extent, Histogram, IoError, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
+    CacheMode, Extent, Histogram, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume,
+    VolumeInfo,
 };
-use kelpie_types::{BLOCK_SIZE, DiskId};
+use kelpie_inode::Snapshot;
+use kelpie_types::{BLOCK_SIZE, DiskId, Position};
 
 use crate::Gateway;
 use crate::disk::{Client, Data};
@@ -17,9 +18,10 @@ use crate::image::{BLOCK, blocks_of, extents};
 use crate::meter::Demand;
 use crate::snapshot::OpenSnapshot;
 
-pub struct Handle {
+pub(crate) struct Direct {
     gateway: Rc<Gateway>,
     target: Target,
+    outage: OutagePolicy,
 }
 
 enum Target {
@@ -27,30 +29,29 @@ enum Target {
     Snapshot(OpenSnapshot),
 }
 
-impl Gateway {
-    /// Makes this node the disk's gateway. `name` is only for reports.
-    pub async fn attach(
-        self: &Rc<Self>,
-        disk: DiskId,
-        name: &str,
-        deadline: Instant,
-    ) -> Result<Handle, Error> {
-        let attached = self.rt().deadline(deadline, self.disk(disk).attach(name)).await;
-        Ok(Handle { gateway: self.clone(), target: Target::Live(attached.map_err(|_| Error::Unavailable)??) })
+impl Direct {
+    pub fn live(gateway: Rc<Gateway>, client: Client, outage: OutagePolicy) -> Self {
+        Self { gateway, target: Target::Live(client), outage }
     }
 
-    pub async fn open_snapshot(
-        self: &Rc<Self>,
-        disk: DiskId,
-        name: &str,
-        deadline: Instant,
-    ) -> Result<Handle, Error> {
-        let (_, snapshot) = self.stored_snapshot(disk, name, deadline).await?;
-        Ok(Handle { gateway: self.clone(), target: Target::Snapshot(OpenSnapshot::new(disk, snapshot)) })
+    pub fn snapshot(gateway: Rc<Gateway>, disk: DiskId, snapshot: Snapshot) -> Self {
+        let target = Target::Snapshot(OpenSnapshot::new(disk, snapshot));
+        Self { gateway, target, outage: OutagePolicy::Fail }
     }
-}
 
-impl Handle {
+    /// A position that every write which begins from now on comes after.
+    pub fn committed(&self) -> Position {
+        self.client().map_or(Position::ZERO, Client::committed)
+    }
+
+    /// Gives `None` if the request has waited for as long as it may.
+    async fn in_time<T>(&self, request: impl Future<Output = T>) -> Option<T> {
+        match self.outage {
+            OutagePolicy::Fail => self.gateway.rt().timeout(PATIENCE, request).await.ok(),
+            OutagePolicy::Wait => Some(request.await),
+        }
+    }
+
     /// Whether the disk is so idle that its gateway has stopped renewing the lease.
     pub fn is_resting(&self) -> bool {
         self.client().is_ok_and(Client::is_resting)
@@ -77,11 +78,10 @@ impl Handle {
             Some(client) => Some(client.throttle(demand).await),
             None => None,
         };
-        let result = rt.timeout(PATIENCE, request).await.unwrap_or_else(|_| {
+        let result = self.in_time(request).await.unwrap_or_else(|| {
             Err(if client.is_some_and(Client::lacks_space) { IoError::NoSpace } else { IoError::TimedOut })
         });
         let traffic = &mut *self.gateway.traffic.borrow_mut();
-        traffic.errors += u64::from(result.is_err());
         count(traffic).record((rt.now() - began).as_micros() as u64);
         result
     }
@@ -116,7 +116,7 @@ impl Handle {
     }
 }
 
-impl Volume for Handle {
+impl Volume for Direct {
     fn info(&self) -> VolumeInfo {
         match &self.target {
             Target::Live(client) => VolumeInfo { size: client.size(), read_only: false },
@@ -130,6 +130,10 @@ impl Volume for Handle {
 
     fn is_throttled(&self) -> bool {
         self.client().is_ok_and(Client::is_throttled)
+    }
+
+    fn outage(&self) -> OutagePolicy {
+        self.outage
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
@@ -174,7 +178,7 @@ impl Volume for Handle {
                 Target::Snapshot(snapshot) => snapshot.mapped(&self.gateway, blocks.clone()).await,
             }
         };
-        let mapped = self.gateway.rt().timeout(PATIENCE, mapped).await.map_err(|_| IoError::TimedOut)??;
+        let mapped = self.in_time(mapped).await.ok_or(IoError::TimedOut)??;
         Ok(extents(mapped, bytes))
     }
 }

@@ -11,6 +11,7 @@ mod fold;
 mod meta;
 mod op;
 mod page;
+mod reservation;
 pub mod stored;
 
 use std::rc::Rc;
@@ -21,6 +22,7 @@ use kelpie_types::ObjectId;
 pub use meta::{Attached, Meta, Snapshot, Verdict};
 pub use op::{Action, Op, Step};
 pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, slot_runs};
+pub use reservation::{Application, Part, Reservation, ReservationChange};
 
 /// An inode page could not be read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

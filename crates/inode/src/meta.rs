@@ -7,7 +7,7 @@ use kelpie_front::{CacheMode, Limits, Refusal};
 use kelpie_types::{DiskId, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Op};
+use crate::{Action, Op, Reservation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -31,6 +31,7 @@ pub struct Meta {
     /// Oldest first, hidden ones included.
     pub snapshots: Vec<Snapshot>,
     pub attached: Option<Attached>,
+    pub reservation: Option<Reservation>,
     pub recent: Recent,
     pub deleted: bool,
     /// It has had objects of its own.
@@ -62,6 +63,10 @@ pub struct Attached {
     /// The attachment's last change, and where it is.
     pub serial: u64,
     pub position: Position,
+    /// Its part in the reservation, if the disk has one.
+    pub part: Option<Position>,
+    /// The [`Op::Unflushed`] that no [`Op::Flushed`] has followed.
+    pub unflushed_since: Option<Position>,
 }
 
 /// What is to be done about a command that isn't refused.
@@ -86,6 +91,7 @@ impl Meta {
             salvaged: None,
             snapshots: Vec::new(),
             attached: None,
+            reservation: None,
             recent: Recent::default(),
             deleted: false,
             written: false,
@@ -131,6 +137,11 @@ impl Meta {
         self.inherits || self.snapshots.iter().any(|snapshot| snapshot.inherits)
     }
 
+    /// The nodes that its reservation is served at.
+    pub fn reserved_at(&self) -> Vec<String> {
+        self.reservation.iter().flat_map(|held| &held.parts).map(|part| part.node.clone()).collect()
+    }
+
     /// Nothing is left of it that anybody needs.
     pub fn is_dead(&self) -> bool {
         self.deleted && self.snapshots.is_empty()
@@ -155,6 +166,12 @@ impl Meta {
                 return Ok(Verdict::AlreadyDone);
             }
             _ if self.deleted => return Err(Refusal::NoSuchDisk),
+            Action::Rollback { .. } | Action::Delete { .. } if let Some(held) = &self.reservation => {
+                return Err(held.refusal());
+            }
+            Action::Reservation(change) if change.vet(self.reservation.as_ref())? == Verdict::AlreadyDone => {
+                return Ok(Verdict::AlreadyDone);
+            }
             Action::Resize { size } if *size < self.size => {
                 return Err(Refusal::WouldShrink { size: self.size });
             }
@@ -193,14 +210,26 @@ impl Meta {
                 self.written = true;
                 if let Some(attached) = self.attached.as_mut().filter(|_| *serial != 0) {
                     (attached.serial, attached.position) = (*serial, position);
+                    if let (Some(reservation), Some(part)) = (&mut self.reservation, attached.part) {
+                        reservation.note_write(part, position);
+                    }
                 }
             }
-            &Op::Attach { id, gateway } => {
-                self.attached = Some(Attached { id, gateway, serial: 0, position })
+            &Op::Attach { id, gateway, part } => {
+                self.end_attachment();
+                self.attached =
+                    Some(Attached { id, gateway, serial: 0, position, part, unflushed_since: None });
             }
-            Op::Detach => self.attached = None,
+            Op::Detach => self.end_attachment(),
+            Op::Unflushed | Op::Flushed => {
+                let attached = self.attached.as_mut().expect("only an attachment marks its writes");
+                attached.unflushed_since = (*op == Op::Unflushed).then_some(position);
+            }
+            Op::ClearWritesLost => self.reservation.iter_mut().for_each(|held| held.writes_lost = false),
             Op::Act { ticket, action } => {
-                let listing = |meta: &Self| (meta.size, meta.inherits, meta.needs_parent(), meta.deleted);
+                let listing = |meta: &Self| {
+                    (meta.size, meta.inherits, meta.needs_parent(), meta.deleted, meta.reserved_at())
+                };
                 let before = listing(self);
                 self.act(position, action);
                 if listing(self) != before {
@@ -211,6 +240,27 @@ impl Meta {
                     self.recent.record(*ticket, &subject);
                 }
             }
+        }
+    }
+
+    fn end_attachment(&mut self) {
+        let may_owe_writes = self.attached.take().is_some_and(|attached| attached.unflushed_since.is_some());
+        if let Some(reservation) = &mut self.reservation {
+            reservation.writes_lost |= may_owe_writes;
+        }
+    }
+
+    /// Ends the attachment unless it has the right to the disk under `reservation`.
+    fn set_reservation(&mut self, reservation: Option<Reservation>) {
+        let token = |reservation: &Option<Reservation>| reservation.as_ref().map(|held| held.token);
+        if token(&reservation) != token(&self.reservation) {
+            // Whatever it may have lost is no concern of the next VM's.
+            self.attached = None;
+        }
+        self.reservation = reservation;
+        let part = self.attached.and_then(|attached| attached.part);
+        if part.is_some_and(|part| self.reservation.as_ref().and_then(|held| held.part(part)).is_none()) {
+            self.end_attachment();
         }
     }
 
@@ -252,7 +302,14 @@ impl Meta {
                 self.root.take_if(|root| root.disk != self.disk);
             }
             Action::Freeze => self.frozen = position,
-            Action::Salvaged => (self.frozen, self.salvaged) = (position, Some(position)),
+            Action::Salvaged => {
+                (self.frozen, self.salvaged) = (position, Some(position));
+                // A lost record may have ended it, and its VM mustn't carry on over lost writes.
+                self.set_reservation(None);
+            }
+            Action::Reservation(change) => {
+                self.set_reservation(change.apply(self.reservation.clone(), position))
+            }
             Action::Refused => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }

@@ -5,6 +5,8 @@ use kelpie_front::Limits;
 use kelpie_types::{BLOCK_SIZE, DiskId, NodeId, ObjectId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::ReservationChange;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     /// The record's body holds whole blocks. `serial` counts the attachment's changes, so that a gateway
@@ -22,6 +24,8 @@ pub enum Op {
     Attach {
         id: u64,
         gateway: NodeId,
+        /// Its part in the disk's reservation, unless it came by the bare name.
+        part: Option<Position>,
     },
     /// A command, checked before it was appended.
     Act {
@@ -37,6 +41,12 @@ pub enum Op {
     },
     /// The attachment's last client has left, so nobody need ask its gateway before using the disk.
     Detach,
+    /// From here on, a reserved disk's attachment may answer writes before they are saved.
+    Unflushed,
+    /// Every write that it has answered comes before this.
+    Flushed,
+    /// The VM is known not to rely on any write that was lost.
+    ClearWritesLost,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +87,7 @@ pub enum Action {
     Freeze,
     /// The log was salvaged, so objects may have blocks from records that are lost. It also freezes.
     Salvaged,
+    Reservation(ReservationChange),
 }
 
 /// One record, decoded.
@@ -95,7 +106,12 @@ impl Step {
             Op::Write { block, .. } => Some(block..block + (self.body.len() / BLOCK_SIZE) as u64),
             Op::Zero { block, count, .. } => Some(block..block + count),
             Op::Staged { block, count, .. } => Some(block..block + u64::from(count)),
-            Op::Attach { .. } | Op::Detach | Op::Act { .. } => None,
+            Op::Attach { .. }
+            | Op::Detach
+            | Op::Act { .. }
+            | Op::Unflushed
+            | Op::Flushed
+            | Op::ClearWritesLost => None,
         }
     }
 
@@ -115,7 +131,12 @@ impl Op {
     pub fn serial(&self) -> u64 {
         match *self {
             Self::Write { serial, .. } | Self::Zero { serial, .. } | Self::Staged { serial, .. } => serial,
-            Self::Attach { .. } | Self::Detach | Self::Act { .. } => 0,
+            Self::Attach { .. }
+            | Self::Detach
+            | Self::Act { .. }
+            | Self::Unflushed
+            | Self::Flushed
+            | Self::ClearWritesLost => 0,
         }
     }
 
@@ -134,6 +155,7 @@ impl Action {
             Self::SetLimits(_) => Some("limits".into()),
             Self::Resize { .. } => Some("size".into()),
             Self::Delete { .. } => Some("delete".into()),
+            Self::Reservation(_) => Some("reservation".into()),
             Self::Refused => Some("refusal".into()),
             Self::Flattened | Self::Listed(_) | Self::Freeze | Self::Salvaged => None,
         }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use kelpie_front::{BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, Volume, VolumeInfo};
+use kelpie_front::{
+    BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, Volume, VolumeInfo, is_reserved,
+};
 use kelpie_nbd_wire::handshake::option::EXPORT_NAME;
 use kelpie_nbd_wire::handshake::{
     FIXED_NEWSTYLE, GREETING, INFO_BLOCK_SIZE, INFO_EXPORT, NO_ZEROES, OPTION_MAGIC, REPLY_MAGIC, Reply,
@@ -175,19 +177,19 @@ impl<'a, E: Exports> Handshake<'a, E> {
                 self.meta_context(export, allocation, set)
             }
             ClientOption::Info(export) => match self.exports.describe(export).await {
-                Ok(info) => self.describe(info),
+                Ok(info) => self.describe(export, info),
                 Err(error) => self.refuse(&error),
             },
             ClientOption::Go(export) => match self.exports.open(export).await {
                 Ok(volume) => {
-                    self.describe(volume.info());
+                    self.describe(export, volume.info());
                     return Ok(Some(self.opened(volume, export)));
                 }
                 Err(error) => self.refuse(&error),
             },
             ClientOption::ExportName(export) => {
                 let volume = self.exports.open(export).await.map_err(Hangup::Refused)?;
-                self.replies = self.size_and_flags(volume.info());
+                self.replies = self.size_and_flags(export, volume.info());
                 self.replies.put_bytes(0, if self.no_zeroes { 0 } else { PADDING_SIZE });
                 return Ok(Some(self.opened(volume, export)));
             }
@@ -230,27 +232,34 @@ impl<'a, E: Exports> Handshake<'a, E> {
         self.reply(Reply::Ack, &[]);
     }
 
-    fn describe(&mut self, info: VolumeInfo) {
-        self.reply(Reply::Info, &[&INFO_EXPORT.to_be_bytes()[..], &self.size_and_flags(info)].concat());
+    fn describe(&mut self, export: &str, info: VolumeInfo) {
+        self.reply(
+            Reply::Info,
+            &[&INFO_EXPORT.to_be_bytes()[..], &self.size_and_flags(export, info)].concat(),
+        );
         let sizes = [SECTOR_SIZE as u32, BLOCK_SIZE as u32, REQUEST_SIZE_MAX as u32].map(u32::to_be_bytes);
         self.reply(Reply::Info, &[&INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()].concat());
         self.reply(Reply::Ack, &[]);
     }
 
-    fn size_and_flags(&self, info: VolumeInfo) -> Vec<u8> {
+    fn size_and_flags(&self, export: &str, info: VolumeInfo) -> Vec<u8> {
         use kelpie_nbd_wire::handshake::ability::*;
 
         let access = if info.read_only { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | FAST_ZERO };
         let replies = if self.structured { DONT_FRAGMENT } else { 0 };
-        let flags = HAS_FLAGS | FLUSH | MULTI_CONN | CACHE | access | replies;
+        let sharing = if is_reserved(export) { 0 } else { MULTI_CONN };
+        let flags = HAS_FLAGS | FLUSH | CACHE | sharing | access | replies;
         [&info.size.to_be_bytes()[..], &flags.to_be_bytes()].concat()
     }
 
     fn refuse(&mut self, error: &Error) {
         let reply = match error {
-            Error::Refused(Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::BadName { .. }) => {
-                Reply::UnknownExport
-            }
+            Error::Refused(
+                Refusal::NoSuchDisk
+                | Refusal::NoSuchSnapshot
+                | Refusal::BadName { .. }
+                | Refusal::ExportEnded,
+            ) => Reply::UnknownExport,
             _ => Reply::Policy,
         };
         self.reply(reply, error.to_string().as_bytes());

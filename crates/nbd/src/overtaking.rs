@@ -41,6 +41,7 @@ pub struct Lane<'a> {
     export: String,
     road: Road,
     own: Rc<Traffic>,
+    can_be_overtaken: bool,
     last_turn: Instant,
 }
 
@@ -79,7 +80,7 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 }
 
 impl Roads {
-    pub fn join(&self, export: String, is_writable: bool, socket: Socket) -> Lane<'_> {
+    pub fn join(&self, export: String, can_be_overtaken: bool, socket: Socket) -> Lane<'_> {
         let own = Rc::new(Traffic {
             socket,
             written: Cell::new(0),
@@ -88,12 +89,12 @@ impl Roads {
             overtakings: RefCell::default(),
             waiting: RefCell::default(),
         });
-        let road = match is_writable {
+        let road = match can_be_overtaken {
             true => self.0.borrow_mut().entry(export.clone()).or_default().clone(),
             false => Road::default(),
         };
         road.borrow_mut().push(own.clone());
-        Lane { roads: self, export, road, own, last_turn: Instant::now() }
+        Lane { roads: self, export, road, own, can_be_overtaken, last_turn: Instant::now() }
     }
 }
 
@@ -137,7 +138,9 @@ impl Lane<'_> {
 
     /// It has stood still for so long that its client may have gone on by some way that has no lane.
     pub fn note_stuck(&self) {
-        self.own.overtake(0..u64::MAX);
+        if self.can_be_overtaken {
+            self.own.overtake(0..u64::MAX);
+        }
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -7,7 +7,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{Exports, Volume};
+use kelpie_front::{Exports, Volume, is_reserved, loggable};
 use kelpie_turns::Polling;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, UnixListener};
@@ -225,8 +225,10 @@ impl<E: Exports> Server<E> {
         if let Outcome::Open { volume, export, agreement } = outcome {
             let sender = self.negotiating.borrow_mut().remove(&seat.id).ok_or(Hangup::NoRoom)?;
             self.transmitting.borrow_mut().insert(seat.id, sender);
-            debug!(export, "an NBD client connected");
-            let lane = self.roads.join(export, !volume.info().read_only, socket);
+            debug!(export = loggable(&export), "an NBD client connected");
+            // A reserved export has one connection at a time, so nothing can overtake it.
+            let can_be_overtaken = !volume.info().read_only && !is_reserved(&export);
+            let lane = self.roads.join(export, can_be_overtaken, socket);
             let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()));
             transmit(&mut stream, volume, agreement, memory, lane, dismissal, self.options.polling).await?;
         }

@@ -2,11 +2,12 @@
 
 use kelpie_env::Instant;
 use kelpie_front::{
-    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Exports, Limits,
-    Location, NodeMetrics, Refusal, SnapshotInfo, Status, Ticket, VolumeInfo, check_name, check_size,
+    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Exports, Grant,
+    Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo, Status, Ticket,
+    VolumeInfo, check_name, check_size, is_reserved,
 };
 use kelpie_gateway::{Handle, Settle};
-use kelpie_inode::{Action, Pages};
+use kelpie_inode::{Action, Pages, Reservation};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
 use crate::Node;
@@ -15,6 +16,11 @@ use crate::status::Scope;
 /// Splits `NAME` or `NAME@SNAP`.
 fn parse_export(export: &str) -> (&str, Option<&str>) {
     export.split_once('@').map_or((export, None), |(disk, snapshot)| (disk, Some(snapshot)))
+}
+
+/// A misspelt one is refused like any other, and isn't repeated in the refusal.
+fn parse_reserved(export: &str) -> Result<ReservedExport, Refusal> {
+    ReservedExport::parse(export).ok_or(Refusal::ExportEnded)
 }
 
 impl Node {
@@ -97,6 +103,15 @@ impl Control for Node {
         self.gateway.act(disk?, ticket.id, ticket.disk_seen, action, deadline).await
     }
 
+    async fn reserve(
+        &self,
+        name: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+    ) -> Result<Option<Grant>, Error> {
+        self.change_reservation(name, command, ticket).await
+    }
+
     async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
         self.change_cluster(command).await
     }
@@ -122,6 +137,7 @@ impl Control for Node {
                 allocated: allocated.min(meta.size),
                 shared: shared.min(meta.size),
                 attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
+                reservation: meta.reservation.as_ref().map(Reservation::info),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
             });
@@ -186,6 +202,9 @@ impl Exports for Node {
     }
 
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
+        if is_reserved(export) {
+            return self.gateway.describe_reserved(parse_reserved(export)?, self.deadline()).await;
+        }
         let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
         let summary = self.find(name, deadline).await?;
         let Some(snapshot) = snapshot else { return Ok(VolumeInfo { size: summary.size, read_only: false }) };
@@ -194,11 +213,21 @@ impl Exports for Node {
     }
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
+        if is_reserved(export) {
+            return self.gateway.open_reserved(parse_reserved(export)?, false, self.deadline()).await;
+        }
         let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
         let disk = DiskId(self.find(name, deadline).await?.id);
         match snapshot {
-            Some(snapshot) => self.gateway.open_snapshot(disk, snapshot, deadline).await,
+            Some(snapshot) => self.gateway.open_snapshot(disk, export, snapshot, deadline).await,
             None => self.gateway.attach(disk, name, deadline).await,
+        }
+    }
+
+    async fn open_flushed(&self, export: &str) -> Result<Handle, Error> {
+        match ReservedExport::parse(export) {
+            Some(export) => self.gateway.open_reserved(export, true, self.deadline()).await,
+            None => self.open(export).await,
         }
     }
 }

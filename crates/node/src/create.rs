@@ -28,6 +28,7 @@ impl Node {
             cache,
             parent: None,
             created: self.rt().unix_time(),
+            reserved_at: Vec::new(),
         };
         let deadline = self.deadline();
         let blank = async |disk| Ok(Meta::new(disk, size, cache));
@@ -60,6 +61,7 @@ impl Node {
                     snapshot: snapshot_name.into(),
                 }),
                 created: self.rt().unix_time(),
+                reserved_at: Vec::new(),
             };
             let hold = async |clone| {
                 let action = Action::Hold { snapshot: snapshot.position, clone };

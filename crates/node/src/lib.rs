@@ -12,6 +12,8 @@ mod inventory;
 mod leaks;
 mod nameless;
 mod report;
+mod reservations;
+mod sockets;
 mod speed;
 mod status;
 mod survey;
@@ -68,6 +70,7 @@ pub struct Node {
     holder: Rc<Holder>,
     catalog: Rc<Catalog>,
     gateway: Rc<Gateway>,
+    sockets: sockets::Sockets,
     stopping: Cell<bool>,
     /// Of what recovery brings in.
     recovery_speed: RefCell<speed::Speed>,
@@ -109,6 +112,7 @@ impl Node {
             peers: peers.clone(),
             logs,
             catalog,
+            sockets: sockets::Sockets::new(env.folder.clone()),
             stopping: Cell::new(false),
             recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),
@@ -118,6 +122,8 @@ impl Node {
         peers.serve(&node, Self::salvage);
         peers.serve(&node, Self::survey);
         peers.serve(&node, Self::find_nameless);
+        peers.serve(&node, Self::check_socket);
+        peers.serve(&node, Self::update_socket);
         Ok((Opening(node), heartbeats))
     }
 

@@ -68,6 +68,7 @@ impl Node {
             cache: meta.cache,
             parent: meta.parent.map(parent),
             created: self.rt().unix_time(),
+            reserved_at: meta.reserved_at(),
         };
         let relisted = self.catalog.relist(summary, !meta.inherits, self.deadline()).await;
         relisted.map_err(|_| Error::Unavailable)?;

@@ -43,6 +43,11 @@ pub enum Kind {
     Disk = 51,
     Yield = 52,
     Reclaim = 53,
+    ForwardedRead = 54,
+    HandOver = 55,
+    HasClient = 56,
+    CheckSocket = 57,
+    UpdateSocket = 58,
 
     Report = 60,
     FindLeaks = 61,

@@ -1,8 +1,8 @@
 //! The pretend node's answers to management calls.
 
 use kelpie_front::{
-    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Location,
-    NodeMetrics, SECTOR_SIZE, SnapshotInfo, Status, Ticket,
+    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Grant, Location,
+    NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Status, Ticket,
 };
 
 use crate::Pretend;
@@ -18,6 +18,11 @@ impl Control for Pretend {
             return Err(error.clone());
         }
         state.failures.pop().map_or_else(|| Ok(state.apply(disk, command)?), Err)
+    }
+
+    /// It has no gateways to keep a reservation. Those are tested on real nodes.
+    async fn reserve(&self, _: &str, _: ReservationCommand, _: Ticket) -> Result<Option<Grant>, Error> {
+        Err(Refusal::NoSuchNode.into())
     }
 
     async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
@@ -46,6 +51,7 @@ impl Control for Pretend {
                 allocated: disk.sectors.len() as u64 * SECTOR_SIZE,
                 shared: 0,
                 attached_to: (disk.clients > 0).then(|| "n0".into()),
+                reservation: None,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
             }

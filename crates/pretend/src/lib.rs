@@ -133,8 +133,15 @@ impl State {
         let source = parent.as_ref().map(|parent| &self.disks[&parent.disk]);
         let (sectors, flushed) =
             source.map_or((BTreeMap::new(), true), |disk| (disk.sectors.clone(), disk.flushed));
-        let summary =
-            DiskSummary { name: name.into(), id: 256 + self.executed, size, cache, parent, created: 0 };
+        let summary = DiskSummary {
+            name: name.into(),
+            id: 256 + self.executed,
+            size,
+            cache,
+            parent,
+            created: 0,
+            reserved_at: Vec::new(),
+        };
         let (limits, snapshots) = Default::default();
         self.disks.insert(name.into(), Disk { summary, limits, snapshots, sectors, clients: 0, flushed });
         Ok(())

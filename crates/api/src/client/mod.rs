@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Method;
 use kelpie_front::{
-    CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, Location, NodeMetrics, Refusal,
-    SnapshotInfo, Status, Ticket, check_name,
+    CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, Grant, Location, NodeMetrics,
+    Refusal, ReservationCommand, SnapshotInfo, Status, Ticket, check_name,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 pub use session::Session;
 
 use self::exchange::{Call, Connection, Patience, Purpose};
-use crate::bodies::Execute;
+use crate::bodies::{Execute, Reserve};
 use crate::{About, Fault, Key};
 
 /// How often [`Client::change`] starts again when other commands keep getting in first.
@@ -115,15 +115,40 @@ impl Client {
     }
 
     pub async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), ClientError> {
-        self.command(path(disk, "/commands")?, &Execute { command, ticket }, Patience::Limited).await
+        self.command(path(disk, "/commands")?, &Execute { command, ticket }, Patience::Limited)
+            .await
+            .map(drop)
     }
 
-    /// Takes a ticket and executes `command`. Being superseded is a definite no, so starting again
-    /// is the same as having been a little slower.
+    /// Takes a ticket and executes `command`.
     pub async fn change(&self, disk: &str, command: DiskCommand) -> Result<(), ClientError> {
+        self.with_ticket(disk, |ticket| self.execute(disk, command.clone(), ticket)).await
+    }
+
+    /// Takes a ticket and changes the disk's reservation. Only a detach grants nothing.
+    pub async fn reserve(
+        &self,
+        disk: &str,
+        command: ReservationCommand,
+    ) -> Result<Option<Grant>, ClientError> {
+        let (target, command) = (&path(disk, "/reservation")?, &command);
+        let send = |ticket| async move {
+            self.command(target.clone(), &Reserve { command: command.clone(), ticket }, Patience::Limited)
+                .await
+        };
+        let reply = self.with_ticket(disk, send).await?;
+        serde_json::from_slice(&reply).map_err(|error| ClientError::Lost { why: error.to_string() })
+    }
+
+    /// Being superseded is a definite no, so starting again is the same as having been a little slower.
+    async fn with_ticket<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        disk: &str,
+        send: impl Fn(Ticket) -> F,
+    ) -> Result<T, ClientError> {
         for attempt in 1..=ATTEMPTS_MAX {
             let ticket = self.ticket(disk).await?;
-            match self.execute(disk, command.clone(), ticket).await {
+            match send(ticket).await {
                 Err(error) if error.refusal() == Some(&Refusal::Superseded) => {
                     let jitter = Duration::from_micros(ticket.id % 5000);
                     tokio::time::sleep(jitter * attempt).await;
@@ -139,7 +164,7 @@ impl Client {
         self.about().await?;
         let slow = matches!(command, ClusterCommand::AcceptLoss { .. });
         let patience = if slow { Patience::WhileAlive } else { Patience::Limited };
-        self.command("/v1/cluster/commands".into(), &command, patience).await
+        self.command("/v1/cluster/commands".into(), &command, patience).await.map(drop)
     }
 
     async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T, ClientError> {
@@ -156,11 +181,11 @@ impl Client {
         target: String,
         body: &impl Serialize,
         patience: Patience,
-    ) -> Result<(), ClientError> {
+    ) -> Result<Bytes, ClientError> {
         let body = Bytes::from(serde_json::to_vec(body).expect("commands have only string keys"));
         self.exchange(Call { body, patience, purpose: Purpose::Change, ..Call::new(Method::POST, target) })
             .await
-            .map(drop)
+            .map(|reply| reply.body)
     }
 }
 

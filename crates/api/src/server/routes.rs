@@ -8,8 +8,8 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_front::{
-    CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, Exports, Health, Location, NodeMetrics,
-    SnapshotInfo, Status, Ticket, check_name,
+    CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, Exports, Grant, Health, Location,
+    NodeMetrics, SnapshotInfo, Status, Ticket, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -18,7 +18,7 @@ use utoipa::{IntoParams, OpenApi};
 use super::guard::{self, Guard, Nonces};
 use super::link::Link;
 use super::{dashboard, metrics, session};
-use crate::bodies::Execute;
+use crate::bodies::{Execute, Reserve};
 use crate::fault::Failure;
 use crate::{About, Fault, Key};
 
@@ -31,7 +31,7 @@ type Answer<T> = Result<Json<T>, Fault>;
     security(("signature" = [])),
     paths(
         nonce, about, counters, status, administer, check_leaks, disks, disk, snapshots, locate, ticket,
-        execute, check_disk, session::open, metrics::scrape
+        execute, reserve, check_disk, session::open, metrics::scrape
     )
 )]
 struct Description;
@@ -64,6 +64,7 @@ pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Rout
         .route("/v1/disks/{name}/location", get(locate::<N>))
         .route("/v1/disks/{name}/ticket", post(ticket::<N>))
         .route("/v1/disks/{name}/commands", post(execute::<N>))
+        .route("/v1/disks/{name}/reservation", post(reserve::<N>))
         .route("/v1/disks/{name}/check", post(check_disk::<N>))
         .route("/v1/exports/{export}/transfer", post(session::open::<N>))
         .layer(middleware::from_fn_with_state(guard.clone(), guard::check))
@@ -197,6 +198,25 @@ async fn execute<N: Control>(
     check_name(&name)?;
     tracing::info!(disk = name, ?command, "disk command");
     Ok(Json(link.tell(move |node| async move { node.execute(&name, command, ticket).await }).await??))
+}
+
+/// The second step of reserving a disk for a VM, migrating it or detaching it. A detach answers `null`.
+#[utoipa::path(post, path = "/v1/disks/{name}/reservation", params(("name" = String, Path)),
+    request_body = Reserve,
+    responses((status = 200, body = Option<Grant>), (status = "default", body = Failure)))]
+async fn reserve<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Json(Reserve { command, ticket }): Json<Reserve>,
+) -> Answer<Option<Grant>> {
+    check_name(&name)?;
+    let (disk, asked) = (name.clone(), command.clone());
+    let outcome = link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await?;
+    match &outcome {
+        Ok(_) => tracing::info!(disk, command = ?asked, "reservation command done"),
+        Err(cause) => tracing::info!(disk, command = ?asked, %cause, "reservation command failed"),
+    }
+    Ok(Json(outcome?))
 }
 
 /// Reads every copy of everything that a disk and its snapshots map. It has no time limit.

@@ -70,7 +70,7 @@ pub(crate) struct Shard {
 impl Entry {
     fn summary(&self) -> DiskSummary {
         let parent = self.summary.parent.clone().filter(|_| !self.listing.flat);
-        DiskSummary { parent, ..self.summary.clone() }
+        DiskSummary { parent, reserved_at: self.listing.reserved_at.clone(), ..self.summary.clone() }
     }
 }
 
@@ -92,6 +92,10 @@ impl Shard {
                 Answer::Found { disk: self.names.get(name).map(summary), seen: self.removals.count() }
             }
             Query::List => Answer::List(self.names.values().map(summary).collect()),
+            Query::ReservedAt(node) => {
+                let is_there = |disk: &&DiskId| self.entries[disk].listing.reserved_at.contains(node);
+                Answer::List(self.names.values().filter(is_there).map(summary).collect())
+            }
             Query::Fate(disk) => Answer::Fate(self.fate(*disk)),
             Query::Change(change) => self.apply(change),
             Query::InDoubt => Answer::InDoubt(self.in_doubt.clone()),
@@ -119,7 +123,7 @@ impl Shard {
                 return Answer::Published(self.publish(disk, name, ticket, seen));
             }
             Change::Abandon(disk) => self.abandon(disk),
-            Change::Update(disk, listing) => self.update(disk, listing),
+            Change::Update(disk, ref listing) => self.update(disk, listing),
             Change::Bury(disk) => self.bury(disk),
             Change::Forget(disk) => self.forget(disk),
             Change::Relist { ref summary, flat } => self.relist(summary, flat),
@@ -169,12 +173,12 @@ impl Shard {
         }
     }
 
-    fn update(&mut self, disk: DiskId, listing: Listing) {
+    fn update(&mut self, disk: DiskId, listing: &Listing) {
         let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.listing.as_of < listing.as_of)
         else {
             return;
         };
-        (entry.listing, entry.summary.size) = (listing, listing.size);
+        (entry.listing, entry.summary.size) = (listing.clone(), listing.size);
         if listing.deleted {
             self.unlist(disk);
         }
@@ -227,8 +231,10 @@ impl Shard {
             .find(|name| shard_of_name(name) == shard_of_disk(disk) && !self.names.contains_key(name))
             .expect("the candidates never run out");
         self.names.insert(name.clone(), disk);
-        let (summary, listing) =
-            (DiskSummary { name, ..summary.clone() }, Listing { flat, ..Listing::default() });
+        let (summary, listing) = (
+            DiskSummary { name, ..summary.clone() },
+            Listing { flat, reserved_at: summary.reserved_at.clone(), ..Listing::default() },
+        );
         self.entries.insert(disk, Entry { phase: Phase::Listed, summary, listing, ticket: None });
     }
 

@@ -9,12 +9,21 @@ use super::*;
 fn reserve(name: &str, is_clone: bool) -> Change {
     let parent = is_clone.then(|| Parent { id: 257, disk: "image".into(), snapshot: "s".into() });
     let cache = CacheMode::Writethrough;
-    Change::Reserve(DiskSummary { name: name.into(), id: 0, size: 512, cache, parent, created: 0 })
+    Change::Reserve(DiskSummary {
+        name: name.into(),
+        id: 0,
+        size: 512,
+        cache,
+        parent,
+        created: 0,
+        reserved_at: Vec::new(),
+    })
 }
 
 fn change() -> impl Strategy<Value = Change> {
     let disk = || (1..7u64).prop_map(|number| DiskId(number * ID_STRIDE));
-    let listing = |(as_of, deleted)| Listing { as_of: Position(as_of), size: 512, flat: false, deleted };
+    let listing =
+        |(as_of, deleted)| Listing { as_of: Position(as_of), size: 512, deleted, ..Listing::default() };
     prop_oneof![
         3 => ("[ab]", any::<bool>()).prop_map(|(name, is_clone)| reserve(&name, is_clone)),
         6 => (disk(), "[ab]", 1..4u64, 0..3u64)
@@ -95,8 +104,15 @@ fn a_create_that_took_effect_is_never_refused_nor_done_again() {
 fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
     let relist = |shard: &mut Shard, disk: DiskId| {
         let cache = CacheMode::Writethrough;
-        let summary =
-            DiskSummary { name: String::new(), id: disk.0, size: 512, cache, parent: None, created: 0 };
+        let summary = DiskSummary {
+            name: String::new(),
+            id: disk.0,
+            size: 512,
+            cache,
+            parent: None,
+            created: 0,
+            reserved_at: Vec::new(),
+        };
         shard.apply(&Change::Relist { summary, flat: true });
     };
     let mut shard = Shard::new(LogId(0));

@@ -16,6 +16,12 @@ pub(super) struct Attachment {
     /// When another node's wish for the disk last ended a rest.
     pub roused_at: Cell<Option<Instant>>,
     pub clients: Cell<usize>,
+    /// When a reserved disk last took a write that it might answer from memory.
+    pub last_cached_write: Cell<Instant>,
+    /// The log may still say that it has such writes.
+    pub awaits_flushed: Cell<bool>,
+    /// Limits how often a flush is put on record.
+    pub flushes_paid_until: Cell<Instant>,
     serial: Cell<u64>,
     pub queue: Queue,
     pub meter: Meter,
@@ -29,6 +35,9 @@ impl Attachment {
             fenced: Cell::new(false),
             roused_at: Cell::new(None),
             clients: Cell::new(0),
+            last_cached_write: Cell::default(),
+            awaits_flushed: Cell::new(false),
+            flushes_paid_until: Cell::default(),
             serial: Cell::new(0),
             queue: Queue::default(),
             meter: Meter::new(rt),

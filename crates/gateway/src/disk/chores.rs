@@ -49,7 +49,13 @@ impl Disk {
                 continue;
             }
             let as_of = meta.unlisted.unwrap_or_default();
-            let listing = Listing { as_of, size: meta.size, flat: !meta.inherits, deleted: meta.deleted };
+            let listing = Listing {
+                as_of,
+                size: meta.size,
+                flat: !meta.inherits,
+                deleted: meta.deleted,
+                reserved_at: meta.reserved_at(),
+            };
             if catalog.update(self.id, listing, rt.now() + PATIENCE).await.is_err() {
                 continue;
             }

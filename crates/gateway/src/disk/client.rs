@@ -8,8 +8,10 @@ use std::time::Duration;
 use kelpie_env::Instant;
 use kelpie_front::{CacheMode, Error, IoError, Refusal};
 use kelpie_inode::{Meta, Op};
+use kelpie_types::Position;
 
 use super::attachment::Attachment;
+use super::reserved::{Pass, admit};
 use super::session::Session;
 use super::takeover::Setback;
 use super::{Disk, RETRY, RETRY_MAX};
@@ -45,11 +47,11 @@ impl Drop for Arrival<'_> {
 
 impl Disk {
     /// Gets a client onto the disk, trying for as long as the caller waits.
-    pub async fn attach(self: Rc<Self>, name: &str) -> Result<Client, Error> {
+    pub async fn attach(self: Rc<Self>, name: &str, pass: Option<Pass>) -> Result<Client, Error> {
         let (rt, mut pause) = (self.gateway.rt(), RETRY / 4);
         while !self.gateway.stopping.get() {
             let failure = match self.contend(None).await {
-                Ok(session) => match self.join(&session, name).await {
+                Ok(session) => match self.join(&session, name, pass).await {
                     Ok(client) => return Ok(client),
                     Err(failure) => failure,
                 },
@@ -60,6 +62,7 @@ impl Disk {
                     return Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) }.into());
                 }
                 Setback::Deleted => return Err(Refusal::NoSuchDisk.into()),
+                Setback::Refused(refusal) => return Err(refusal.into()),
                 Setback::Delay | Setback::Superseded => rt.sleep(rt.jitter(pause)).await,
             }
             pause = (pause * 2).min(RETRY_MAX / 2);
@@ -68,7 +71,12 @@ impl Disk {
     }
 
     /// Adds a client to this node's attachment, making one if there is none.
-    async fn join(self: &Rc<Self>, session: &Session, name: &str) -> Result<Client, Setback> {
+    async fn join(
+        self: &Rc<Self>,
+        session: &Session,
+        name: &str,
+        pass: Option<Pass>,
+    ) -> Result<Client, Setback> {
         let _arrival = Arrival::begin(self);
         if self.defer_to_gateway(session).await.is_err() || session.writer.is_deposed() {
             return Err(Setback::Delay);
@@ -77,21 +85,49 @@ impl Disk {
             session.commit_commands().await.map_err(|_| Setback::Delay)?;
             return Err(Setback::Deleted);
         }
+        let admission = admit(&session.head.borrow(), pass);
+        if let Err(refusal) = admission {
+            // The reservation that this session knows of may be out of date, or not committed yet.
+            session.commit_commands().await.and(session.writer.lease().await).map_err(|_| Setback::Delay)?;
+            return Err(Setback::Refused(refusal));
+        }
         // A rollback ends an attachment that had no client left.
         let attached = session.head.borrow().attached.map(|attached| attached.id);
         if self.attachment().is_some_and(|attachment| Some(attachment.id) != attached) {
-            self.fence();
+            self.fence("the disk was rolled back");
         }
+        let part = pass.map(|pass| pass.part);
         let attachment = self.attachment().unwrap_or_else(|| {
             let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
-            session.append_command(Op::Attach { id: attachment.id, gateway: self.gateway.peers.me() });
+            self.log_attachment(&session.head.borrow(), name);
+            session.append_command(Op::Attach { id: attachment.id, gateway: self.gateway.peers.me(), part });
             self.attachment.replace(Some(attachment.clone()));
             attachment
         });
+        let attached = session.head.borrow().attached.map(|attached| (attached.id, attached.part));
+        assert_eq!(
+            attached,
+            Some((attachment.id, part)),
+            "clients share an attachment only by the same right"
+        );
         let client = Client::new(self.clone(), attachment, &session.head.borrow());
         // The lease shows that no other gateway has the disk by now, which a mere commit wouldn't.
         let confirmed = session.commit_commands().await.and(session.writer.lease().await);
         confirmed.map(|()| client).map_err(|_| Setback::Delay)
+    }
+
+    /// `meta` is the state that the new attachment is about to change.
+    fn log_attachment(&self, meta: &Meta, disk: &str) {
+        let (id, is_reserved) = (self.id, meta.reservation.is_some());
+        let from = meta.attached.map(|earlier| self.gateway.peers.view().name_of(earlier.gateway));
+        let kind = if from.is_some() { "takeover" } else { "attachment" };
+        let Some(skipped) = self.gateway.events.admit(id, kind) else { return };
+        match from {
+            Some(from) => {
+                tracing::info!(disk, %id, is_reserved, from, skipped, "took the disk over for a client: its last gateway gave way, restarted or went silent")
+            }
+            None => tracing::info!(disk, %id, is_reserved, skipped, "attached the disk for a client"),
+        }
     }
 }
 
@@ -99,6 +135,22 @@ impl Client {
     fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, meta: &Meta) -> Self {
         attachment.clients.update(|clients| clients + 1);
         Self { disk, attachment, cache: meta.cache, size: Cell::new(meta.size) }
+    }
+
+    /// Another client of the same attachment.
+    pub(super) fn share(&self) -> Self {
+        self.attachment.clients.update(|clients| clients + 1);
+        Self {
+            disk: self.disk.clone(),
+            attachment: self.attachment.clone(),
+            cache: self.cache,
+            size: self.size.clone(),
+        }
+    }
+
+    /// As far as this node knows.
+    pub fn committed(&self) -> Position {
+        self.disk.session.borrow().as_ref().map_or(Position::ZERO, |session| session.writer.committed())
     }
 
     /// The running session, once there is one.

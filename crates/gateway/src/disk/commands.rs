@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{CacheMode, Refusal};
-use kelpie_inode::{Action, Op, Verdict};
+use kelpie_inode::{Action, Op, ReservationChange, Verdict};
 use kelpie_log::Deposed;
 use kelpie_types::{LogId, NodeId};
 
@@ -12,7 +12,7 @@ use super::Disk;
 use super::handover::Absentee;
 use super::session::Session;
 use crate::Gateway;
-use crate::messages::{Command, Description, Reply, Request, Settle};
+use crate::messages::{Command, Description, Reply, Request, ReservationOutcome, Settle};
 
 /// How long a command stays with this node before the caller is sent to look again.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -62,7 +62,13 @@ impl Disk {
     }
 
     async fn act(&self, session: &Session, ticket: u64, seen: u64, action: Action) -> Result<Reply, Deposed> {
-        let needs_vacancy = matches!(action, Action::Rollback { .. } | Action::Delete { .. });
+        let needs_vacancy = match &action {
+            Action::Rollback { .. } | Action::Delete { .. } => true,
+            Action::Reservation(ReservationChange::Attach(application)) => {
+                !application.force && session.head.borrow().reservation.is_none()
+            }
+            _ => false,
+        };
         let vet = || session.head.borrow().vet(ticket, seen, &action);
         let mut cut_off = None;
         if needs_vacancy && vet() == Ok(Verdict::Append) {
@@ -73,6 +79,10 @@ impl Disk {
         }
         if matches!(action, Action::Snapshot { .. }) && vet() == Ok(Verdict::Append) {
             self.wait_for_absent_gateway(session).await?;
+        }
+        let mut objection = None;
+        if vet() == Ok(Verdict::Append) {
+            objection = self.object_to_detach(session, &action).await;
         }
         session.writer.lease().await?;
 
@@ -85,21 +95,35 @@ impl Disk {
             (Ok(Verdict::Append), Some(node)) if needs_vacancy => {
                 Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) })
             }
+            (Ok(Verdict::Append), _) => objection.map_or(Ok(Verdict::Append), Err),
             (verdict, _) => verdict,
         };
         let verdict = session.make_refusal_final(ticket, seen, verdict);
+        let is_about_reservation = matches!(action, Action::Reservation(_));
+        let before = session.head.borrow().reservation.clone();
         if verdict == Ok(Verdict::Append) {
             let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
             let position = session.append_command(Op::act(ticket, action));
-            if frees {
+            // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
+            if frees || is_about_reservation {
                 session.ask_for_checkpoint(position);
             }
+            if is_about_reservation {
+                self.obey_reservation(session);
+            }
         }
+        let after = session.head.borrow().reservation.clone();
         // A refusal, too, rests on what was appended before it.
         let unlisted = session.head.borrow().unlisted;
         session.commit_commands().await?;
         session.catalog_informed(unlisted).await?;
-        Ok(verdict.map_or_else(Reply::Refused, |_| Reply::Done))
+        Ok(match verdict {
+            Err(refusal) => Reply::Refused(refusal),
+            Ok(_) if is_about_reservation => {
+                Reply::Reservation(Box::new(ReservationOutcome { before, after }))
+            }
+            Ok(_) => Reply::Done,
+        })
     }
 
     /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks.

@@ -8,6 +8,7 @@
 //! |-------------------------|--------------------------------------------------|
 //! | getting and keeping it  | `takeover`, `handover`, `inherit`, `salvage`     |
 //! | guests                  | `client`, `read`, `write`, `staging`, `brake`    |
+//! | a VM that has reserved it | `reserved`                                     |
 //! | operators               | `commands`, `flatten`                            |
 //! | work in the background  | `checkpoint`, `sweep`, `chores`                  |
 
@@ -21,6 +22,7 @@ mod flatten;
 mod handover;
 mod inherit;
 mod read;
+mod reserved;
 mod salvage;
 mod session;
 mod staging;
@@ -38,6 +40,7 @@ use kelpie_env::Signal;
 use kelpie_front::DiskLoad;
 use kelpie_log::TakeoverError;
 use kelpie_types::DiskId;
+pub(crate) use reserved::Connection;
 use session::Session;
 pub use staging::StagingPolicy;
 pub(crate) use write::Data;
@@ -58,6 +61,7 @@ pub(crate) struct Disk {
     /// The latest, which may be over.
     session: RefCell<Option<Rc<Session>>>,
     attachment: RefCell<Option<Rc<Attachment>>>,
+    connections: reserved::Connections,
     /// The session or the attachment has changed, or a client has left.
     changed: Signal,
     order: Order,
@@ -82,6 +86,7 @@ impl Disk {
             id,
             session: RefCell::default(),
             attachment: RefCell::default(),
+            connections: RefCell::default(),
             changed: Signal::default(),
             order: Order::default(),
             writes: Writes::default(),
@@ -115,13 +120,10 @@ impl Disk {
     }
 
     /// Ends the attachment. Every request on it fails from now on.
-    fn fence(&self) {
+    fn fence(&self, cause: &str) {
         if let Some(attachment) = self.attachment.take() {
             if attachment.has_client() {
-                tracing::info!(
-                    disk = attachment.name,
-                    "the disk was taken over; its clients here are fenced"
-                );
+                tracing::warn!(disk = attachment.name, cause, "fenced the clients at this node");
             }
             attachment.fenced.set(true);
             self.changed.notify();
@@ -151,7 +153,9 @@ impl Disk {
     }
 
     pub async fn shut_down(&self) -> Result<(), Unsaved> {
-        let saved = self.gateway.rt().timeout(SHUTDOWN_PATIENCE, self.save_answered_writes()).await;
+        let deadline = self.gateway.rt().now() + SHUTDOWN_PATIENCE;
+        let saved = self.gateway.rt().deadline(deadline, self.save_answered_writes()).await;
+        let _ = self.gateway.rt().deadline(deadline, self.until_marked_flushed()).await;
         self.attachment.take().inspect(|attachment| attachment.fenced.set(true));
         self.changed.notify();
         if let Some(session) = self.live_session() {

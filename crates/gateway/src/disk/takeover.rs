@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_env::race;
+use kelpie_front::Refusal;
 use kelpie_log::TakeoverError;
 use kelpie_types::{DiskId, NodeId};
 
@@ -23,13 +24,14 @@ enum Takeover {
 }
 
 /// Why a try for a disk came to nothing.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Setback {
     /// That node has a client on it.
     InUse(NodeId),
     /// The attachment that was to be resumed has ended.
     Superseded,
     Deleted,
+    Refused(Refusal),
     /// Another try may work.
     Delay,
 }
@@ -57,7 +59,7 @@ impl Disk {
         if let Some(attachment) = self.attachment()
             && !previous.is_some_and(|previous| attachment.resume(&previous, &session))
         {
-            self.fence();
+            self.fence("the attachment was ended, or lost writes, while another node had the log");
         }
         self.changed.notify();
         self.gateway.rt().spawn(self.clone().run(session.clone()));
@@ -109,14 +111,16 @@ impl Disk {
                 // Under the lock, or a takeover in progress would find nothing to resume from.
                 let _turn = self.takeover.lock().await;
                 if is_latest() && !self.has_client() {
-                    self.fence();
+                    self.fence("it had no client left");
                     self.session.take();
                 }
                 continue;
             };
             match self.contend(Some(attachment.id)).await {
                 Ok(_) => {}
-                Err(Setback::Superseded | Setback::Deleted) if is_latest() => self.fence(),
+                Err(Setback::Superseded | Setback::Deleted) if is_latest() => {
+                    self.fence("the disk was attached elsewhere, detached or deleted")
+                }
                 Err(_) => self.gateway.rt().sleep(self.gateway.rt().jitter(pause)).await,
             }
             pause = (pause * 2).min(RETRY_MAX);

@@ -82,7 +82,7 @@ impl Client {
             return self.flush().await;
         }
         let _writing = Writing::begin(&self.disk);
-        let answer =
+        let mut answer =
             if self.cache == CacheMode::Writeback && !fua { Answer::AtOnce } else { Answer::OnCommit };
         turn.reached().await;
         let whole = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
@@ -92,6 +92,9 @@ impl Client {
         }
         let size = data.size();
         let mut session = self.session_with_room(size, answer).await?;
+        if answer == Answer::AtOnce && !self.may_answer_early(&session) {
+            answer = Answer::OnCommit;
+        }
         let middle = match data {
             Data::Bytes(data) if !whole.is_empty() => {
                 let offset = |block: u64| (block * BLOCK - bytes.start) as usize;
@@ -113,6 +116,8 @@ impl Client {
         }
 
         // Nothing waits from here to the last append, so no snapshot can fall within one write.
+        let attached = session.head.borrow().attached.map(|attached| attached.id);
+        assert_eq!(attached, Some(self.attachment.id), "only the attachment that the log names may write");
         let serial = || self.attachment.next_serial();
         let mut last = Position::ZERO;
         for (block, completed) in edges {
@@ -193,7 +198,7 @@ impl Client {
             let session = self.session().await?;
             // Even with nothing to save, a gateway that has been replaced must not say that all is well.
             if session.writer.lease().await.is_ok() {
-                let position = session.last_acknowledged.get();
+                let position = self.note_flush(&session).unwrap_or(session.last_acknowledged.get());
                 return self.save(session, position).await;
             }
         }

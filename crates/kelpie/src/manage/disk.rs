@@ -6,7 +6,7 @@ use kelpie_api::Client;
 use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, check_size};
 
 use super::snapshot::SnapshotName;
-use super::{export, import, limit, tree};
+use super::{export, import, limit, reserve, tree};
 use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, headed, table};
 use crate::units::{Size, date};
@@ -50,6 +50,12 @@ pub enum Command {
         #[arg(long, value_name = "BYTES", default_value = "0")]
         offset: Size,
     },
+    /// Reserve a disk for one VM, and print the secret export name under which the VM opens it
+    Attach(reserve::Attach),
+    /// Let a reserved disk be opened at a second node too, for a live migration
+    Migrate(reserve::Migrate),
+    /// End one node's part in a reservation, and the reservation with its last part
+    Detach(reserve::Detach),
     /// Grow a disk, even while it is in use
     Resize {
         name: String,
@@ -118,6 +124,9 @@ impl Command {
                     place.log_keepers.join(" ")
                 )
             }),
+            Self::Attach(attach) => attach.run(client, output).await,
+            Self::Migrate(migrate) => migrate.run(client, output).await,
+            Self::Detach(detach) => detach.run(client, output).await,
             Self::Resize { name, size } => {
                 check_size(size.0)?;
                 client.change(&name, DiskCommand::Resize { size: size.0 }).await?;
@@ -174,10 +183,11 @@ fn list(disks: &[DiskSummary]) -> String {
             Size(disk.size).to_string(),
             mode(disk.cache),
             parent(&disk.parent),
+            if disk.reserved_at.is_empty() { "-".into() } else { disk.reserved_at.join(",") },
             date(disk.created),
         ]
     };
-    headed(["NAME", "SIZE", "CACHE", "PARENT", "CREATED"], disks.iter().map(row))
+    headed(["NAME", "SIZE", "CACHE", "PARENT", "RESERVED", "CREATED"], disks.iter().map(row))
 }
 
 fn show(disk: &DiskDetails) -> String {
@@ -187,6 +197,7 @@ fn show(disk: &DiskDetails) -> String {
         ("Allocated", format!("{}, of which {} is shared", Size(disk.allocated), Size(disk.shared))),
         ("Cache", mode(disk.cache)),
         ("Attached to", disk.attached_to.clone().unwrap_or("-".into())),
+        ("Reserved at", disk.reservation.as_ref().map_or("-".into(), reserve::describe)),
         ("Parent", parent(&disk.parent)),
         ("Snapshots", disk.snapshots.to_string()),
         ("Limits", limit::describe(&disk.limits)),

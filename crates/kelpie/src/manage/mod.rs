@@ -9,6 +9,7 @@ mod image;
 mod import;
 mod limit;
 mod member;
+mod reserve;
 mod snapshot;
 mod status;
 mod tree;

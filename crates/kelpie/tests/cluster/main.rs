@@ -13,6 +13,8 @@ mod guests;
 mod harness;
 mod lineage;
 mod membership;
+mod migration;
 mod operations;
+mod reservations;
 mod returning;
 mod snapshots;

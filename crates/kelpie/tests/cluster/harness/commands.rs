@@ -194,6 +194,12 @@ impl Cluster {
         }
     }
 
+    /// Reserves a disk at a node, and returns its export.
+    #[track_caller]
+    pub fn attach(&self, disk: &str, node: usize, flags: &str) -> String {
+        self.run(&format!("disk attach {disk} --node n{node} {flags}"))["export"].as_str().unwrap().into()
+    }
+
     /// Creates a disk, fills it through the first node that is awake, and waits for its checkpoint.
     #[track_caller]
     pub fn fill(&self, disk: &str, size: usize) -> Image {

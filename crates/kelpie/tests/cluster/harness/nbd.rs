@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 pub use kelpie_nbd_wire::transmission::Command;
 use kelpie_nbd_wire::transmission::{Request, SimpleReply, errno};
@@ -10,6 +11,7 @@ use kelpie_nbd_wire::transmission::{Request, SimpleReply, errno};
 use super::{GIVE_UP, MIB};
 
 pub const EPERM: Failure = Failure::Errno(errno::EPERM);
+pub const EIO: Failure = Failure::Errno(errno::EIO);
 pub const EINVAL: Failure = Failure::Errno(errno::EINVAL);
 pub const ENOSPC: Failure = Failure::Errno(errno::ENOSPC);
 
@@ -42,7 +44,19 @@ impl Client {
         stream.set_nodelay(true).unwrap();
         stream.set_read_timeout(Some(GIVE_UP)).and(stream.set_write_timeout(Some(GIVE_UP))).unwrap();
         let size = kelpie_nbd_wire::client::open(&mut stream, export).map_err(|error| error.to_string())?;
-        Ok(Self { stream, size: size as usize, next_cookie: 0, in_flight: HashMap::new() })
+        Ok(Self::over(stream, size as usize))
+    }
+
+    /// For a stream whose handshake is over.
+    pub fn over(stream: TcpStream, size: usize) -> Self {
+        Self { stream, size, next_cookie: 0, in_flight: HashMap::new() }
+    }
+
+    pub fn has_reply_within(&self, time: Duration) -> bool {
+        self.stream.set_read_timeout(Some(time)).unwrap();
+        let has_reply = self.stream.peek(&mut [0]).is_ok();
+        self.stream.set_read_timeout(Some(GIVE_UP)).unwrap();
+        has_reply
     }
 
     fn take(&mut self, length: usize) -> io::Result<Vec<u8>> {

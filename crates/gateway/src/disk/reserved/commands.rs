@@ -1,0 +1,74 @@
+//! What a disk's writer does about a change of reservation, beyond appending it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_front::Refusal;
+use kelpie_inode::{Action, ReservationChange};
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{DiskId, NodeId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::Gateway;
+use crate::disk::session::Session;
+use crate::disk::{DEPARTURE_WAIT, Disk};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// Asks a node whether it has a client on its part of a reservation.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HasClient {
+    disk: DiskId,
+    part: Position,
+}
+
+impl Call for HasClient {
+    const KIND: Kind = Kind::HasClient;
+    type Reply = bool;
+}
+
+impl Gateway {
+    pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> bool {
+        let disk = self.disk(request.disk);
+        let is_vacant = || (!disk.has_client_on(request.part)).then_some(());
+        self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_vacant)).await.is_err()
+    }
+}
+
+impl Disk {
+    /// One that has left counts until its cached writes are saved.
+    fn has_client_on(&self, part: Position) -> bool {
+        self.connection(|pass| pass.part == part).is_some() || self.has_client()
+    }
+
+    /// Why the action may not go ahead, if it is a detach that would need `--force`.
+    pub(in crate::disk) async fn object_to_detach(
+        &self,
+        session: &Session,
+        action: &Action,
+    ) -> Option<Refusal> {
+        let Action::Reservation(ReservationChange::Detach { node, force: false }) = action else {
+            return None;
+        };
+        let part = session.head.borrow().reservation.as_ref()?.part_at(node)?.id;
+        let (peers, node) = (&self.gateway.peers, node.clone());
+        let Some(id) = peers.view().named(&node).map(|member| member.id) else {
+            return Some(Refusal::NodeSilent { node });
+        };
+        match peers.call_by_any_way(id, HasClient { disk: self.id, part }, ANSWER_TIMEOUT, SILENCE).await {
+            Ok(false) => None,
+            Ok(true) => Some(Refusal::InUse { node }),
+            Err(_) => Some(Refusal::NodeSilent { node }),
+        }
+    }
+
+    /// Follows the append of a change at once, so that no write of an ended attachment comes after it.
+    pub(in crate::disk) fn obey_reservation(&self, session: &Session) {
+        let attached = session.head.borrow().attached.map(|attached| attached.id);
+        if self.attachment().is_some_and(|attachment| Some(attachment.id) != attached) {
+            self.fence("an operator ended its attachment");
+        }
+        self.changed.notify();
+    }
+}

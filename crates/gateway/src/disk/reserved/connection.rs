@@ -1,0 +1,157 @@
+//! A VM's one connection to its disk at this node, and its requests.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_front::{
+    CacheMode, Error, Extent, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+};
+use kelpie_inode::Meta;
+use kelpie_types::NodeId;
+
+use super::Pass;
+use super::router::{Need, Route, Router};
+use crate::disk::Disk;
+use crate::volume::Direct;
+
+/// Dropping it is the client leaving. Its requests borrow it, so none of them is still on its way then.
+pub(crate) struct Connection {
+    router: Rc<Router>,
+    cache: CacheMode,
+}
+
+impl Connection {
+    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta, is_flushed: bool) -> Self {
+        assert!(disk.connection(|other| other == pass).is_none(), "an export has one connection at a node");
+        let router = Rc::new(Router::new(disk.clone(), pass, meta, is_flushed));
+        disk.connections.borrow_mut().push(Rc::downgrade(&router));
+        Self { router, cache: meta.cache }
+    }
+
+    /// Takes the log now, so that the first request needn't wait for it. But a migration's destination
+    /// connects long before its VM runs, and may never run it.
+    pub(super) async fn start(&self, meta: &Meta) -> Result<(), Error> {
+        if meta.reservation.as_ref().is_some_and(|held| held.is_migrating() && !held.writes_lost) {
+            return Ok(());
+        }
+        match self.router.route(Need::Log).await {
+            // Errors stop a guest at once, where a refusal would have its QEMU reconnect for ever.
+            Ok(_) | Err(IoError::WritesLost) => Ok(()),
+            Err(IoError::Fenced) => Err(Refusal::ExportEnded.into()),
+            Err(_) => Err(Error::Unavailable),
+        }
+    }
+
+    /// Runs a request `here`, or `there` at a writer on another node, through any number of changes of writer.
+    async fn run<T>(
+        &self,
+        need: Need,
+        here: impl AsyncFn(&Direct) -> Result<T, IoError>,
+        there: impl AsyncFn(NodeId) -> Option<T>,
+    ) -> Result<T, IoError> {
+        let (router, rt) = (&self.router, self.router.disk.gateway.rt());
+        let began = rt.now();
+        // If the request is a write that an earlier try left in the log, it is beyond this position.
+        let mut tried_after = None;
+        if let Some(local) = router.local() {
+            tried_after = Some(local.committed());
+            match here(&local).await {
+                Err(IoError::Fenced) => router.lose(&local),
+                outcome => return outcome,
+            }
+        }
+        let persist = Box::pin(async {
+            loop {
+                match router.route(need).await? {
+                    Route::Local(local) => {
+                        if let (Need::Log, Some(position)) = (need, tried_after) {
+                            router.check_safe_to_repeat(position)?;
+                        }
+                        tried_after.get_or_insert(local.committed());
+                        match here(&local).await {
+                            Err(IoError::Fenced) => router.lose(&local),
+                            outcome => return outcome,
+                        }
+                    }
+                    Route::Remote(writer) => match there(writer).await {
+                        Some(value) => return Ok(value),
+                        None => router.forget_writer().await,
+                    },
+                }
+            }
+        });
+        match router.outage {
+            OutagePolicy::Wait => persist.await,
+            OutagePolicy::Fail => {
+                rt.deadline(began + PATIENCE, persist).await.unwrap_or(Err(IoError::TimedOut))
+            }
+        }
+    }
+
+    async fn change(&self, here: impl AsyncFn(&Direct) -> Result<(), IoError>) -> Result<(), IoError> {
+        self.run(Need::Log, here, async |_| unreachable!("a write takes the log")).await
+    }
+
+    fn check_range(&self, offset: u64, length: u64) -> Result<(), IoError> {
+        let is_within = offset.checked_add(length).is_some_and(|end| end <= self.router.size());
+        if is_within { Ok(()) } else { Err(IoError::OutOfRange) }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let disk = &self.router.disk;
+        disk.connections.borrow_mut().retain(|other| other.as_ptr() != Rc::as_ptr(&self.router));
+        self.router.end(IoError::Fenced);
+        disk.changed.notify();
+    }
+}
+
+impl Volume for Connection {
+    fn info(&self) -> VolumeInfo {
+        VolumeInfo { size: self.router.size(), read_only: false }
+    }
+
+    fn cache(&self) -> CacheMode {
+        self.cache
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.router.local().is_some_and(|local| local.is_throttled())
+    }
+
+    fn outage(&self) -> OutagePolicy {
+        self.router.outage
+    }
+
+    async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
+        self.check_range(offset, length as u64)?;
+        if length > REQUEST_SIZE_MAX {
+            return Err(IoError::OutOfRange);
+        }
+        let there = async |writer| self.router.read_at(writer, offset, length).await;
+        self.run(Need::Writer, async |local| local.read(offset, length).await, there).await
+    }
+
+    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
+        self.change(async |local| local.write(offset, data.clone(), fua).await).await
+    }
+
+    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
+        self.change(async |local| local.zero(offset, length, fua).await).await
+    }
+
+    async fn flush(&self) -> Result<(), IoError> {
+        // A node gives up the log only with its writes saved, so it need only learn that it still has a part.
+        let there = async |writer| self.router.confirm_at(writer).await;
+        self.run(Need::Writer, async |local| local.flush().await, there).await
+    }
+
+    async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        self.check_range(offset, length)?;
+        // It is always true enough to say that a stretch may hold data.
+        let all_data = |()| vec![Extent { length, hole: false }];
+        let there = async |writer| self.router.confirm_at(writer).await.map(all_data);
+        self.run(Need::Writer, async |local| local.extents(offset, length).await, there).await
+    }
+}

@@ -1,0 +1,146 @@
+//! What the two nodes of a migration ask of each other.
+//!
+//! Both serve the export, and one is the writer: the one that last had a write to make. The other sends
+//! it reads, so that a destination which only looks at the disk never stalls the running VM. Writes are
+//! never forwarded, since one that was delayed on its way could land on a later one.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::Lane;
+use kelpie_front::{BLOCK_SIZE, PATIENCE, Volume};
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::Pass;
+use super::router::Router;
+use crate::Gateway;
+
+const FORWARDED_READ_MAX: u64 = 1 << 20;
+/// A writer that answers nothing for this long may be dead, so the keepers are asked again.
+const WRITER_SILENCE: Duration = Duration::from_millis(500);
+/// How long the writer holds new requests back while it waits for those under way.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it then gives the other node to take the log, before its own requests may want it again.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A read for the writer to make. One of no bytes only confirms that the sender's pass is good.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ForwardedRead {
+    disk: DiskId,
+    pass: Pass,
+    offset: u64,
+    length: u64,
+}
+
+impl Call for ForwardedRead {
+    const KIND: Kind = Kind::ForwardedRead;
+    /// `None` sends the caller to look for the writer again, and to learn there if its export has ended.
+    type Reply = Option<Vec<Bytes>>;
+
+    fn lane(&self) -> Lane {
+        Lane::Guest
+    }
+}
+
+/// Asks the writer to finish what it is doing, and to let the log be taken.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HandOver {
+    disk: DiskId,
+    pass: Pass,
+}
+
+impl Call for HandOver {
+    const KIND: Kind = Kind::HandOver;
+    type Reply = ();
+}
+
+impl Router {
+    pub(super) async fn read_at(&self, writer: NodeId, offset: u64, length: usize) -> Option<Vec<Bytes>> {
+        let (mut start, end) = (offset, offset + length as u64);
+        let mut parts = Vec::new();
+        loop {
+            // Cut between blocks, so that each is read in one instant.
+            let cut = end.min(start - start % BLOCK_SIZE + FORWARDED_READ_MAX);
+            let request =
+                ForwardedRead { disk: self.disk.id, pass: self.pass, offset: start, length: cut - start };
+            let reply = self.disk.gateway.peers.call_while_alive(writer, request, PATIENCE, WRITER_SILENCE);
+            parts.extend(reply.await.ok()??);
+            if cut == end {
+                return Some(parts).filter(|parts| parts.iter().map(Bytes::len).sum::<usize>() == length);
+            }
+            start = cut;
+        }
+    }
+
+    pub(super) async fn confirm_at(&self, writer: NodeId) -> Option<()> {
+        self.read_at(writer, 0, 0).await.map(drop)
+    }
+
+    /// Whether it worked shows when this node tries for the log.
+    pub(super) async fn ask_for_log(&self, writer: NodeId) {
+        let request = HandOver { disk: self.disk.id, pass: self.pass };
+        let peers = &self.disk.gateway.peers;
+        let _ = peers.call_while_alive(writer, request, 2 * DRAIN_TIMEOUT, WRITER_SILENCE).await;
+    }
+}
+
+/// Holds a connection's new requests back for as long as it lasts.
+struct Pause(Rc<Router>);
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        self.0.is_handing_over.set(false);
+        self.0.changed.notify();
+    }
+}
+
+impl Gateway {
+    /// This node's connection to the reservation that the pass belongs to, if it is the writer's.
+    fn counterpart(self: &Rc<Self>, disk: DiskId, pass: Pass) -> Option<Rc<Router>> {
+        let disk = self.disk(disk);
+        let session = disk.live_session()?;
+        let head = session.head.borrow();
+        pass.find(&head)?;
+        disk.connection(|own| own.find(&head).is_some())
+    }
+
+    pub(crate) async fn read_for(self: Rc<Self>, _: NodeId, request: ForwardedRead) -> Option<Vec<Bytes>> {
+        let ForwardedRead { disk, pass, offset, length } = request;
+        let router = self.counterpart(disk, pass).filter(|_| length <= FORWARDED_READ_MAX)?;
+        let local = router.local()?;
+        let read = async {
+            match length {
+                0 => local.flush().await.map(|()| Vec::new()),
+                _ => local.read(offset, length as usize).await,
+            }
+        };
+        let parts = self.rt().timeout(PATIENCE, read).await.ok()?.ok()?;
+        // Only now is this node known to have been the writer since the request came.
+        self.counterpart(disk, pass).map(|_| parts)
+    }
+
+    pub(crate) async fn hand_over(self: Rc<Self>, to: NodeId, request: HandOver) {
+        let Some(router) = self.counterpart(request.disk, request.pass) else { return };
+        if router.is_handing_over.replace(true) {
+            return;
+        }
+        let (pause, rt) = (Pause(router.clone()), self.rt().clone());
+        let drained = router.changed.until(|| (router.under_way.get() == 0).then_some(()));
+        if rt.timeout(DRAIN_TIMEOUT, drained).await.is_err() {
+            return;
+        }
+        router.let_go();
+        if self.events.admit(request.disk, "hand-over").is_some() {
+            let to = self.peers.view().name_of(to);
+            tracing::info!(disk = router.disk_name, to, "handing the log to the node that the VM writes to");
+        }
+        let Some(session) = router.disk.live_session() else { return };
+        self.rt().spawn(async move {
+            let _ = rt.timeout(TAKEOVER_TIMEOUT, session.writer.deposed()).await;
+            drop(pause);
+        });
+    }
+}

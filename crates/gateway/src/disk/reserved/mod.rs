@@ -1,0 +1,107 @@
+//! Serving a disk that is reserved for a VM.
+//!
+//! A bare name's client is one attachment, and dies with it. A VM's [`Connection`] lasts for as long as
+//! its node's part in the reservation does, and makes an attachment whenever it needs one. So it survives
+//! losing the log to the other node of a migration, or to a command.
+//!
+//! | For                                               | See          |
+//! |---------------------------------------------------|--------------|
+//! | opening an export, and who may use the disk       | this file    |
+//! | a VM's requests                                   | `connection` |
+//! | getting each of them to the writer                | `router`     |
+//! | what the two nodes of a migration ask each other  | `migration`  |
+//! | knowing that cached writes may have been lost     | `unflushed`  |
+//! | `attach`, `migrate` and `detach`, at the writer   | `commands`   |
+
+mod commands;
+mod connection;
+mod migration;
+mod router;
+mod unflushed;
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+
+pub(crate) use connection::Connection;
+use kelpie_env::Instant;
+use kelpie_front::{Error, Refusal, ReservedExport, Token};
+use kelpie_inode::{Meta, Part, Reservation};
+use kelpie_types::Position;
+use serde::{Deserialize, Serialize};
+
+use self::router::Router;
+use super::{DEPARTURE_WAIT, Disk};
+use crate::{Gateway, Settle};
+
+/// What a connection shows to get onto a reserved disk. Once it has stopped being good, it never is again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pass {
+    token: Token,
+    pub part: Position,
+}
+
+impl Pass {
+    fn find(self, meta: &Meta) -> Option<(&Reservation, &Part)> {
+        let reservation = meta.reservation.as_ref().filter(|reservation| reservation.token == self.token)?;
+        Some((reservation, reservation.part(self.part)?))
+    }
+}
+
+/// Whether a client with this pass, or one that gave the bare name, may use the disk.
+pub(super) fn admit(meta: &Meta, pass: Option<Pass>) -> Result<(), Refusal> {
+    match (pass, &meta.reservation) {
+        (None, None) => Ok(()),
+        (None, Some(reservation)) => Err(reservation.refusal()),
+        (Some(pass), _) => pass.find(meta).map(drop).ok_or(Refusal::ExportEnded),
+    }
+}
+
+impl Gateway {
+    /// Asks the disk's writer, and doesn't take the log. So a wrong token disturbs nobody.
+    pub(crate) async fn look_up(&self, export: ReservedExport, deadline: Instant) -> Result<Meta, Error> {
+        match self.describe(export.disk, Settle::No, deadline).await {
+            Err(Error::Refused(Refusal::NoSuchDisk)) => Err(Refusal::ExportEnded.into()),
+            outcome => Ok(outcome?.meta),
+        }
+    }
+
+    /// The pass for an export, if this node serves it.
+    pub(crate) fn pass_for(&self, export: ReservedExport, meta: &Meta) -> Result<Pass, Error> {
+        // A node that has yet to learn its own name can't tell whether it has a part.
+        let view = self.peers.view();
+        let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
+        let reservation = meta.reservation.as_ref().filter(|held| held.token == export.token);
+        let part = reservation.and_then(|held| held.part_at(&me.name)).ok_or(Refusal::ExportEnded)?;
+        Ok(Pass { token: export.token, part: part.id })
+    }
+
+    /// `meta` is from [`Self::look_up`], and `is_flushed` as for [`kelpie_front::Exports::open_flushed`].
+    pub(crate) async fn connect(
+        self: &Rc<Self>,
+        export: ReservedExport,
+        meta: &Meta,
+        is_flushed: bool,
+        deadline: Instant,
+    ) -> Result<Connection, Error> {
+        let pass = self.pass_for(export, meta)?;
+        let disk = self.disk(export.disk);
+        // The older connection always wins, or two QEMUs that reconnect would take turns to write.
+        let is_free = || disk.connection(|other| other == pass).is_none().then_some(());
+        if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_free)).await.is_err() {
+            return Err(Refusal::InUse { node: self.peers.view().name_of(self.peers.me()) }.into());
+        }
+        let connection = Connection::new(disk, pass, meta, is_flushed);
+        let started = self.rt().deadline(deadline, connection.start(meta)).await;
+        started.map_err(|_| Error::Unavailable)?.map(|()| connection)
+    }
+}
+
+impl Disk {
+    fn connection(&self, is_wanted: impl Fn(Pass) -> bool) -> Option<Rc<Router>> {
+        let connections = self.connections.borrow();
+        connections.iter().filter_map(Weak::upgrade).find(|router| is_wanted(router.pass))
+    }
+}
+
+/// A disk's open connections at this node. Only one has a pass that is still good.
+pub(super) type Connections = RefCell<Vec<Weak<Router>>>;

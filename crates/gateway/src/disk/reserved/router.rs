@@ -1,0 +1,232 @@
+//! Finding the writer for a VM's request: this node, if need be by taking the log, or the other node
+//! of a migration.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Deref;
+use std::rc::Rc;
+
+use kelpie_env::Signal;
+use kelpie_front::{Error, IoError, OutagePolicy, PATIENCE, Refusal, Volume};
+use kelpie_inode::{Meta, Op};
+use kelpie_types::{NodeId, Position};
+
+use super::Pass;
+use crate::Settle;
+use crate::disk::{Client, Disk, RETRY};
+use crate::volume::Direct;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    /// Any writer will do, since the request is harmless to repeat or to deliver late.
+    Writer,
+    /// This node must be the writer.
+    Log,
+}
+
+pub(super) enum Route<'a> {
+    Local(Local<'a>),
+    Remote(NodeId),
+}
+
+/// The state of one connection, which the other node of a migration can call upon too.
+pub(crate) struct Router {
+    pub(super) disk: Rc<Disk>,
+    pub(super) pass: Pass,
+    pub(super) disk_name: String,
+    pub(super) outage: OutagePolicy,
+    size: Cell<u64>,
+    /// The client is known to have no unflushed write from before, and has made none since.
+    is_flushed: Cell<bool>,
+
+    /// This node's attachment, while it has one.
+    attached: RefCell<Option<Rc<Direct>>>,
+    /// The other node, while that is thought to be the writer.
+    writer: Cell<Option<NodeId>>,
+    /// What every request fails with from now on.
+    ended: Cell<Option<IoError>>,
+    /// This part's last write before the other part's latest run of them.
+    overtaken_at: Cell<Position>,
+
+    /// Requests that are using `attached`.
+    pub(super) under_way: Cell<usize>,
+    /// No more may begin, because the log is being passed to the other node.
+    pub(super) is_handing_over: Cell<bool>,
+    /// One of those two has changed.
+    pub(super) changed: Signal,
+    /// Held by the one request that looks for the writer on behalf of all.
+    searching: tokio::sync::Mutex<()>,
+}
+
+/// One request's use of this node's attachment.
+pub(super) struct Local<'a> {
+    router: &'a Router,
+    direct: Rc<Direct>,
+}
+
+impl Deref for Local<'_> {
+    type Target = Direct;
+
+    fn deref(&self) -> &Direct {
+        &self.direct
+    }
+}
+
+impl Drop for Local<'_> {
+    fn drop(&mut self) {
+        self.router.under_way.update(|count| count - 1);
+        if self.router.is_handing_over.get() {
+            self.router.changed.notify();
+        }
+    }
+}
+
+impl Router {
+    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta, is_flushed: bool) -> Self {
+        let (reservation, _) = pass.find(meta).expect("the pass was made from this state");
+        Self {
+            disk,
+            pass,
+            disk_name: reservation.disk_name.clone(),
+            outage: reservation.outage,
+            size: Cell::new(meta.size),
+            is_flushed: Cell::new(is_flushed),
+            attached: RefCell::default(),
+            writer: Cell::new(None),
+            ended: Cell::new(None),
+            overtaken_at: Cell::new(Position::ZERO),
+            under_way: Cell::new(0),
+            is_handing_over: Cell::new(false),
+            changed: Signal::default(),
+            searching: tokio::sync::Mutex::new(()),
+        }
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        if let Some(direct) = &*self.attached.borrow() {
+            self.size.set(direct.info().size);
+        }
+        self.size.get()
+    }
+
+    pub(super) fn local(&self) -> Option<Local<'_>> {
+        let direct = self.attached.borrow().clone().filter(|_| !self.is_handing_over.get())?;
+        self.under_way.update(|count| count + 1);
+        Some(Local { router: self, direct })
+    }
+
+    /// The attachment that `local` used has ended.
+    pub(super) fn lose(&self, local: &Local<'_>) {
+        self.attached.borrow_mut().take_if(|direct| Rc::ptr_eq(direct, &local.direct));
+    }
+
+    pub(super) fn let_go(&self) {
+        self.attached.take();
+    }
+
+    pub(super) fn end(&self, error: IoError) {
+        self.ended.set(self.ended.get().or(Some(error)));
+        self.let_go();
+    }
+
+    pub(super) async fn forget_writer(&self) {
+        self.writer.set(None);
+        self.disk.gateway.rt().sleep(RETRY / 4).await;
+    }
+
+    /// A write that may be in the log beyond `position` mustn't be made again on top of what the VM has
+    /// since written through the other node. Only a VM that runs in both places can come to that.
+    pub(super) fn check_safe_to_repeat(&self, position: Position) -> Result<(), IoError> {
+        if self.overtaken_at.get() <= position {
+            return Ok(());
+        }
+        self.end_because(IoError::Fenced, "another node wrote while a write here was in doubt");
+        Err(IoError::Fenced)
+    }
+
+    fn end_because(&self, error: IoError, cause: &str) {
+        if self.ended.get().is_none() {
+            tracing::warn!(disk = self.disk_name, cause, "a VM's connection gets only errors from now on");
+        }
+        self.end(error);
+    }
+
+    /// Tries for as long as the caller waits.
+    pub(super) async fn route(&self, need: Need) -> Result<Route<'_>, IoError> {
+        let _searching = self.searching.lock().await;
+        loop {
+            self.changed.until(|| (!self.is_handing_over.get()).then_some(())).await;
+            if self.disk.gateway.stopping.get() {
+                return Err(IoError::ShuttingDown);
+            }
+            if let Some(error) = self.ended.get() {
+                return Err(error);
+            }
+            if let Some(local) = self.local() {
+                return Ok(Route::Local(local));
+            }
+            if let Some(writer) = self.writer.get().filter(|_| need == Need::Writer) {
+                return Ok(Route::Remote(writer));
+            }
+            match self.search(need).await {
+                Ok(()) => {}
+                Err(Error::Refused(Refusal::ExportEnded | Refusal::NoSuchDisk)) => {
+                    self.end_because(IoError::Fenced, "its export has been ended at this node");
+                }
+                Err(_) => self.disk.gateway.rt().sleep(self.disk.gateway.rt().jitter(RETRY)).await,
+            }
+        }
+    }
+
+    /// Makes one try to set `writer`, `attached` or `ended`.
+    async fn search(&self, need: Need) -> Result<(), Error> {
+        let gateway = &self.disk.gateway;
+        let description = gateway.describe(self.disk.id, Settle::No, gateway.rt().now() + PATIENCE).await?;
+        let (reservation, _) = self.pass.find(&description.meta).ok_or(Refusal::ExportEnded)?;
+        self.size.set(description.meta.size);
+        if reservation.writes_lost && !self.is_flushed.get() {
+            self.end_for_lost_writes();
+            return Ok(());
+        }
+        match description.attached_to.filter(|&node| node != gateway.peers.me()) {
+            Some(other) if need == Need::Writer => {
+                self.writer.set(Some(other));
+                return Ok(());
+            }
+            Some(other) => self.ask_for_log(other).await,
+            None => {}
+        }
+        let client = self.disk.clone().attach(&self.disk_name, Some(self.pass)).await?;
+        self.take_up(client).await
+    }
+
+    /// Serves through a new attachment, unless making it has shown that writes were lost.
+    async fn take_up(&self, client: Client) -> Result<(), Error> {
+        let session = client.session().await.map_err(|_| Error::Unavailable)?;
+        let writes_lost = {
+            let head = session.head.borrow();
+            // A change that isn't committed yet is no reason for a final answer.
+            let (reservation, part) = self.pass.find(&head).ok_or(Error::Unavailable)?;
+            if reservation.last_write > part.last_write {
+                self.overtaken_at.set(part.last_write);
+            }
+            reservation.writes_lost
+        };
+        if writes_lost && !self.is_flushed.get() {
+            self.end_for_lost_writes();
+            return Ok(());
+        }
+        if writes_lost {
+            let position = session.append_command(Op::ClearWritesLost);
+            session.writer.commit(position).await.map_err(|_| Error::Unavailable)?;
+        }
+        self.is_flushed.set(false);
+        self.writer.set(None);
+        self.attached.replace(Some(Rc::new(Direct::live(self.disk.gateway.clone(), client, self.outage))));
+        Ok(())
+    }
+
+    fn end_for_lost_writes(&self) {
+        let cause = "cached writes may have been lost; restart the VM after `kelpie disk attach --force`";
+        self.end_because(IoError::WritesLost, cause);
+    }
+}

@@ -1,0 +1,100 @@
+//! Knowing, after a gateway has died, whether it may have had writes that it had answered and not saved.
+//!
+//! A QEMU that reconnects believes in every write that was answered, and its next flush would vouch for
+//! them. So a reserved disk answers from memory only between two records: `Unflushed`, which must be
+//! committed first, and `Flushed`, which follows all such writes in the log. If an attachment ends between
+//! the two, the reservation gives only errors. Outside them, losing the gateway is just a pause.
+
+use std::time::Duration;
+
+use kelpie_inode::{Op, Reservation};
+use kelpie_types::Position;
+
+use crate::disk::session::Session;
+use crate::disk::{Client, Disk};
+
+/// `Flushed` is appended this long after the last cached write.
+const QUIET: Duration = Duration::from_secs(1);
+/// A guest's flush appends it too, but the next write must then wait for the keepers. So that happens
+/// once in this time on average, and in bursts of at most this many.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
+const FLUSH_BURST: u32 = 16;
+
+impl Session {
+    fn is_marked_unflushed(&self) -> bool {
+        self.head.borrow().attached.is_some_and(|attached| attached.unflushed_since.is_some())
+    }
+
+    /// Either node of a migration may take the log if the other is silent, which must then lose nothing.
+    fn is_migrating(&self) -> bool {
+        self.head.borrow().reservation.as_ref().is_some_and(Reservation::is_migrating)
+    }
+}
+
+impl Client {
+    /// Whether a write that is appended now may be answered before it is saved. If the log doesn't yet
+    /// allow for that, it will for later ones.
+    pub(in crate::disk) fn may_answer_early(&self, session: &Session) -> bool {
+        let attached = session.head.borrow().attached.expect("a client that isn't fenced is attached");
+        if attached.part.is_none() {
+            return true;
+        }
+        if session.is_migrating() {
+            return false;
+        }
+        self.attachment.last_cached_write.set(session.rt.now());
+        let since = attached.unflushed_since.unwrap_or_else(|| session.append_command(Op::Unflushed));
+        if !self.attachment.awaits_flushed.replace(true) {
+            session.rt.spawn(self.share().mark_flushed());
+        }
+        since <= session.writer.committed()
+    }
+
+    /// Appends `Flushed` for a guest's flush, unless the guest flushes too often for that.
+    pub(in crate::disk) fn note_flush(&self, session: &Session) -> Option<Position> {
+        let (now, paid_until) = (session.rt.now(), &self.attachment.flushes_paid_until);
+        let is_affordable = paid_until.get() < now + FLUSH_INTERVAL * FLUSH_BURST;
+        (session.is_marked_unflushed() && is_affordable && !self.attachment.fenced.get()).then(|| {
+            paid_until.set(paid_until.get().max(now) + FLUSH_INTERVAL);
+            session.append_command(Op::Flushed)
+        })
+    }
+
+    /// Commits `Flushed` when the time comes. It is a client itself, so the gateway fights for the log
+    /// until then, even if the VM has left.
+    async fn mark_flushed(self) {
+        loop {
+            self.until_quiet().await;
+            let Ok(session) = self.session().await else { break };
+            if session.is_marked_unflushed() {
+                session.append_command(Op::Flushed);
+            }
+            if session.commit_commands().await.is_ok() && !session.is_marked_unflushed() {
+                break;
+            }
+        }
+        self.attachment.awaits_flushed.set(false);
+    }
+
+    async fn until_quiet(&self) {
+        let (disk, rt) = (&self.disk, self.disk.gateway.rt());
+        loop {
+            let due = self.attachment.last_cached_write.get() + QUIET;
+            let has_vm_left = self.attachment.clients.get() == 1;
+            let is_migrating = disk.live_session().is_some_and(|session| session.is_migrating());
+            if rt.now() >= due || has_vm_left || is_migrating || disk.gateway.stopping.get() {
+                return;
+            }
+            let _ = rt.deadline(due, disk.changed.notified()).await;
+        }
+    }
+}
+
+impl Disk {
+    /// For a gateway that is stopping: waits until the log shows that it has no cached writes.
+    pub(in crate::disk) async fn until_marked_flushed(&self) {
+        self.changed.notify();
+        let is_marked = || self.attachment().is_none_or(|attachment| !attachment.awaits_flushed.get());
+        self.changed.until(|| is_marked().then_some(())).await;
+    }
+}

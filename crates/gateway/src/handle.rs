@@ -1,0 +1,156 @@
+//! What a front end holds: any kind of open export, with its refusals and failures logged.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::Instant;
+use kelpie_front::{CacheMode, Error, Extent, IoError, OutagePolicy, ReservedExport, Volume, VolumeInfo};
+use kelpie_types::DiskId;
+
+use crate::Gateway;
+use crate::disk::Connection;
+use crate::volume::Direct;
+
+pub struct Handle {
+    gateway: Rc<Gateway>,
+    disk: DiskId,
+    name: String,
+    export: Export,
+}
+
+enum Export {
+    /// A disk by its bare name, or a snapshot.
+    Named(Direct),
+    Reserved(Connection),
+}
+
+/// Evaluates `$body` with whichever volume the handle has.
+macro_rules! with_volume {
+    ($handle:expr, |$volume:ident| $body:expr) => {
+        match &$handle.export {
+            Export::Named($volume) => $body,
+            Export::Reserved($volume) => $body,
+        }
+    };
+}
+
+impl Gateway {
+    /// Makes this node the gateway of a disk that isn't reserved. `name` is only for reports.
+    pub async fn attach(
+        self: &Rc<Self>,
+        disk: DiskId,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let attached = self.rt().deadline(deadline, self.disk(disk).attach(name, None)).await;
+        let client = attached.unwrap_or(Err(Error::Unavailable));
+        let client = client.inspect_err(|error| self.log_refusal(disk, name, error))?;
+        Ok(self.handle(disk, name, Export::Named(Direct::live(self.clone(), client, OutagePolicy::Fail))))
+    }
+
+    /// `export` is the snapshot's full name, for reports.
+    pub async fn open_snapshot(
+        self: &Rc<Self>,
+        disk: DiskId,
+        export: &str,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let (_, snapshot) = self.stored_snapshot(disk, name, deadline).await?;
+        Ok(self.handle(disk, export, Export::Named(Direct::snapshot(self.clone(), disk, snapshot))))
+    }
+
+    /// `is_flushed` is as for [`kelpie_front::Exports::open_flushed`].
+    pub async fn open_reserved(
+        self: &Rc<Self>,
+        export: ReservedExport,
+        is_flushed: bool,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let disk = export.disk;
+        let meta = self.look_up(export, deadline).await;
+        let reservation = meta.as_ref().ok().and_then(|meta| meta.reservation.as_ref());
+        let name = reservation.map_or_else(|| disk.to_string(), |held| held.disk_name.clone());
+        let connection = async { self.connect(export, &meta?, is_flushed, deadline).await };
+        let connection = connection.await.inspect_err(|error| self.log_refusal(disk, &name, error))?;
+        Ok(self.handle(disk, &name, Export::Reserved(connection)))
+    }
+
+    /// Looks at a reserved export without opening it.
+    pub async fn describe_reserved(
+        &self,
+        export: ReservedExport,
+        deadline: Instant,
+    ) -> Result<VolumeInfo, Error> {
+        let meta = self.look_up(export, deadline).await?;
+        self.pass_for(export, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
+    }
+
+    fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
+        Handle { gateway: self.clone(), disk, name: name.into(), export }
+    }
+
+    fn log_refusal(&self, id: DiskId, disk: &str, cause: &Error) {
+        if let Some(skipped) = self.events.admit(id, "refusal") {
+            tracing::info!(disk, %cause, skipped, "refused a client");
+        }
+    }
+}
+
+impl Handle {
+    /// Whether the disk is so idle that its gateway has stopped renewing the lease.
+    pub fn is_resting(&self) -> bool {
+        matches!(&self.export, Export::Named(direct) if direct.is_resting())
+    }
+
+    fn report<T>(&self, request: &str, outcome: Result<T, IoError>) -> Result<T, IoError> {
+        // A request that meets a shutdown goes unanswered, and its client sends it again.
+        outcome.inspect_err(|&cause| {
+            if cause == IoError::ShuttingDown {
+                return;
+            }
+            self.gateway.traffic.borrow_mut().errors += 1;
+            if let Some(skipped) = self.gateway.events.admit(self.disk, "failure") {
+                tracing::warn!(disk = self.name, request, %cause, skipped, "failed a guest's request");
+            }
+        })
+    }
+}
+
+impl Volume for Handle {
+    fn info(&self) -> VolumeInfo {
+        with_volume!(self, |volume| volume.info())
+    }
+
+    fn cache(&self) -> CacheMode {
+        with_volume!(self, |volume| volume.cache())
+    }
+
+    fn is_throttled(&self) -> bool {
+        with_volume!(self, |volume| volume.is_throttled())
+    }
+
+    fn outage(&self) -> OutagePolicy {
+        with_volume!(self, |volume| volume.outage())
+    }
+
+    async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
+        self.report("read", with_volume!(self, |volume| volume.read(offset, length).await))
+    }
+
+    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
+        self.report("write", with_volume!(self, |volume| volume.write(offset, data, fua).await))
+    }
+
+    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
+        self.report("zero", with_volume!(self, |volume| volume.zero(offset, length, fua).await))
+    }
+
+    async fn flush(&self) -> Result<(), IoError> {
+        self.report("flush", with_volume!(self, |volume| volume.flush().await))
+    }
+
+    async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        self.report("extents", with_volume!(self, |volume| volume.extents(offset, length).await))
+    }
+}

@@ -1,0 +1,166 @@
+//! A disk's reservation for one VM, and the commands that change it.
+//!
+//! It is in the disk's own log, so it holds whether or not any gateway runs, and a change to it is
+//! ordered with every write.
+
+use kelpie_front::{GuestSocket, OutagePolicy, Refusal, ReservationInfo, ReservedNode, Token};
+use kelpie_types::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::Verdict;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub token: Token,
+    /// The ticket of the command that made it.
+    pub ticket: u64,
+    /// For a gateway's messages, since it opens the export without the catalog.
+    pub disk_name: String,
+    pub owner: Option<String>,
+    pub outage: OutagePolicy,
+    /// One, or two during a migration.
+    pub parts: Vec<Part>,
+    /// An attachment ended while it may have had writes that were answered and not saved.
+    pub writes_lost: bool,
+    /// The VM's newest write, through any node.
+    pub last_write: Position,
+}
+
+/// One node's right to serve the export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The record that began it. A node that is detached and later migrated to has a new part, so the
+    /// connections of its old one stay dead.
+    pub id: Position,
+    /// A name and not an id, since the VM's host is the same one after its data directory is emptied.
+    pub node: String,
+    pub socket: Option<GuestSocket>,
+    /// The VM's newest write through this node.
+    pub last_write: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReservationChange {
+    Attach(Application),
+    Migrate { to: String, socket: Option<GuestSocket> },
+    Detach { node: String, force: bool },
+}
+
+/// A request for a reservation. Its token is used only if it makes a new one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub token: Token,
+    pub ticket: u64,
+    pub disk_name: String,
+    pub node: String,
+    pub owner: Option<String>,
+    pub socket: Option<GuestSocket>,
+    pub outage: Option<OutagePolicy>,
+    pub force: bool,
+}
+
+impl Reservation {
+    pub fn part_at(&self, node: &str) -> Option<&Part> {
+        self.parts.iter().find(|part| part.node == node)
+    }
+
+    pub fn part(&self, id: Position) -> Option<&Part> {
+        self.parts.iter().find(|part| part.id == id)
+    }
+
+    pub fn is_migrating(&self) -> bool {
+        self.parts.len() > 1
+    }
+
+    /// Why anybody else is turned away.
+    pub fn refusal(&self) -> Refusal {
+        Refusal::Reserved { node: self.parts[0].node.clone() }
+    }
+
+    /// Whether the application is this reservation's own VM asking again. Without an owner, nothing
+    /// tells that from a second VM on the same host.
+    pub fn is_repeated_by(&self, application: &Application) -> bool {
+        let is_same_owner = self.owner.is_some() && self.owner == application.owner;
+        is_same_owner && !application.force && self.part_at(&application.node).is_some()
+    }
+
+    pub fn info(&self) -> ReservationInfo {
+        let describe = |part: &Part| ReservedNode { node: part.node.clone(), socket: part.socket.clone() };
+        ReservationInfo {
+            owner: self.owner.clone(),
+            outage: self.outage,
+            nodes: self.parts.iter().map(describe).collect(),
+            writes_lost: self.writes_lost,
+        }
+    }
+
+    pub(crate) fn note_write(&mut self, part: Position, position: Position) {
+        let part = self.parts.iter_mut().find(|other| other.id == part);
+        part.expect("an attachment ends with its part").last_write = position;
+        self.last_write = position;
+    }
+
+    /// Gives the node a part if it has none. A socket that isn't given stays as it was.
+    fn serve_at(&mut self, node: &str, socket: &Option<GuestSocket>, position: Position) {
+        let socket = socket.clone();
+        match self.parts.iter_mut().find(|part| part.node == node) {
+            Some(part) => part.socket = socket.or(part.socket.take()),
+            None => {
+                self.parts.push(Part { id: position, node: node.into(), socket, last_write: Position::ZERO })
+            }
+        }
+        assert!(self.parts.len() <= 2, "a third part is refused before it is appended");
+    }
+}
+
+impl ReservationChange {
+    pub(crate) fn vet(&self, reservation: Option<&Reservation>) -> Result<Verdict, Refusal> {
+        match (self, reservation) {
+            (Self::Attach(application), Some(held))
+                if !application.force && !held.is_repeated_by(application) =>
+            {
+                Err(held.refusal())
+            }
+            (Self::Migrate { .. }, None) => Err(Refusal::NotReserved),
+            (Self::Migrate { to, .. }, Some(held)) if held.is_migrating() && held.part_at(to).is_none() => {
+                Err(Refusal::Migrating { from: held.parts[0].node.clone(), to: held.parts[1].node.clone() })
+            }
+            (Self::Detach { node, .. }, _) if reservation.and_then(|held| held.part_at(node)).is_none() => {
+                Ok(Verdict::AlreadyDone)
+            }
+            _ => Ok(Verdict::Append),
+        }
+    }
+
+    /// The reservation after this change, which has been vetted.
+    pub(crate) fn apply(&self, before: Option<Reservation>, position: Position) -> Option<Reservation> {
+        match self {
+            Self::Attach(application) => {
+                let repeated = before.filter(|held| held.is_repeated_by(application));
+                let mut reservation = repeated.unwrap_or_else(|| Reservation {
+                    token: application.token,
+                    ticket: application.ticket,
+                    disk_name: application.disk_name.clone(),
+                    owner: application.owner.clone(),
+                    outage: OutagePolicy::default(),
+                    parts: Vec::new(),
+                    writes_lost: false,
+                    last_write: Position::ZERO,
+                });
+                reservation.outage = application.outage.unwrap_or(reservation.outage);
+                reservation.serve_at(&application.node, &application.socket, position);
+                Some(reservation)
+            }
+            Self::Migrate { to, socket } => {
+                let mut reservation = before.expect("a migration is vetted before it is appended");
+                reservation.serve_at(to, socket, position);
+                Some(reservation)
+            }
+            Self::Detach { node, .. } => {
+                let mut reservation = before.expect("a detach is vetted before it is appended");
+                reservation.parts.retain(|part| part.node != *node);
+                Some(reservation).filter(|reservation| !reservation.parts.is_empty())
+            }
+        }
+    }
+}

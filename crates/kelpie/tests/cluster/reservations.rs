@@ -1,0 +1,280 @@
+//! A reserved disk belongs to its VM: through restarts, against strangers, and against the VM it replaced.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::time::Duration;
+
+use crate::harness::nbd::{Client, Command, EIO};
+use crate::harness::*;
+
+const SIZE: usize = 8 * MIB;
+
+#[track_caller]
+pub fn assert_ended(cluster: &Cluster, nodes: &[usize], export: &str) {
+    for &node in nodes {
+        let complaint = cluster.try_connect(node, export).err().expect("an ended export was opened");
+        assert!(complaint.contains("has been ended"), "n{node}: {complaint}");
+    }
+}
+
+#[track_caller]
+pub fn assert_only_errors(client: &mut Client) {
+    assert_eq!(client.flush(), Err(EIO));
+    assert_eq!(client.read(0, BLOCK), Err(EIO));
+    assert_eq!(client.write(0, &pattern(BLOCK)), Err(EIO));
+}
+
+#[track_caller]
+fn assert_shut_to_others(cluster: &Cluster) {
+    for node in cluster.awake() {
+        assert!(cluster.try_connect(node, "vm").is_err(), "n{node} opened the bare name");
+    }
+    let refused = [
+        "disk export vm copy.raw",
+        "disk delete vm --with-snapshots",
+        "snapshot rollback vm@before",
+        "disk attach vm --node n1 --owner uuid",
+        "disk attach vm --node n0 --owner other",
+        "disk attach vm --node n0",
+    ];
+    refused.iter().for_each(|line| _ = cluster.try_run(line).exits(1).says("on node n0"));
+}
+
+#[test]
+fn restarting_a_node_does_not_give_its_vms_disk_away() {
+    let mut cluster = Cluster::start(6);
+    let mut image = cluster.fill("vm", SIZE);
+    cluster.run("snapshot create vm@before");
+    let export = cluster.attach("vm", 0, "--owner uuid");
+    let mut client = cluster.connect(0, &export);
+    for (round, is_clean) in [true, false].into_iter().enumerate() {
+        image.scribble(&mut client, round * MIB, MIB);
+        if is_clean {
+            cluster.stop(0)
+        } else {
+            cluster.kill(&[0])
+        }
+        assert_shut_to_others(&cluster);
+        cluster.try_run("disk detach vm --node n0").exits(1).says("does not answer");
+        cluster.run(&format!("snapshot create vm@{round}"));
+        cluster.assert_holds(1, &format!("vm@{round}"), &image);
+
+        cluster.revive(&[0]);
+        assert_shut_to_others(&cluster);
+        assert_eq!(cluster.attach("vm", 0, "--owner uuid"), export);
+        client = cluster.connect(0, &export);
+        assert_same(&client.read_all(), &image, "the disk after its node's restart");
+    }
+    assert_shut_to_others(&cluster);
+
+    // The VM's host is the same one with an empty data directory.
+    cluster.destroy(&[0]);
+    cluster.revive(&[0]);
+    cluster.assert_holds(0, &export, &image);
+}
+
+#[test]
+fn the_commands_do_what_they_say_and_never_show_the_token() {
+    let mut cluster = Cluster::plan(5, &[]);
+    cluster.environment.push(("KELPIE_LOG", "debug"));
+    let cluster = cluster.launch();
+    let image = cluster.fill("vm", SIZE);
+    cluster.try_run("disk attach nothing --node n0").exits(1).says("no such disk");
+    cluster.try_run("disk attach vm --node nobody").exits(1).says("no such node");
+    cluster.try_run("disk attach vm --node n0 --socket a --vhost b").exits(2);
+    cluster.try_run("disk attach vm --node n0 --socket /nowhere/vm").exits(1).says("socket");
+    cluster.try_run("disk migrate vm --to n1").exits(1).says("not reserved");
+    cluster.run("disk detach vm --node n0");
+
+    let mut stranger = cluster.connect(2, "vm");
+    cluster.try_run("disk attach vm --node n0").exits(1).says("client on node n2");
+    let export = cluster.attach("vm", 0, "--force --owner uuid");
+    assert_only_errors(&mut stranger);
+    assert_ended(&cluster, &[1, 2], &export);
+    assert_ended(&cluster, &[0], &export[..export.len() - 1]);
+    let mut client = cluster.connect(0, &export);
+
+    let (shown, listed) = (cluster.via(3, "disk show vm"), cluster.via(3, "disk list"));
+    assert_eq!(shown["attached_to"], "n0");
+    assert_eq!(shown["reservation"]["owner"], "uuid");
+    assert_eq!(shown["reservation"]["nodes"][0]["node"], "n0");
+    assert_eq!(listed[0]["reserved_at"], serde_json::json!(["n0"]));
+    let exports =
+        cluster.shell(&format!("qemu-nbd --list -b {}", cluster.flag(0, "nbd").replace(':', " -p ")));
+    assert!(exports.stdout.contains("'vm'"), "{exports:?}");
+
+    cluster.run("snapshot create vm@now");
+    cluster.run("disk clone vm@now copy");
+    cluster.assert_holds(1, "copy", &image);
+
+    cluster.run("disk detach vm --node n1");
+    cluster.try_run("disk detach vm --node n0").exits(1).says("client on node n0");
+    assert_same(&client.read_all(), &image, "the disk after detaches that changed nothing");
+    cluster.run("disk detach vm --node n0 --force");
+    assert_only_errors(&mut client);
+    assert_eq!(cluster.run("disk list")[1]["reserved_at"], serde_json::json!([]));
+    cluster.assert_holds(1, "vm", &image);
+
+    assert_ne!(cluster.attach("vm", 0, "--owner uuid"), export);
+    assert_ended(&cluster, &cluster.all(), &export);
+    assert_only_errors(&mut client);
+
+    let token = &export[export.len() - 24..export.len() - 1];
+    let of_nodes = cluster.all().into_iter().flat_map(|node| [cluster.log(node), cluster.metrics(node)]);
+    for text in of_nodes.chain([shown.to_string(), listed.to_string(), exports.stdout]) {
+        assert!(!text.contains(token), "the token is in {text}");
+    }
+    for event in ["attached the disk", "fenced the clients", "refused a client", "failed a guest's request"] {
+        let logs = cluster.log(0) + &cluster.log(2);
+        assert!(logs.lines().any(|line| line.contains(event) && line.contains("vm")), "{event}");
+    }
+}
+
+/// A VM's node dies with a write unanswered, and the VM is started again at n1 while the old QEMU lives on.
+/// Returns the old export and the new one.
+fn replace_vm(cluster: &mut Cluster) -> (String, String) {
+    let old = cluster.attach("vm", 0, "");
+    let mut client = cluster.connect(0, &old);
+    cluster.freeze(&[0]);
+    client.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
+    cluster.kill(&[0]);
+    (old, cluster.attach("vm", 1, "--force"))
+}
+
+/// What a QEMU with `reconnect-delay` does: it connects again, and repeats its unanswered write.
+fn try_to_come_back(cluster: &Cluster, node: usize, export: &str) {
+    if let Ok(mut client) = cluster.try_connect(node, export) {
+        let _ = client.write(0, &pattern(BLOCK)).and_then(|()| client.flush());
+    }
+}
+
+#[test]
+fn a_replaced_vm_cannot_take_the_disk_while_the_new_ones_node_restarts() {
+    let mut cluster = Cluster::start(6);
+    let mut image = cluster.fill("vm", SIZE);
+    let (old, new) = replace_vm(&mut cluster);
+    let mut client = cluster.connect(1, &new);
+    image.scribble(&mut client, 0, MIB);
+    cluster.revive(&[0]);
+    cluster.stop(1);
+    try_to_come_back(&cluster, 0, &old);
+    cluster.revive(&[1]);
+    cluster.assert_holds(1, &new, &image);
+    assert_ended(&cluster, &cluster.all(), &old);
+}
+
+#[test]
+fn a_replaced_vms_write_that_was_read_as_lost_never_lands() {
+    let mut cluster = Cluster::start(6);
+    let mut image = cluster.fill("vm", SIZE);
+    let (old, new) = replace_vm(&mut cluster);
+    let mut client = cluster.connect(1, &new);
+    assert_same(&client.read(0, BLOCK).unwrap(), &image[..BLOCK], "the block of the lost write");
+    image.scribble(&mut client, 0, BLOCK);
+    drop(client);
+    cluster.revive(&[0]);
+    [0, 1].into_iter().for_each(|node| try_to_come_back(&cluster, node, &old));
+    cluster.assert_holds(1, &new, &image);
+}
+
+#[test]
+fn a_replaced_vm_cannot_reach_a_new_disk_of_the_same_name() {
+    let mut cluster = Cluster::start(6);
+    cluster.fill("vm", SIZE);
+    let (old, _) = replace_vm(&mut cluster);
+    cluster.run("disk detach vm --node n1");
+    cluster.run("disk delete vm");
+    let strangers = cluster.fill("vm", SIZE);
+    cluster.revive(&[0]);
+    try_to_come_back(&cluster, 0, &old);
+    cluster.assert_holds(1, "vm", &strangers);
+    assert_ended(&cluster, &[0, 1], &old);
+}
+
+#[test]
+fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
+    let mut cluster = Cluster::start(6);
+    cluster.run("disk create vm --size 8M --cache writeback");
+    let keepers = cluster.keepers("vm");
+    let node = cluster.other_than(&keepers);
+    let export = cluster.attach("vm", node, "--owner uuid");
+    let mut client = cluster.connect(node, &export);
+    // The last write is answered from memory, and reaches only sockets that are about to die.
+    let data = eventually("a write to be answered from memory", || {
+        (0..2).for_each(|_| client.write(BLOCK, &pattern(BLOCK)).unwrap());
+        cluster.freeze(&keepers);
+        let data = pattern(BLOCK);
+        client.send(Command::Write, 0, BLOCK, &data).unwrap();
+        let is_answered = client.has_reply_within(Duration::from_secs(2));
+        if !is_answered {
+            cluster.thaw(&keepers);
+        }
+        client.receive().unwrap();
+        if is_answered { Ok(data) } else { Err("the gateway waited for its keepers") }
+    });
+    cluster.kill(&cluster.all());
+    cluster.revive(&cluster.all());
+
+    for _ in 0..2 {
+        assert_only_errors(&mut cluster.connect(node, &export));
+        assert_eq!(cluster.attach("vm", node, "--owner uuid"), export);
+    }
+    assert_eq!(cluster.run("disk show vm")["reservation"]["writes_lost"], true);
+    let fresh = cluster.attach("vm", node, "--owner uuid --force");
+    assert_ne!(cluster.connect(node, &fresh).read(0, BLOCK).unwrap(), data, "the write was to be lost");
+}
+
+#[test]
+fn a_writeback_vm_only_pauses_when_it_reconnects_or_its_node_restarts_cleanly() {
+    let mut cluster = Cluster::start(6);
+    cluster.run("disk create vm --size 8M --cache writeback");
+    let (export, mut image) = (cluster.attach("vm", 0, ""), Image::zeros(SIZE));
+    for is_restarted in [false, true, false, true] {
+        let mut client = cluster.connect(0, &export);
+        image.scribble(&mut client, 0, 4 * MIB);
+        if is_restarted {
+            cluster.stop(0);
+            cluster.revive(&[0]);
+        } else {
+            drop(client);
+            assert!(cluster.try_connect(1, "vm").is_err());
+        }
+        let mut client = cluster.connect(0, &export);
+        client.flush().unwrap();
+        assert_same(&client.read_all(), &image, "the disk after a pause");
+    }
+
+    // So does a crash, once the guest has flushed.
+    let mut client = cluster.connect(0, &export);
+    image.scribble(&mut client, MIB, 4 * MIB);
+    client.flush().unwrap();
+    cluster.kill(&[0]);
+    cluster.revive(&[0]);
+    cluster.assert_holds(0, &export, &image);
+}
+
+#[test]
+fn a_closed_connections_delayed_write_never_lands_on_a_newer_one() {
+    let cluster = Cluster::start(6);
+    let mut image = cluster.fill("vm", SIZE);
+    let export = cluster.attach("vm", 0, "");
+    // The test stands for the network between the two, and holds up all that follows the handshake.
+    let network = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut to_node = TcpStream::connect(cluster.flag(0, "nbd")).unwrap();
+    kelpie_nbd_wire::client::open(&mut to_node, &export).unwrap();
+    let mut old = Client::over(TcpStream::connect(network.local_addr().unwrap()).unwrap(), SIZE);
+    old.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
+    old.stream.shutdown(Shutdown::Both).unwrap();
+    let mut held = Vec::new();
+    network.accept().unwrap().0.read_to_end(&mut held).unwrap();
+
+    let early = cluster.try_connect(0, &export).map(|mut client| image.scribble(&mut client, 0, BLOCK));
+    to_node.write_all(&held).and_then(|()| to_node.shutdown(Shutdown::Write)).unwrap();
+    let _ = to_node.read_to_end(&mut Vec::new());
+    let mut client = cluster.connect(0, &export);
+    if early.is_err() {
+        image.scribble(&mut client, 0, BLOCK);
+    }
+    assert_same(&client.read_all(), &image, "the disk after the packets came through");
+    assert!(early.unwrap_err().contains("has a client"));
+}

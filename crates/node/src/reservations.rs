@@ -1,0 +1,129 @@
+//! `disk attach`, `migrate` and `detach`, at the node that is asked, which may be any.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_front::{
+    Error, Grant, GuestSocket, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
+};
+use kelpie_gateway::ReservationOutcome;
+use kelpie_inode::{Application, Reservation, ReservationChange};
+use kelpie_types::{DiskId, NodeId};
+
+use crate::Node;
+use crate::sockets::{CheckSocket, UpdateSocket};
+
+const OWNER_LENGTH_MAX: usize = 256;
+/// What a Unix socket's address has room for.
+const PATH_LENGTH_MAX: usize = 107;
+const SOCKET_CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const SILENCE: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub(crate) async fn change_reservation(
+        &self,
+        name: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+    ) -> Result<Option<Grant>, Error> {
+        check_name(name)?;
+        let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
+        let change = self.prepare(disk, name, command, ticket).await?;
+        let ReservationOutcome { before, after } =
+            self.gateway.change_reservation(disk, ticket, change.clone(), deadline).await?;
+        let failed = self.update_sockets(disk, before.iter().chain(&after)).await;
+        let (node, granted) = match &change {
+            ReservationChange::Attach(application) => {
+                let is_own =
+                    |held: &Reservation| held.ticket == ticket.id || held.is_repeated_by(application);
+                (&application.node, after.filter(is_own))
+            }
+            ReservationChange::Migrate { to, .. } => (to, after),
+            ReservationChange::Detach { node, .. } => {
+                // A node that has been removed can be detached, but a misspelt one shouldn't seem to be.
+                let had_part = before.is_some_and(|held| held.part_at(node).is_some());
+                return if had_part { Ok(None) } else { self.node_named(node).map(|_| None) };
+            }
+        };
+        // An earlier copy of this command may have been carried out, and since been undone.
+        let reservation = granted.ok_or(Error::Unknown)?;
+        let part = reservation.part_at(node).ok_or(Error::Unknown)?;
+        if part.socket.is_some() && failed.contains(node) {
+            return Err(Error::Unknown);
+        }
+        let export = ReservedExport { disk, token: reservation.token }.name();
+        Ok(Some(Grant { export, reservation: reservation.info() }))
+    }
+
+    /// Makes every check that doesn't need the disk's log.
+    async fn prepare(
+        &self,
+        disk: DiskId,
+        name: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+    ) -> Result<ReservationChange, Error> {
+        match command {
+            ReservationCommand::Attach { node, owner, socket, outage, force } => {
+                owner.as_deref().map_or(Ok(()), check_owner)?;
+                self.check_target(disk, &node, socket.as_ref()).await?;
+                let token =
+                    Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
+                let (ticket, disk_name) = (ticket.id, name.into());
+                let application =
+                    Application { token, ticket, disk_name, node, owner, socket, outage, force };
+                Ok(ReservationChange::Attach(application))
+            }
+            ReservationCommand::Migrate { to, socket } => {
+                self.check_target(disk, &to, socket.as_ref()).await?;
+                Ok(ReservationChange::Migrate { to, socket })
+            }
+            ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
+        }
+    }
+
+    fn node_named(&self, name: &str) -> Result<NodeId, Error> {
+        Ok(self.peers.view().named(name).ok_or(Refusal::NoSuchNode)?.id)
+    }
+
+    /// The node needn't be running, unless it is to say whether it can serve a socket.
+    async fn check_target(
+        &self,
+        disk: DiskId,
+        node: &str,
+        socket: Option<&GuestSocket>,
+    ) -> Result<(), Error> {
+        let id = self.node_named(node)?;
+        let Some(socket) = socket.cloned() else { return Ok(()) };
+        let verdict = if socket.path.len() > PATH_LENGTH_MAX {
+            Err(format!("its path is longer than {PATH_LENGTH_MAX} bytes"))
+        } else {
+            let call =
+                self.peers.call_by_any_way(id, CheckSocket { disk, socket }, SOCKET_CALL_TIMEOUT, SILENCE);
+            call.await.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")))
+        };
+        verdict.map_err(|why| Refusal::BadSocket { why }.into())
+    }
+
+    /// Has each node with a socket in these reservations look at the disk. Returns those that didn't.
+    async fn update_sockets(
+        &self,
+        disk: DiskId,
+        reservations: impl Iterator<Item = &Reservation>,
+    ) -> Vec<String> {
+        let parts = reservations.flat_map(|held| &held.parts).filter(|part| part.socket.is_some());
+        let nodes: BTreeSet<_> = parts.map(|part| part.node.clone()).collect();
+        let failure = async |node: String| {
+            let Ok(id) = self.node_named(&node) else { return Some(node) };
+            let call = self.peers.call_by_any_way(id, UpdateSocket(disk), SOCKET_CALL_TIMEOUT, SILENCE);
+            (call.await != Ok(true)).then_some(node)
+        };
+        join_all(nodes.into_iter().map(failure)).await.into_iter().flatten().collect()
+    }
+}
+
+fn check_owner(owner: &str) -> Result<(), Refusal> {
+    let is_good = (1..=OWNER_LENGTH_MAX).contains(&owner.len()) && !owner.contains(char::is_control);
+    if is_good { Ok(()) } else { Err(Refusal::BadOwner) }
+}

@@ -1,0 +1,212 @@
+//! The sockets at which this node serves reservations, and bringing them back when it starts.
+//!
+//! Each disk's log says where its reservation is served. A file in the data directory has a copy of
+//! what concerns this node, so that a VM's socket is back at once even if the catalog is out of reach.
+//! That copy may be stale or gone, which the catalog then makes good. A socket that outlives its
+//! reservation does no harm, since its export is refused.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_env::{ALIGNMENT, FileError, Folder};
+use kelpie_front::{Error, GuestSocket, Listeners, OutagePolicy, Refusal, ReservedExport, Token};
+use kelpie_gateway::Settle;
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{DiskId, NodeId, codec};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Node;
+
+const FILE: &str = "sockets";
+const DRAFT_FILE: &str = "sockets.new";
+const LOOK_TIMEOUT: Duration = Duration::from_secs(6);
+const RETRY: Duration = Duration::from_secs(2);
+
+/// Asks a node whether it could serve a disk at a socket. The error is a sentence for the operator.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CheckSocket {
+    pub disk: DiskId,
+    pub socket: GuestSocket,
+}
+
+impl Call for CheckSocket {
+    const KIND: Kind = Kind::CheckSocket;
+    type Reply = Result<(), String>;
+}
+
+/// Tells a node that a disk's reservation has changed. It says whether it now listens as that demands.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct UpdateSocket(pub DiskId);
+
+impl Call for UpdateSocket {
+    const KIND: Kind = Kind::UpdateSocket;
+    type Reply = bool;
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Served {
+    socket: GuestSocket,
+    disk_name: String,
+    token: Token,
+    outage: OutagePolicy,
+}
+
+pub(crate) struct Sockets {
+    folder: Rc<dyn Folder>,
+    listeners: OnceCell<Rc<dyn Listeners>>,
+    served: RefCell<BTreeMap<DiskId, Served>>,
+    /// Held from reading a disk's reservation to acting on it, so that an older one can't undo a newer.
+    updating: RefCell<BTreeMap<DiskId, Rc<tokio::sync::Mutex<()>>>>,
+    saving: tokio::sync::Mutex<()>,
+}
+
+impl Sockets {
+    pub fn new(folder: Rc<dyn Folder>) -> Self {
+        Self {
+            folder,
+            listeners: OnceCell::new(),
+            served: RefCell::default(),
+            updating: RefCell::default(),
+            saving: tokio::sync::Mutex::new(()),
+        }
+    }
+
+    fn listeners(&self) -> Result<&Rc<dyn Listeners>, String> {
+        self.listeners.get().ok_or_else(|| "that node serves no sockets".into())
+    }
+
+    fn disk_at(&self, socket: &GuestSocket) -> Option<(DiskId, String)> {
+        let served = self.served.borrow();
+        let (&disk, found) = served.iter().find(|(_, served)| served.socket.path == socket.path)?;
+        Some((disk, found.disk_name.clone()))
+    }
+
+    /// Listens for the disk as `wanted` says, or not at all.
+    fn set(&self, disk: DiskId, wanted: Option<Served>) -> Result<(), String> {
+        if let Some(old) = self.served.borrow_mut().remove(&disk) {
+            self.listeners()?.close(&old.socket);
+        }
+        let Some(served) = wanted else { return Ok(()) };
+        if let Some((_, other)) = self.disk_at(&served.socket) {
+            return Err(format!("{} serves disk {other}", served.socket.path));
+        }
+        let export = ReservedExport { disk, token: served.token }.name();
+        self.listeners()?.open(&served.socket, &served.disk_name, &export, served.outage)?;
+        self.served.borrow_mut().insert(disk, served);
+        Ok(())
+    }
+
+    async fn load(&self) -> Option<BTreeMap<DiskId, Served>> {
+        self.folder.list().await.ok()?.iter().find(|name| *name == FILE)?;
+        let file = self.folder.open(FILE).await.ok()?;
+        let bytes = file.read(0, (file.size() as usize).next_multiple_of(ALIGNMENT)).await.ok()?;
+        let (checksum, rest) = bytes.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        (u64::from_le_bytes(*checksum) == xxh3_64(body)).then(|| codec::decode(body).ok())?
+    }
+
+    async fn save(&self) -> Result<(), FileError> {
+        let _saving = self.saving.lock().await;
+        let body = codec::encode(&*self.served.borrow());
+        let mut bytes =
+            [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat();
+        bytes.resize(bytes.len().next_multiple_of(ALIGNMENT), 0);
+        self.folder.open(DRAFT_FILE).await?.write_synced(0, vec![bytes.into()]).await?;
+        self.folder.rename(DRAFT_FILE, FILE).await?;
+        self.folder.sync().await
+    }
+}
+
+impl Node {
+    /// Has `listeners` serve this node's reservations at their sockets from now on. Those that it
+    /// served when it last ran are back when this returns.
+    pub async fn serve_sockets(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {
+        let remembered = self.sockets.load().await.unwrap_or_default();
+        assert!(self.sockets.listeners.set(listeners).is_ok(), "a node has one set of listeners");
+        for (&disk, served) in &remembered {
+            if let Err(cause) = self.sockets.set(disk, Some(served.clone())) {
+                tracing::warn!(disk = served.disk_name, cause, "cannot serve a VM's socket");
+            }
+        }
+        self.rt().spawn(self.clone().recover_sockets(remembered.into_keys().collect()));
+    }
+
+    /// Catches up with the changes that were made while this node was away, or that it has forgotten.
+    async fn recover_sockets(self: Rc<Self>, remembered: Vec<DiskId>) {
+        let insist = async |disk| {
+            while !self.follow_reservation(disk).await {
+                self.rt().sleep(self.rt().jitter(RETRY)).await;
+            }
+        };
+        let forgotten = async {
+            let listed = loop {
+                let name = self.peers.view().name_of(self.peers.me());
+                if let Ok(listed) = self.catalog.reserved_at(&name, self.deadline()).await {
+                    break listed;
+                }
+            };
+            let disks = listed.iter().map(|summary| DiskId(summary.id));
+            join_all(disks.filter(|disk| !remembered.contains(disk)).map(insist)).await
+        };
+        futures::join!(join_all(remembered.iter().copied().map(insist)), forgotten);
+    }
+
+    pub(crate) async fn check_socket(self: Rc<Self>, _: NodeId, request: CheckSocket) -> Result<(), String> {
+        let CheckSocket { disk, socket } = request;
+        // The other disk may have been detached while this node was out of reach.
+        if let Some((other, _)) = self.sockets.disk_at(&socket).filter(|&(other, _)| other != disk) {
+            self.follow_reservation(other).await;
+        }
+        match self.sockets.disk_at(&socket) {
+            Some((same, _)) if same == disk => Ok(()),
+            Some((_, other)) => Err(format!("{} serves disk {other}", socket.path)),
+            None => self.sockets.listeners()?.check(&socket),
+        }
+    }
+
+    pub(crate) async fn update_socket(self: Rc<Self>, _: NodeId, request: UpdateSocket) -> bool {
+        self.follow_reservation(request.0).await
+    }
+
+    /// Makes this node's socket for the disk what the disk's log says, and tells whether it could.
+    async fn follow_reservation(&self, disk: DiskId) -> bool {
+        let lock = {
+            let mut updating = self.sockets.updating.borrow_mut();
+            updating.retain(|_, lock| Rc::strong_count(lock) > 1);
+            updating.entry(disk).or_default().clone()
+        };
+        let _updating = lock.lock().await;
+        let Ok(wanted) = self.wanted_socket(disk).await else { return false };
+        if self.sockets.served.borrow().get(&disk) == wanted.as_ref() {
+            return true;
+        }
+        let name = wanted.as_ref().map_or_else(|| disk.to_string(), |served| served.disk_name.clone());
+        let outcome = self.sockets.set(disk, wanted);
+        if let Err(cause) = &outcome {
+            tracing::warn!(disk = name, cause, "cannot serve a VM's socket");
+        }
+        if let Err(cause) = self.sockets.save().await {
+            tracing::warn!(%cause, "cannot note the VMs' sockets; after a restart they wait for the catalog");
+        }
+        outcome.is_ok()
+    }
+
+    async fn wanted_socket(&self, disk: DiskId) -> Result<Option<Served>, Error> {
+        let reservation = match self.gateway.describe(disk, Settle::No, self.rt().now() + LOOK_TIMEOUT).await
+        {
+            Err(Error::Refused(Refusal::NoSuchDisk)) => None,
+            outcome => outcome?.meta.reservation,
+        };
+        let view = self.peers.view();
+        let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
+        Ok(reservation.and_then(|held| {
+            let socket = held.part_at(&me.name)?.socket.clone()?;
+            Some(Served { socket, disk_name: held.disk_name, token: held.token, outage: held.outage })
+        }))
+    }
+}
