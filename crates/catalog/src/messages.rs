@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kelpie_front::{DiskSummary, Error};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, LogId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ pub(crate) struct Request {
 
 impl Call for Request {
     const KIND: Kind = Kind::Catalog;
+    /// It may take a log over, and a takeover that is longer than its caller waits must still end.
+    const HANDLING: Handling = Handling::Long;
     /// `None` says that this node isn't the shard's owner, and couldn't become it.
     type Reply = Option<Answer>;
 }

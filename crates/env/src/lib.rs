@@ -5,6 +5,7 @@
 //! the simulator runs the code that ships. Protocol crates must therefore never use std's clock,
 //! threads, randomly seeded hash maps, or a `select!` that isn't biased.
 
+mod bounds;
 mod files;
 mod network;
 mod pace;
@@ -15,6 +16,7 @@ pub mod sabotage;
 
 use std::rc::Rc;
 
+pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
 pub use files::{ALIGNMENT, File, FileError, Folder};
 pub use network::{Address, Datagrams, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service};
 pub use pace::Pacer;

@@ -42,8 +42,16 @@ pub enum Lane {
 }
 
 impl Lane {
-    /// The bytes queued for one peer at which calls are refused. A frozen peer can hold the sum of these.
-    pub fn queue_limit(self) -> usize {
+    /// See [`Bounds::work_bytes`](crate::Bounds::work_bytes).
+    pub(crate) fn work_limit(self) -> usize {
+        match self {
+            Self::Control | Self::Repair => 16 << 20,
+            Self::Guest | Self::Bulk => 32 << 20,
+        }
+    }
+
+    /// See [`Bounds::queue_bytes`](crate::Bounds::queue_bytes). A frozen peer can hold the sum of these.
+    pub(crate) fn queue_limit(self) -> usize {
         match self {
             Self::Control => 4 << 20,
             Self::Guest => 32 << 20,
@@ -90,6 +98,8 @@ pub enum NetError {
     Congested,
     #[error("the peer has another secret, or speaks another protocol version")]
     Rejected,
+    #[error("the request or its reply is over the size limit")]
+    TooLarge,
 }
 
 pub trait Network {
@@ -102,8 +112,13 @@ pub trait Network {
 
 /// The receiving end of [`Network::call`].
 pub trait Service {
-    /// The caller runs the future to its end, even if the peer has gone.
+    /// The future is run to its end even if the peer has gone, unless the request is cancellable.
     fn handle(&self, request: Bytes) -> Local<'static, Bytes>;
+
+    /// Whether the request's future is to be dropped once its caller has stopped waiting.
+    fn is_cancellable(&self, _request: &[u8]) -> bool {
+        false
+    }
 }
 
 /// The heartbeat socket. Datagrams may be lost or reordered, but not forged.

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, Either, abortable, select};
 use tokio::sync::Notify;
 
-use crate::Local;
+use crate::{Bound, BoundCounts, Bounds, Local};
 
 /// A reading of this node's monotonic clock, in nanoseconds. It means nothing to another node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +42,13 @@ pub trait Runtime {
     /// Ends the node at once, as a crash would: for faults that it must not outlive, such as a
     /// failed fsync. A simulated node ends when the calling task next waits.
     fn halt(&self, reason: &str);
+
+    fn bounds(&self) -> Bounds;
+
+    /// Counts one meeting with a limit.
+    fn reached(&self, bound: Bound);
+
+    fn bounds_reached(&self) -> BoundCounts;
 }
 
 /// A shared handle to the [`Runtime`], with conveniences.
@@ -73,6 +80,19 @@ impl Rt {
 
     pub fn random(&self) -> u64 {
         self.0.random()
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        self.0.bounds()
+    }
+
+    /// See [`Runtime::reached`].
+    pub fn reached(&self, bound: Bound) {
+        self.0.reached(bound);
+    }
+
+    pub fn bounds_reached(&self) -> BoundCounts {
+        self.0.bounds_reached()
     }
 
     /// Between half and one and a half times `mean`, so that nodes don't act in step.

@@ -28,6 +28,7 @@ mod process;
 mod promise;
 mod random;
 mod run_dir;
+mod server;
 mod world;
 
 pub use drive::{Drive, DriveCounters, DriveImage};

@@ -3,7 +3,7 @@
 //! A message passes through the sender's outbound link, the fabric and the receiver's inbound link.
 //! A call whose request or reply is lost or cut off never ends.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{Address, Datagrams, Lane, Local, MESSAGE_SIZE_MAX, Message, NetError, Network};
+use kelpie_env::{
+    Address, Bound, BoundCounts, Bounds, Datagrams, Lane, Local, Message, NetError, Network, Runtime, Signal,
+};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::executor::Executor;
@@ -19,6 +21,7 @@ use crate::link::Connection;
 use crate::machine::Host;
 use crate::process::Running;
 use crate::promise::Promise;
+use crate::server::Arrival;
 
 const DATAGRAM_SIZE_MAX: usize = 1200;
 /// A socket's buffer: more are dropped.
@@ -86,6 +89,8 @@ impl Traffic {
 pub(crate) struct Fabric {
     pub executor: Rc<Executor>,
     pub conditions: RefCell<Conditions>,
+    pub bounds: Cell<Bounds>,
+    pub bounds_reached: RefCell<BoundCounts>,
     pub addresses: RefCell<FxHashMap<Address, Rc<Host>>>,
     /// The ids of sender and receiver.
     pub cuts: RefCell<FxHashSet<(u64, u64)>>,
@@ -93,8 +98,8 @@ pub(crate) struct Fabric {
 
 impl Fabric {
     pub fn new(executor: Rc<Executor>) -> Self {
-        let (conditions, addresses, cuts) = Default::default();
-        Self { executor, conditions, addresses, cuts }
+        let (conditions, bounds_reached, addresses, cuts) = Default::default();
+        Self { executor, conditions, bounds: Cell::new(Bounds::STANDARD), bounds_reached, addresses, cuts }
     }
 
     fn find(&self, address: &Address) -> Option<Rc<Host>> {
@@ -175,34 +180,69 @@ impl Route {
     }
 }
 
-/// Sends the reply when dropped. If there is none by then, the process is dead or not listening.
+/// Sends the reply when dropped. It starts out as the error that a dead process gives.
 struct Answer {
     route: Route,
     promise: Rc<Promise<Result<Bytes, NetError>>>,
-    reply: Option<Bytes>,
+    reply: Option<Result<Bytes, NetError>>,
 }
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        let (promise, reply) = (self.promise.clone(), self.reply.take());
-        let message = reply.clone().unwrap_or_default();
-        self.route.clone().send(&message, move || promise.keep(reply.ok_or(NetError::Unreachable)));
+        let Some(reply) = self.reply.take() else { return };
+        let (promise, message) = (self.promise.clone(), reply.clone().unwrap_or_default());
+        self.route.clone().send(&message, move || promise.keep(reply));
     }
 }
 
 impl Answer {
-    async fn work_out(mut self, server: Rc<Running>, request: Bytes) {
-        let Some(service) = server.service.borrow().clone() else { return };
-        let reply = service.handle(request).await;
-        assert!(reply.len() <= MESSAGE_SIZE_MAX, "a reply of {} bytes is too large", reply.len());
-        self.reply = server.group.is_alive().then_some(reply);
+    async fn work_out(mut self, server: Rc<Running>, arrival: Arrival, interest: Rc<Interest>) {
+        let abandoned = async {
+            interest.ended.until(|| interest.has_ended.get().then_some(())).await;
+            let (promise, notice) = Promise::new();
+            self.route.reversed().send(&[], move || promise.keep(()));
+            notice.await
+        };
+        let reply = server.answer_call(arrival, abandoned).await;
+        if server.group.is_alive() {
+            self.reply = reply;
+        }
+    }
+}
+
+/// Whether the caller still waits for a call.
+#[derive(Default)]
+struct Interest {
+    has_ended: Cell<bool>,
+    ended: Signal,
+}
+
+/// Lives in the caller's future, which is dropped too if its process dies.
+struct Waiting(Rc<Interest>);
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.has_ended.set(true);
+        self.0.ended.notify();
+    }
+}
+
+impl Running {
+    /// Why a request can't even be queued, if it can't.
+    fn refusal(&self, route: &Route, lane: Lane, bytes: usize) -> Option<(Bound, NetError)> {
+        let unsent = route.connection(&route.to).map_or(0, |it| self.host.outbound.queued_bytes(it));
+        let unread = route.to.process().map_or(0, |it| it.0.server.unread_bytes((self.host.id, lane)));
+        if bytes > self.bounds().message_bytes {
+            return Some((Bound::MessageBytes, NetError::TooLarge));
+        }
+        (unsent + unread >= self.bounds().queue_bytes(lane))
+            .then_some((Bound::LaneQueue, NetError::Congested))
     }
 }
 
 impl Network for Running {
     fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
         let request = request.joined();
-        assert!(request.len() <= MESSAGE_SIZE_MAX, "a request of {} bytes is too large", request.len());
         let fabric = &self.host.fabric;
         let (promise, outcome) = Promise::new();
         if !self.group.is_alive() {
@@ -215,22 +255,26 @@ impl Network for Running {
         }
         let Some(target) = target else { return outcome };
         let route = Route { from: self.host.clone(), to: target, lane: Some(lane) };
-        if route
-            .connection(&route.to)
-            .is_some_and(|it| self.host.outbound.queued_bytes(it) >= lane.queue_limit())
-        {
-            promise.keep(Err(NetError::Congested));
+        if let Some((bound, error)) = self.refusal(&route, lane, request.len()) {
+            self.reached(bound);
+            // Not at once, or a caller that tries again in a loop would stop time.
+            fabric.executor.after(fabric.delay(), move || promise.keep(Err(error)));
             return outcome;
         }
-        let back = route.reversed();
+        let (back, interest) = (route.reversed(), Rc::<Interest>::default());
+        let waiting = Waiting(interest.clone());
         route.send(&request.clone(), move || {
-            let server = back.from.process();
-            let answer = Answer { route: back, promise, reply: None };
+            let (server, from) = (back.from.process(), (back.to.id, lane));
+            let answer = Answer { route: back, promise, reply: Some(Err(NetError::Unreachable)) };
             if let Some(server) = server {
-                server.rt().spawn(answer.work_out(server.0, request));
+                let arrival = server.0.receive_call(from, request);
+                server.rt().spawn(answer.work_out(server.0, arrival, interest));
             }
         });
-        outcome
+        Box::pin(async move {
+            let _waiting = waiting;
+            outcome.await
+        })
     }
 }
 

@@ -7,11 +7,12 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use kelpie_env::{Datagrams, Env, Instant, Local, Rt, Runtime, Service, Signal};
+use kelpie_env::{Bound, BoundCounts, Bounds, Datagrams, Env, Instant, Local, Rt, Runtime, Service, Signal};
 
 use crate::executor::{Executor, Group};
 use crate::machine::Host;
 use crate::promise::Promise;
+use crate::server::Server;
 
 /// When every world begins: the start of 2030.
 const UNIX_TIME_AT_START: u64 = 1_893_456_000;
@@ -20,6 +21,7 @@ pub(crate) struct Running {
     pub host: Rc<Host>,
     pub group: Rc<Group>,
     pub service: RefCell<Option<Rc<dyn Service>>>,
+    pub server: Server,
     pub inbox: RefCell<VecDeque<Bytes>>,
     pub inbox_filled: Signal,
     halt_reason: RefCell<Option<String>>,
@@ -64,6 +66,19 @@ impl Runtime for Running {
         Box::pin(self.host.clock.sleep_until(deadline))
     }
 
+    fn bounds(&self) -> Bounds {
+        self.host.fabric.bounds.get()
+    }
+
+    fn reached(&self, bound: Bound) {
+        *self.host.fabric.bounds_reached.borrow_mut().entry(bound).or_default() += 1;
+    }
+
+    /// Those of the whole world, since a process's own would end with it.
+    fn bounds_reached(&self) -> BoundCounts {
+        self.host.fabric.bounds_reached.borrow().clone()
+    }
+
     fn halt(&self, reason: &str) {
         self.halt_reason.borrow_mut().get_or_insert_with(|| reason.to_owned());
         self.kill();
@@ -91,6 +106,7 @@ impl Process {
             host,
             group: Rc::default(),
             service: RefCell::default(),
+            server: Server::default(),
             inbox: RefCell::default(),
             inbox_filled: Signal::default(),
             halt_reason: RefCell::default(),

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Address, Rt};
+use kelpie_env::{Address, Bounds, Rt};
 
 use crate::executor::Executor;
 use crate::network::Fabric;
@@ -73,6 +73,11 @@ impl World {
             machine.process().is_some_and(|process| self.fabric.executor.is_polling(&process.0.group))
         };
         self.machines.borrow().iter().find(runs).cloned()
+    }
+
+    /// Call it before any process starts.
+    pub fn set_bounds(&self, bounds: Bounds) {
+        self.fabric.bounds.set(bounds);
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {

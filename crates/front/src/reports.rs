@@ -235,4 +235,6 @@ pub struct NodeMetrics {
     pub relayed_calls: u64,
     /// Calls made to other nodes, by kind.
     pub peer_calls: BTreeMap<String, u64>,
+    /// How often it has met each of its limits.
+    pub bounds_reached: BTreeMap<String, u64>,
 }

@@ -2,7 +2,7 @@
 
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, Meta, Reservation};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,8 @@ pub struct ReservationOutcome {
 
 impl Call for Request {
     const KIND: Kind = Kind::Disk;
+    /// It may take a log over, and a takeover that is longer than its caller waits must still end.
+    const HANDLING: Handling = Handling::Long;
     type Reply = Option<Reply>;
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kelpie_env::Lane;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_store::{CopyInfo, ReadError, Space};
 use kelpie_types::{
     Block, BlockData, BlockMask, Change, Coverage, DiskId, NodeId, ObjectId, Partition, Pin, Position,
@@ -80,13 +80,27 @@ call!(Free -> (), Lane::Repair);
 pub(crate) struct Doubt(pub Vec<Partition>);
 call!(Doubt -> (), Lane::Control);
 
+pub(crate) const INSPECTIONS_PER_MESSAGE: usize = 1024;
+
 /// Asks about copies. With `verify`, they are read from the drive first.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inspect {
     pub objects: Vec<ObjectId>,
     pub verify: bool,
 }
-call!(Inspect -> Inspected, Lane::Repair);
+
+impl Call for Inspect {
+    const KIND: Kind = Kind::Inspect;
+    type Reply = Inspected;
+
+    fn lane(&self) -> Lane {
+        Lane::Repair
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.objects.len() <= INSPECTIONS_PER_MESSAGE
+    }
+}
 
 impl Inspect {
     pub fn look_up(object: ObjectId) -> Self {
@@ -163,7 +177,16 @@ pub(crate) struct Fetch {
     /// A guest is waiting, so it isn't paced.
     pub urgent: bool,
 }
-call!(Fetch -> Option<u64>, Lane::Control);
+
+impl Call for Fetch {
+    const KIND: Kind = Kind::Fetch;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Option<u64>;
+
+    fn lane(&self) -> Lane {
+        if self.urgent { Lane::Guest } else { Lane::Repair }
+    }
+}
 
 /// Asks for one chunk. The reply also says for how long pacing held it back.
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
 use kelpie_front::{ClusterCommand, Error, Refusal};
 use kelpie_membership::{Request, RequestError};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub(crate) struct Salvage {
 
 impl Call for Salvage {
     const KIND: Kind = Kind::Salvage;
+    /// It may take a log over, and a takeover that is longer than its caller waits must still end.
+    const HANDLING: Handling = Handling::Long;
     type Reply = u64;
 }
 

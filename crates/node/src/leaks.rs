@@ -8,7 +8,7 @@ use kelpie_env::Local;
 use kelpie_epoch::State;
 use kelpie_front::CheckReport;
 use kelpie_holder::{Auditor, Garbage};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,7 @@ pub(crate) struct FindLeaks {
 
 impl Call for FindLeaks {
     const KIND: Kind = Kind::FindLeaks;
+    const HANDLING: Handling = Handling::Cancellable;
     type Reply = Leaks;
 }
 

@@ -183,4 +183,8 @@ impl Service for Node {
             self.peers.handle(request)
         }
     }
+
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        self.peers.is_cancellable(request)
+    }
 }

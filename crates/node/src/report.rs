@@ -118,6 +118,12 @@ impl Node {
             hedged_appends: self.logs.hedges(),
             lease_rests: self.logs.rests(),
             peer_calls: self.peers.calls_sent(),
+            bounds_reached: self
+                .rt()
+                .bounds_reached()
+                .iter()
+                .map(|(bound, &count)| (bound.to_string(), count))
+                .collect(),
             ..NodeMetrics::default()
         };
         self.gateway.measure(&mut metrics);

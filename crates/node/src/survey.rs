@@ -13,7 +13,7 @@ use kelpie_epoch::{State, View};
 use kelpie_front::{Error, Health, Refusal};
 use kelpie_inode::Action;
 use kelpie_membership::Request;
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,7 @@ pub(crate) struct Survey(DiskId);
 
 impl Call for Survey {
     const KIND: Kind = Kind::Survey;
+    const HANDLING: Handling = Handling::Cancellable;
     type Reply = Verdict;
 }
 

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
-use kelpie_env::{Instant, Local, Rt, Runtime};
+use kelpie_env::{Bound, BoundCounts, Bounds, Instant, Local, Rt, Runtime};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -56,6 +56,15 @@ pub(crate) fn entropy() -> [u8; 32] {
     bytes
 }
 
+thread_local! {
+/// Beside the runtime and not in it, because the peer server has no handle on that.
+static REACHED: RefCell<BoundCounts> = RefCell::default();
+}
+
+pub(crate) fn reached(bound: Bound) {
+    REACHED.with_borrow_mut(|counts| *counts.entry(bound).or_default() += 1);
+}
+
 struct Host {
     random: RefCell<blake3::OutputReader>,
 }
@@ -87,6 +96,18 @@ impl Runtime for Host {
             Duration::ZERO => Box::pin(kelpie_env::yield_now()),
             wait => Box::pin(tokio::time::sleep(wait)),
         }
+    }
+
+    fn bounds(&self) -> Bounds {
+        Bounds::STANDARD
+    }
+
+    fn reached(&self, bound: Bound) {
+        reached(bound);
+    }
+
+    fn bounds_reached(&self) -> BoundCounts {
+        REACHED.with_borrow(BoundCounts::clone)
     }
 
     fn halt(&self, reason: &str) {

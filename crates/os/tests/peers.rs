@@ -18,22 +18,47 @@ use tokio_rustls::client::TlsStream;
 const MIB: usize = 1 << 20;
 /// A request that starts with this byte is answered only once the gate is open.
 const GATED: u8 = b'!';
+/// One that starts with this is cancellable, and never answered.
+const ENDLESS: u8 = b'?';
+const OVERSIZED_REPLY: &str = "say too much";
 
 #[derive(Default)]
 struct State {
     seen: RefCell<Vec<Bytes>>,
     gate_open: Cell<bool>,
+    cancelled: Cell<usize>,
     changed: Signal,
 }
 
 struct Echo(Rc<State>);
 
+/// Counts a handler that is dropped.
+struct Unfinished(Rc<State>);
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        self.0.cancelled.update(|count| count + 1);
+        self.0.changed.notify();
+    }
+}
+
 impl Service for Echo {
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        request.first() == Some(&ENDLESS)
+    }
+
     fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
         let state = self.0.clone();
         state.seen.borrow_mut().push(request.clone());
         state.changed.notify();
+        let unfinished = self.is_cancellable(&request).then(|| Unfinished(state.clone()));
         Box::pin(async move {
+            if let Some(_unfinished) = unfinished {
+                return std::future::pending().await;
+            }
+            if request == OVERSIZED_REPLY {
+                return vec![0; MESSAGE_SIZE_MAX + 1].into();
+            }
             if request.first() == Some(&GATED) {
                 state.changed.until(|| state.gate_open.get().then_some(())).await;
             }
@@ -335,5 +360,48 @@ fn half_sent_requests_share_bounded_room_and_keep_nobody_out() {
         assert_eq!(pair.call(Lane::Guest, vec![1; MIB]).await.unwrap().len(), MIB);
         let still_open = hoarders.into_iter().map(|stream| closed(stream).now_or_never().is_none());
         assert!(still_open.filter(|&open| open).count() <= 4);
+    });
+}
+
+#[test]
+fn an_oversized_request_or_reply_fails_its_own_call_only() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let bystander = pair.call(Lane::Repair, "!waiting");
+        assert_eq!(pair.call(Lane::Repair, vec![0; MESSAGE_SIZE_MAX + 1]).await, Err(NetError::TooLarge));
+        assert_eq!(pair.call(Lane::Repair, OVERSIZED_REPLY).await, Err(NetError::TooLarge));
+        pair.open_gate();
+        assert_eq!(bystander.await.unwrap(), "!waiting");
+    });
+}
+
+#[test]
+fn dropped_calls_are_cancelled_and_free_their_places() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let state = &pair.state;
+        // Far more than a connection, or a whole lane, may have running.
+        for round in 1..=20 {
+            let calls: Vec<_> = (0..1000).map(|_| pair.call(Lane::Control, "?")).collect();
+            state.changed.until(|| (state.seen.borrow().len() == 1000 * round).then_some(())).await;
+            assert_eq!(state.cancelled.get(), 1000 * (round - 1));
+            drop(calls);
+            state.changed.until(|| (state.cancelled.get() == 1000 * round).then_some(())).await;
+        }
+        assert_eq!(pair.call(Lane::Control, "hi").await.unwrap(), "hi");
+    });
+}
+
+#[test]
+fn a_closed_connection_cancels_its_calls() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let state = &pair.state;
+        let mut stream = pair.authenticated().await;
+        stream.write_all(&[&frame::header(1, 1)[..], &[ENDLESS]].concat()).await.unwrap();
+        state.changed.until(|| state.seen.borrow().first().map(drop)).await;
+        assert_eq!(state.cancelled.get(), 0);
+        drop(stream);
+        state.changed.until(|| (state.cancelled.get() == 1).then_some(())).await;
     });
 }

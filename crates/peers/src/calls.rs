@@ -38,6 +38,8 @@ pub enum CallError {
     NoSuchNode,
     #[error("the node can't take this call")]
     Rejected,
+    #[error("the node has too many such calls under way")]
+    Busy,
 }
 
 pub(crate) type Outcome<C> = Result<<C as Call>::Reply, CallError>;
@@ -61,7 +63,7 @@ impl Peers {
         };
         self.wait(to, patience, reply).inspect(|reply| {
             if let Some(timing) = timing {
-                timing.end(reply.is_ok());
+                timing.end(matches!(reply, Ok(_) | Err(CallError::Busy)));
             }
         })
     }
@@ -103,7 +105,7 @@ impl Peers {
         let (this, deadline) = (self.clone(), self.rt().now() + limit);
         async move {
             let reply = this.rt().deadline(deadline, reply).await.unwrap_or(Err(CallError::TimedOut));
-            if reply.is_err() {
+            if reply.as_ref().is_err_and(|&error| error != CallError::Busy) {
                 this.miss(to);
             }
             reply

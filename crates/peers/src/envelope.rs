@@ -56,13 +56,32 @@ pub enum Kind {
     FindNameless = 64,
 }
 
+/// How the answering node treats a kind of call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Handling {
+    /// It waits for this node's drive, or for a few seconds at most. It keeps its place in the lane to its
+    /// end, even if nobody waits, so that a slow drive pushes back on callers and no queue grows behind it.
+    Short,
+    /// It waits for other nodes. Only so many run at once, and more are refused with
+    /// [`CallError::Busy`](crate::CallError::Busy), so that they can never fill a lane.
+    Long,
+    /// Long, and safe to drop at any of its waits, which is done once its caller has given up.
+    Cancellable,
+}
+
 /// A request, and the type of its reply.
 pub trait Call: Serialize + DeserializeOwned + 'static {
     const KIND: Kind;
+    const HANDLING: Handling = Handling::Short;
     type Reply: Serialize + DeserializeOwned + 'static;
 
     fn lane(&self) -> Lane {
         Lane::Control
+    }
+
+    /// Whether its lengths and numbers are ones that the handler can bear. If not, it is rejected unseen.
+    fn is_well_formed(&self) -> bool {
+        true
     }
 
     /// Whether it may go by way of a third node. Calls that win a lease may not: a gateway that is cut
@@ -99,6 +118,7 @@ pub(crate) enum Rejection {
     Unreadable,
     /// A relay got no answer.
     NoWay,
+    Busy,
 }
 
 pub(crate) fn reply(epoch: u64, reply: &impl Serialize) -> Bytes {

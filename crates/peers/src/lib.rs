@@ -5,6 +5,8 @@
 //! A call that the network has lost is sent again (`resending`).
 //! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
 
+mod admission;
+mod batches;
 mod calls;
 mod detours;
 mod envelope;
@@ -17,9 +19,10 @@ mod traffic;
 use std::rc::Rc;
 use std::time::Duration;
 
+use admission::Admission;
 pub use calls::CallError;
 use detours::Detours;
-pub use envelope::{Call, Kind};
+pub use envelope::{Call, Handling, Kind};
 use kelpie_env::{Address, Network, Rt};
 use kelpie_epoch::{View, Views};
 use kelpie_types::NodeId;
@@ -50,6 +53,7 @@ struct Inner {
     network: Rc<dyn Network>,
     views: Views,
     membership: Box<dyn Membership>,
+    admission: Admission,
     detours: Detours,
     handlers: Handlers,
     long_calls: Rc<LongCalls>,
@@ -74,6 +78,7 @@ impl Peers {
             network,
             views,
             membership: Box::new(membership),
+            admission: Admission::default(),
             detours: Detours::new(),
             handlers: Handlers::default(),
             long_calls: Rc::default(),

@@ -42,6 +42,7 @@ impl Peers {
                     Ok(reply)
                 }
                 Ok(Err(Rejection::WrongNode)) => Err(absent),
+                Ok(Err(Rejection::Busy)) => Err(CallError::Busy),
                 Ok(Err(Rejection::NoWay)) => Err(NetError::Unreachable.into()),
                 Ok(Err(Rejection::Unreadable)) | Err(_) => Err(CallError::Rejected),
             }

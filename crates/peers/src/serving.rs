@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::calls::Outcome;
 use crate::envelope::{self, Header, Rejection};
-use crate::{Call, CallError, Kind, Peers};
+use crate::{Call, CallError, Handling, Kind, Peers};
 
 /// How long a relay waits for the node that it passes a call to. The slowest calls are given a minute.
 const RELAY_PATIENCE: Duration = Duration::from_secs(60);
@@ -28,6 +28,7 @@ struct Handler {
     typed: Box<dyn Any>,
     /// The same, wrapped in the codec.
     wire: WireHandler,
+    handling: Handling,
 }
 
 /// By the byte of their [`Kind`].
@@ -57,14 +58,32 @@ impl Peers {
             None => Box::pin(std::future::pending()),
         });
         let (inner, views) = (typed.clone(), self.views());
+        let (admission, rt) = (self.0.admission.clone(), self.rt().clone());
         let wire: WireHandler = Rc::new(move |from, body| {
-            let Ok(request) = codec::decode_shared(&body) else {
+            let Some(request) = codec::decode_shared(&body).ok().filter(C::is_well_formed) else {
                 return envelope::reject(Rejection::Unreadable);
             };
+            let permit =
+                (C::HANDLING != Handling::Short).then(|| admission.admit(&rt, C::KIND, request.lane()));
+            if let Some(None) = permit {
+                return envelope::reject(Rejection::Busy);
+            }
             let views = views.clone();
-            Box::pin(inner(from, request).map(move |reply| envelope::reply(views.borrow().number, &reply)))
+            Box::pin(inner(from, request).map(move |reply| {
+                drop(permit);
+                envelope::reply(views.borrow().number, &reply)
+            }))
         });
-        self.0.handlers.0.borrow_mut().insert(C::KIND as u8, Handler { typed: Box::new(typed), wire });
+        let handler = Handler { typed: Box::new(typed), wire, handling: C::HANDLING };
+        self.0.handlers.0.borrow_mut().insert(C::KIND as u8, handler);
+    }
+
+    /// See [`kelpie_env::Service::is_cancellable`]. A relay that is cancelled passes that on.
+    pub fn is_cancellable(&self, request: &[u8]) -> bool {
+        let Some(&kind) = request.first() else { return false };
+        let handlers = self.0.handlers.0.borrow();
+        kind == Kind::Relay as u8
+            || handlers.get(&kind).is_some_and(|it| it.handling == Handling::Cancellable)
     }
 
     /// Answers a request from the network.
@@ -102,9 +121,15 @@ impl Peers {
             return envelope::reject(Rejection::Unreadable);
         };
         let Some(address) = self.address(header.to) else { return envelope::reject(Rejection::NoWay) };
+        // Only control is kept clear. A relay on another lane is as much work as any request there.
+        let permit = (lane == Lane::Control).then(|| self.0.admission.admit(self.rt(), Kind::Relay, lane));
+        if let Some(None) = permit {
+            return envelope::reject(Rejection::NoWay);
+        }
         let call = self.transmit(&address, lane, message.slice_ref(request).into());
         let this = self.clone();
         Box::pin(async move {
+            let _permit = permit;
             // A ping that goes unanswered is no reason to send more of them.
             let is_ping = header.kind == Kind::Ping as u8;
             let given_up = async {
@@ -127,11 +152,19 @@ impl Peers {
 
     pub(crate) fn call_myself<C: Call>(&self, request: C) -> impl Future<Output = Outcome<C>> + use<C> {
         let (sender, receiver) = oneshot::channel();
+        let mut task = None;
         if let Some(handler) = self.0.handlers.typed::<C>() {
-            // In a task of its own, so that it runs to its end like a call from outside.
+            // In a task of its own, so that it ends as a call from outside would.
             let me = self.me();
-            self.rt().spawn(async move { drop(sender.send(handler(me, request).await)) });
+            let work = async move { drop(sender.send(handler(me, request).await)) };
+            match C::HANDLING {
+                Handling::Cancellable => task = Some(self.rt().task(work)),
+                Handling::Short | Handling::Long => self.rt().spawn(work),
+            }
         }
-        receiver.map(|reply| reply.map_err(|_| CallError::Rejected))
+        receiver.map(move |reply| {
+            drop(task);
+            reply.map_err(|_| CallError::Rejected)
+        })
     }
 }

@@ -81,6 +81,10 @@ impl Service for Filtered {
         }
         self.service.handle(request)
     }
+
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        self.service.is_cancellable(request)
+    }
 }
 
 impl Member {

@@ -22,9 +22,14 @@ const PART_SIZE_MIN: usize = 2 << 10;
 #[error("malformed data: {0}")]
 pub struct Malformed(postcard::Error);
 
+/// The length of what [`encode`] would give.
+pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::experimental::serialized_size(value).expect(INFALLIBLE)
+}
+
 /// Encodes `value` into a buffer of exactly the right size.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    encode_sized(value, postcard::experimental::serialized_size(value).expect(INFALLIBLE))
+    encode_sized(value, size(value))
 }
 
 fn encode_sized<T: Serialize + ?Sized>(value: &T, size: usize) -> Bytes {
@@ -34,7 +39,7 @@ fn encode_sized<T: Serialize + ?Sized>(value: &T, size: usize) -> Bytes {
 /// What [`encode`] would give, in parts. Long fields marked with [`shared`] are parts themselves,
 /// and not copied.
 pub fn encode_in_parts<T: Serialize + ?Sized>(value: &T) -> SmallVec<[Bytes; 1]> {
-    let size = postcard::experimental::serialized_size(value).expect(INFALLIBLE);
+    let size = size(value);
     if size < PARTED_SIZE_MIN {
         return smallvec![encode_sized(value, size)];
     }

@@ -66,6 +66,10 @@ impl Display for Page {
         for (kind, count) in &m.peer_calls {
             writeln!(f, "kelpie_peer_calls_total{{kind=\"{kind}\"}} {count}")?;
         }
+        heading(f, "bounds_reached_total", "counter", "Times that this node met one of its limits.")?;
+        for (bound, count) in &m.bounds_reached {
+            writeln!(f, "kelpie_bounds_reached_total{{bound=\"{bound}\"}} {count}")?;
+        }
         heading(f, WAITS, "histogram", "How long this gateway's clients waited.")?;
         waits(f, "read", &m.traffic.reads)?;
         waits(f, "write", &m.traffic.writes)?;

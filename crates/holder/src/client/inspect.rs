@@ -10,9 +10,8 @@ use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
-use crate::messages::{Doubt, Inspect, Missed, Outrun};
+use crate::messages::{Doubt, INSPECTIONS_PER_MESSAGE, Inspect, Missed, Outrun};
 
-const INSPECTIONS_PER_MESSAGE: usize = 1024;
 const CALLS_AT_ONCE: usize = 16;
 const VERIFY_PATIENCE: Duration = Duration::from_secs(60);
 const VERIFY_SILENCE: Duration = Duration::from_secs(2);

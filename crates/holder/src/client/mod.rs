@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 pub use inspect::{Fault, Inspection, Remains};
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
-use kelpie_types::NodeId;
+use kelpie_types::{NodeId, codec};
 pub use read::ReadError;
 pub use stage::{Staging, Stagings};
 use tokio::sync::Semaphore;
@@ -24,7 +24,8 @@ use crate::messages::{Free, Garbage};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(1);
-const FREES_PER_MESSAGE: usize = 128;
+/// What an entry of a `Free` costs its holder besides its bytes: a block map to load and perhaps rewrite.
+const FREE_OVERHEAD: usize = 2 << 10;
 const NODES_AT_ONCE: usize = 32;
 
 #[derive(Clone)]
@@ -59,7 +60,7 @@ impl Objects {
             nodes.into_iter().for_each(|node| by_node.entry(node).or_default().push(garbage.clone()));
         }
         let sends = stream::iter(by_node).map(async |(node, garbage)| {
-            for garbage in garbage.chunks(FREES_PER_MESSAGE) {
+            for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
                 if self.peers.call_while_alive(node, Free(garbage.to_vec()), PATIENCE, SILENCE).await.is_err()
                 {
                     break;

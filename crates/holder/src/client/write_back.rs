@@ -20,7 +20,6 @@ use super::{Objects, Stagings};
 use crate::messages::{Doubt, Merge, NotStored};
 
 pub(super) const OUTFLOW_KIB: usize = 24 << 10;
-const MESSAGE_BYTES: usize = 256 << 10;
 const MESSAGES_PER_NODE: usize = 8;
 /// A holder that answers nothing at all for this long is passed over, if somebody is waiting.
 const SILENCE: Duration = Duration::from_millis(250);
@@ -158,16 +157,8 @@ impl Round<'_> {
     async fn send(&self, node: NodeId, batch: &[&Progress]) -> Result<(), NotStored> {
         let as_needed = |progress: &Progress| by_reference(&progress.change, self.terms.stagings, node);
         let batch: Vec<_> = batch.iter().map(|&progress| (progress, as_needed(progress))).collect();
-        let mut weight = 0;
-        let messages = batch.chunk_by(|(_, previous), _| {
-            weight += previous.weight();
-            let has_room = weight < MESSAGE_BYTES;
-            if !has_room {
-                weight = 0;
-            }
-            has_room
-        });
-        let sends = stream::iter(messages.collect::<Vec<_>>()).map(async |message| {
+        let messages = self.objects.peers.batches(&batch, |(_, change)| change.weight());
+        let sends = stream::iter(messages).map(async |message| {
             match self.merge(node, message.iter().map(|(_, change)| change.clone()).collect()).await {
                 Err(NotStored::Unstaged) => {
                     for (progress, _) in message {

@@ -4,9 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Pacer, Rt, Signal};
+use kelpie_env::{Pacer, Rt, Signal, race};
 use kelpie_types::{Coverage, NodeId, ObjectId, Position, Set};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::Cause;
 use super::ceiling::Ceiling;
@@ -33,6 +33,8 @@ pub(crate) struct Intake {
     busy: RefCell<Set<ObjectId>>,
     freed: Signal,
     turns: Semaphore,
+    /// A guest that is waiting doesn't queue behind paced fetches.
+    urgent_turns: Semaphore,
     inflow: Pacer,
     gauge: RefCell<Gauge>,
     ceiling: RefCell<Ceiling>,
@@ -58,6 +60,7 @@ impl Intake {
             busy: RefCell::default(),
             freed: Signal::default(),
             turns: Semaphore::new(1),
+            urgent_turns: Semaphore::new(FETCHES_AT_ONCE as usize),
             inflow: Pacer::new(rt.clone(), BURST),
             gauge: RefCell::default(),
             ceiling: RefCell::default(),
@@ -130,21 +133,48 @@ impl Holder {
         }
     }
 
+    /// Dropping this ends a fetch that is still waiting. One that has begun goes on, because a copy gains
+    /// nothing until its last chunk: were it slower than its caller is patient, it would never arrive.
     pub(crate) async fn fetch(self: Rc<Self>, _: NodeId, fetch: Fetch) -> Option<u64> {
-        let lacks = || matches!(self.matches(fetch.object, &fetch.coverage), Match::Absent | Match::Behind);
-        // A guest that is waiting doesn't queue behind a paced fetch. Fetching twice does no harm.
-        let _claim = if fetch.urgent { None } else { Some(self.intake.claim(fetch.object).await) };
-        if lacks() {
-            let _turn = if fetch.urgent { None } else { Some(self.intake.turns.acquire().await) };
-            self.pull(&fetch).await;
-            let (view, partition) = (self.peers.view(), fetch.object.partition());
-            if !view.holders(partition).contains(&self.peers.me()) {
-                self.doubt(partition, Cause::StandIn);
-            }
-        } else if self.matches(fetch.object, &fetch.coverage) == Match::Damaged && !fetch.urgent {
-            self.mend_from(fetch.source, fetch.object).await;
+        let (mut reply, answer) = oneshot::channel();
+        self.peers.rt().clone().spawn(async move {
+            let abandoned = async {
+                reply.closed().await;
+                None
+            };
+            let Some(_place) = race(abandoned, async { Some(self.await_turn(&fetch).await) }).await else {
+                return;
+            };
+            self.complete(&fetch).await;
+            let is_covered = self.matches(fetch.object, &fetch.coverage) == Match::Covered;
+            let _ = reply.send(is_covered.then(|| self.peers.view().number));
+        });
+        answer.await.ok()?
+    }
+
+    /// Waits until the fetch may begin, or has nothing left to do.
+    async fn await_turn(&self, fetch: &Fetch) -> (Option<Claim<'_>>, Option<SemaphorePermit<'_>>) {
+        // An urgent fetch doesn't wait for another of the same object. Fetching twice does no harm.
+        let claim = if fetch.urgent { None } else { Some(self.intake.claim(fetch.object).await) };
+        if self.matches(fetch.object, &fetch.coverage) == Match::Covered {
+            return (claim, None);
         }
-        (self.matches(fetch.object, &fetch.coverage) == Match::Covered).then(|| self.peers.view().number)
+        let turns = if fetch.urgent { &self.intake.urgent_turns } else { &self.intake.turns };
+        (claim, turns.acquire().await.ok())
+    }
+
+    async fn complete(&self, fetch: &Fetch) {
+        match self.matches(fetch.object, &fetch.coverage) {
+            Match::Absent | Match::Behind => {
+                self.pull(fetch).await;
+                let (view, partition) = (self.peers.view(), fetch.object.partition());
+                if !view.holders(partition).contains(&self.peers.me()) {
+                    self.doubt(partition, Cause::StandIn);
+                }
+            }
+            Match::Damaged if !fetch.urgent => self.mend_from(fetch.source, fetch.object).await,
+            Match::Damaged | Match::Covered => {}
+        }
     }
 
     /// Copies chunk by chunk. `None` if it was cut short, in which case the copy has gained no coverage.

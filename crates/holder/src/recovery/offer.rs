@@ -10,9 +10,9 @@ use futures::{StreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{race, yield_now};
 use kelpie_epoch::View;
-use kelpie_peers::Call;
+use kelpie_peers::{Call, CallError};
 use kelpie_store::CopyInfo;
-use kelpie_types::{COPIES, NodeId, Partition, Set};
+use kelpie_types::{COPIES, NodeId, Partition, Set, codec};
 use tokio::sync::Semaphore;
 
 use super::Duty;
@@ -22,7 +22,8 @@ use crate::{Auditor, Holder};
 
 /// How many copies are listed in memory at a time, unless one partition has more.
 const BATCH_COPIES: usize = 4096;
-const OFFER_COPIES: usize = 1024;
+/// What a copy in an `Offer` costs the target besides its bytes: a look-up.
+const OFFER_OVERHEAD: usize = 240;
 const DOUBTS_PER_TURN: usize = 512;
 /// Fetches that this node has asked for and that haven't ended, in all and of any one node.
 const FETCHES_AT_ONCE: usize = 24;
@@ -32,6 +33,9 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// Lets doubts that are raised together be seen to together, and write-back under way finish.
 const GATHER: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(1);
+/// The pause after a target has refused a fetch for having too many. It doubles each time.
+const BUSY_PAUSE_MIN: Duration = Duration::from_millis(100);
+const BUSY_PAUSE_MAX: Duration = Duration::from_secs(4);
 
 /// One partition being seen to.
 struct Job {
@@ -149,7 +153,7 @@ impl Holder {
         let differing = jobs.iter().zip(same).filter(|(job, same)| !same || job.duty.surplus);
         let copies: Vec<_> =
             differing.flat_map(|(&job, _)| job.copies.iter().map(move |copy| (job, copy))).collect();
-        for copies in copies.chunks(OFFER_COPIES) {
+        for copies in self.peers.batches(&copies, |(_, copy)| OFFER_OVERHEAD + codec::size(&copy.coverage)) {
             self.offer(batch, target, copies).await;
         }
     }
@@ -186,18 +190,28 @@ impl Holder {
     }
 
     async fn have_fetched(&self, batch: &Batch<'_>, target: NodeId, job: &Job, copy: &CopyInfo) {
-        let _turn = batch.fetches.acquire().await;
+        let (rt, mut pause) = (self.peers.rt(), BUSY_PAUSE_MIN);
         // A copy that has been freed meanwhile needs no home.
-        if self.store.info(copy.object).is_some() {
+        while let turn = batch.fetches.acquire().await
+            && self.store.info(copy.object).is_some()
+        {
             if self.peers.silence(target) > SILENCE || self.pace(None).rate == 0 {
                 return batch.fail(job);
             }
             let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());
-            let epoch = self.ask(target, Fetch { object, coverage, source, urgent: false }).await.flatten();
-            if !epoch.is_some_and(|epoch| !job.duty.surplus || epoch == batch.view.number) {
-                return batch.fail(job);
+            let fetch = Fetch { object, coverage, source, urgent: false };
+            match self.peers.call_while_alive(target, fetch, PATIENCE, SILENCE).await {
+                Ok(Some(epoch)) if !job.duty.surplus || epoch == batch.view.number => {
+                    self.repairs.borrow_mut().of(job.claim.cause).sent += 1;
+                    break;
+                }
+                // The backlog of a node that everybody is filling waits here, with its sources. Failing
+                // instead would have each of them list its copies to that node again every second.
+                Err(CallError::Busy) => drop(turn),
+                Ok(_) | Err(_) => return batch.fail(job),
             }
-            self.repairs.borrow_mut().of(job.claim.cause).sent += 1;
+            rt.sleep(rt.jitter(pause)).await;
+            pause = (pause * 2).min(BUSY_PAUSE_MAX);
         }
         self.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
     }

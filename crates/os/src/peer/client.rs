@@ -10,14 +10,14 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Lane, Local, Message, NetError, Network, Rt, yield_now};
+use kelpie_env::{Address, Bound, Lane, Local, Message, NetError, Network, Rt, yield_now};
 use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use super::frame::Frame;
+use super::frame::{ABORT, Frame};
 use super::outbox::Outbox;
 use super::ticker::{Ticker, ticks};
 use super::wire::Wire;
@@ -32,7 +32,8 @@ const IDLE_TICKS_MAX: u32 = ticks(Duration::from_secs(25));
 
 /// Makes calls to other nodes' [`PeerListener`](super::PeerListener)s.
 ///
-/// A request whose future is dropped before any of it has been written is never sent.
+/// A request whose future is dropped before any of it has been written is never sent. After that, the
+/// peer is told that nobody waits for it.
 pub struct PeerNetwork(Rc<Links>);
 
 struct Links {
@@ -57,7 +58,8 @@ struct Link {
 
 #[derive(Default)]
 struct Awaited {
-    reply: Option<Bytes>,
+    reply: Option<Result<Bytes, NetError>>,
+    is_answered: bool,
     caller: Option<Waker>,
 }
 
@@ -89,20 +91,14 @@ impl Network for PeerNetwork {
     fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
         let shared = self.0.link(to, lane);
         let mut link = shared.borrow_mut();
-        let congested = link.outbox.weight() >= lane.queue_limit();
-        if let Some(error) = link.failure.or(congested.then_some(NetError::Congested)) {
+        match link.begin(&self.0.rt, lane, request) {
+            Ok(number) => Box::pin(Call { link: shared.clone(), number }),
             // Yielding keeps a caller that retries in a loop from starving the task that would end the error.
-            return Box::pin(async move {
+            Err(error) => Box::pin(async move {
                 yield_now().await;
                 Err(error)
-            });
+            }),
         }
-        link.idle_ticks = 0;
-        link.last_call += 1;
-        let number = link.last_call;
-        link.calls.insert(number, Awaited::default());
-        link.outbox.push(number, request);
-        Box::pin(Call { link: shared.clone(), number })
     }
 }
 
@@ -196,9 +192,32 @@ async fn dial(to: &Address) -> io::Result<TcpStream> {
 }
 
 impl Link {
+    /// Queues a request, and gives its number.
+    fn begin(&mut self, rt: &Rt, lane: Lane, request: Message) -> Result<u64, NetError> {
+        if let Some(failure) = self.failure {
+            return Err(failure);
+        }
+        if self.outbox.weight() >= rt.bounds().queue_bytes(lane) {
+            rt.reached(Bound::LaneQueue);
+            return Err(NetError::Congested);
+        }
+        let number = self.last_call + 1;
+        if let Err(error) = self.outbox.push(number, request) {
+            tracing::warn!(%error, ?lane, "a request was not sent");
+            rt.reached(Bound::MessageBytes);
+            return Err(NetError::TooLarge);
+        }
+        self.idle_ticks = 0;
+        self.last_call = number;
+        self.calls.insert(number, Awaited::default());
+        Ok(number)
+    }
+
     fn answer(&mut self, frame: Frame) {
-        if let Some(awaited) = self.calls.get_mut(&frame.call) {
-            awaited.reply = Some(frame.body);
+        if let Some(awaited) = self.calls.get_mut(&(frame.call & !ABORT)) {
+            awaited.reply =
+                Some(if frame.call & ABORT == 0 { Ok(frame.body) } else { Err(NetError::TooLarge) });
+            awaited.is_answered = true;
             awaited.caller.take().into_iter().for_each(Waker::wake);
         }
     }
@@ -222,7 +241,7 @@ impl Future for Call {
         let link = &mut *self.link.borrow_mut();
         let awaited = link.calls.get_mut(&self.number).expect("a call is listed until it is dropped");
         match (awaited.reply.take(), link.failure) {
-            (Some(reply), _) => Poll::Ready(Ok(reply)),
+            (Some(reply), _) => Poll::Ready(reply),
             (None, Some(error)) => Poll::Ready(Err(error)),
             (None, None) => {
                 awaited.caller = Some(context.waker().clone());
@@ -235,7 +254,9 @@ impl Future for Call {
 impl Drop for Call {
     fn drop(&mut self) {
         let mut link = self.link.borrow_mut();
-        link.calls.remove(&self.number);
-        link.outbox.withdraw(self.number);
+        let is_answered = link.calls.remove(&self.number).is_some_and(|awaited| awaited.is_answered);
+        if !is_answered && link.failure.is_none() && !link.outbox.withdraw(self.number) {
+            link.outbox.push_abort(self.number);
+        }
     }
 }

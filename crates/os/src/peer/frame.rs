@@ -1,10 +1,13 @@
 //! Messages inside the TLS stream: the body's length (4 bytes), the call's number (8), and the body.
-//! Numbers are little-endian. A reply repeats its request's number.
+//! Numbers are little-endian. A reply repeats its request's number. See also [`ABORT`].
 
 use bytes::Bytes;
 use kelpie_env::MESSAGE_SIZE_MAX;
 
 pub const HEADER_SIZE: usize = 12;
+/// Added to a call's number in an empty frame, to end the call without a reply. From the caller it says
+/// that nobody waits any more, and from the server that the reply is too large to send.
+pub const ABORT: u64 = 1 << 63;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {

@@ -5,15 +5,14 @@ use std::io::{self, IoSlice, Write};
 use std::iter::once;
 use std::task::Waker;
 
-use kelpie_env::{MESSAGE_SIZE_MAX, Message};
+use kelpie_env::{MESSAGE_OVERHEAD, MESSAGE_SIZE_MAX, Message};
 
-use super::frame::{self, HEADER_SIZE};
-
-/// Roughly what keeping track of a message costs, so that tiny ones can't pile up without limit.
-const MESSAGE_OVERHEAD: usize = 256;
+use super::frame::{self, ABORT, HEADER_SIZE, Oversized};
 
 struct Queued {
-    call: u64,
+    /// The number of the latest call when it was queued, and whether it aborts a call. A caller's queue
+    /// is in this order.
+    place: (u64, bool),
     header: [u8; HEADER_SIZE],
     body: Message,
     length: usize,
@@ -29,11 +28,34 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, call: u64, body: Message) {
+    pub fn push(&mut self, call: u64, body: Message) -> Result<(), Oversized> {
         let length = body.size();
-        assert!(length <= MESSAGE_SIZE_MAX, "a message of {length} bytes is too long");
-        self.weight += length + MESSAGE_OVERHEAD;
-        self.queue.push_back(Queued { call, header: frame::header(call, length as u32), body, length });
+        if length > MESSAGE_SIZE_MAX {
+            return Err(Oversized(length));
+        }
+        self.enqueue(Queued {
+            place: (call, false),
+            header: frame::header(call, length as u32),
+            body,
+            length,
+        });
+        Ok(())
+    }
+
+    /// Tells the other end that the call is over, without a reply.
+    pub fn push_abort(&mut self, call: u64) {
+        let latest = self.queue.back().map_or(0, |queued| queued.place.0);
+        let header = frame::header(call | ABORT, 0);
+        self.enqueue(Queued { place: (latest, true), header, body: "".into(), length: 0 });
+    }
+
+    fn enqueue(&mut self, queued: Queued) {
+        self.weight += queued.length + MESSAGE_OVERHEAD;
+        self.queue.push_back(queued);
+        self.wake_writer();
+    }
+
+    pub fn wake_writer(&self) {
         if let Some(writer) = &self.writer {
             writer.wake_by_ref();
         }
@@ -44,13 +66,12 @@ impl Outbox {
         self.writer.get_or_insert_with(|| writer.clone()).clone_from(writer);
     }
 
-    /// Drops a message unless part of it has left. Messages must have been pushed in call order.
-    pub fn withdraw(&mut self, call: u64) {
-        if let Ok(index) = self.queue.binary_search_by_key(&call, |queued| queued.call)
-            && (index > 0 || self.written == 0)
-        {
-            self.remove(index);
-        }
+    /// Drops a message unless part of it has left, and says whether it did. Messages must have been
+    /// pushed in call order.
+    pub fn withdraw(&mut self, call: u64) -> bool {
+        let found = self.queue.binary_search_by_key(&(call, false), |queued| queued.place).ok();
+        let untouched = found.filter(|&index| index > 0 || self.written == 0);
+        untouched.inspect(|&index| self.remove(index)).is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,16 +124,20 @@ mod tests {
     #[test]
     fn only_untouched_messages_can_be_withdrawn() {
         let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
-        outbox.push(1, Message(vec!["be".into(), "".into(), "gun".into()].into()));
-        outbox.push(2, "withdrawn".into());
-        outbox.push(3, "".into());
+        outbox.push(1, Message(vec!["be".into(), "".into(), "gun".into()].into())).unwrap();
+        outbox.push(2, "withdrawn".into()).unwrap();
+        outbox.push(3, "".into()).unwrap();
         outbox.write_to(&mut stream, 5).unwrap();
-        outbox.withdraw(1);
-        outbox.withdraw(2);
+        assert!(!outbox.withdraw(1));
+        outbox.push_abort(1);
+        assert!(outbox.withdraw(2));
         while !outbox.is_empty() {
             outbox.write_to(&mut stream, 5).unwrap();
         }
-        assert_eq!(stream, [&frame::header(1, 5)[..], b"begun", &frame::header(3, 0)].concat());
+        assert_eq!(
+            stream,
+            [&frame::header(1, 5)[..], b"begun", &frame::header(3, 0), &frame::header(1 | ABORT, 0)].concat()
+        );
         assert_eq!(outbox.weight(), 0);
     }
 }

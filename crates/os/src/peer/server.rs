@@ -3,6 +3,7 @@
 //! Work is bounded by not reading, so the pressure reaches the caller's queue. Limits are checked
 //! between reads, and a connection can pass them by one read and the message that it ends.
 //! A request that is longer than one read must claim room before the rest of it is read.
+//! A cancellable request is dropped when its caller aborts it, or the connection ends.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -13,42 +14,35 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use kelpie_env::{Lane, Service};
+use bytes::Bytes;
+use futures::future::{AbortHandle, Abortable};
+use kelpie_env::{Bound, Bounds, REQUEST_OVERHEAD, Service};
+use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::frame::Frame;
+use super::frame::{ABORT, Frame};
 use super::handshakes::Handshakes;
 use super::outbox::Outbox;
 use super::room::{Claim, Room, Waiter};
 use super::ticker::{Ticker, ticks};
 use super::wire::{STEP_SIZE, Wire};
 use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, protocol_name, tcp};
+use crate::runtime::reached;
 use crate::{BindError, Secret};
 
 const BACKLOG: i32 = 4096;
 const ACCEPT_BACK_OFF: Duration = Duration::from_millis(20);
-/// Roughly what a request's task costs.
-const REQUEST_OVERHEAD: usize = 2 << 10;
-/// One connection isn't read while it has this many requests running, or this many bytes of replies unsent.
-const RUNNING_MAX: usize = 1024;
+/// One connection isn't read while it has this many bytes of replies unsent.
 const UNSENT_MAX: usize = 4 << 20;
 /// A caller that leaves that many bytes untouched for this long is frozen, and is cut off to free them.
 const STALLED_TICKS_MAX: u32 = ticks(Duration::from_secs(5));
 
 /// The bytes of long requests that may be on their way in, on each lane.
 const ARRIVING_MAX: usize = 64 << 20;
-
-/// The bytes of running requests, from all peers, at which a lane's connections stop being read.
-fn work_limit(lane: Lane) -> usize {
-    match lane {
-        Lane::Control | Lane::Repair => 16 << 20,
-        Lane::Guest | Lane::Bulk => 32 << 20,
-    }
-}
 
 /// The port that other nodes call.
 pub struct PeerListener {
@@ -82,7 +76,7 @@ impl PeerListener {
             acceptor: Arc::new(config).into(),
             handshakes: Handshakes::default(),
             lanes: LANES.map(|lane| Rooms {
-                running: Room::new(work_limit(lane)),
+                running: Room::new(Bounds::STANDARD.work_bytes(lane)),
                 arriving: Room::new(ARRIVING_MAX),
             }),
             ticker: Rc::default(),
@@ -112,6 +106,26 @@ struct Caller {
     /// `None` once the connection has ended.
     replies: RefCell<Option<Outbox>>,
     running: Cell<usize>,
+    /// Those of the running requests that are cancellable, by their numbers.
+    cancellable: RefCell<FxHashMap<u64, AbortHandle>>,
+}
+
+impl Caller {
+    /// Ends a request, with its reply unless it was cancelled.
+    fn finish(&self, call: u64, reply: Option<Bytes>) {
+        self.running.update(|running| running - 1);
+        let Some(replies) = &mut *self.replies.borrow_mut() else { return };
+        match reply.map(|reply| replies.push(call, reply.into())) {
+            Some(Ok(())) => {}
+            Some(Err(error)) => {
+                tracing::warn!(%error, "a reply was not sent");
+                reached(Bound::MessageBytes);
+                replies.push_abort(call);
+            }
+            // The connection may have stopped reading for want of this request's place.
+            None => replies.wake_writer(),
+        }
+    }
 }
 
 struct Connection {
@@ -150,6 +164,7 @@ impl Server {
                 });
                 let error = error.await;
                 connection.caller.replies.take();
+                connection.caller.cancellable.take().values().for_each(AbortHandle::abort);
                 error
             }
             Some(Err(error)) => error,
@@ -165,7 +180,11 @@ impl Server {
         let lane = lane.ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
         Ok(Box::new(Connection {
             wire: Wire::new(socket, tls.into())?,
-            caller: Rc::new(Caller { replies: RefCell::new(Some(Outbox::default())), running: Cell::new(0) }),
+            caller: Rc::new(Caller {
+                replies: RefCell::new(Some(Outbox::default())),
+                running: Cell::new(0),
+                cancellable: RefCell::default(),
+            }),
             rooms: self.lanes[lane as usize].clone(),
             waiter: Waiter::default(),
             claim: None,
@@ -190,17 +209,34 @@ impl Server {
     }
 
     fn start(&self, Frame { call, body }: Frame, room: &Rc<Room>, caller: Rc<Caller>) {
+        if call & ABORT != 0 {
+            return caller
+                .cancellable
+                .borrow()
+                .get(&(call & !ABORT))
+                .into_iter()
+                .for_each(AbortHandle::abort);
+        }
         let share = room.take(body.len() + REQUEST_OVERHEAD);
         caller.running.update(|running| running + 1);
         let service = self.service.clone();
+        let cancellation = service.is_cancellable(&body).then(|| {
+            let (handle, registration) = AbortHandle::new_pair();
+            caller.cancellable.borrow_mut().insert(call, handle);
+            registration
+        });
         spawn_local(async move {
-            let reply = service.handle(body).await;
+            let reply = match cancellation {
+                None => Some(service.handle(body).await),
+                Some(registration) => {
+                    let reply = Abortable::new(service.handle(body), registration).await;
+                    caller.cancellable.borrow_mut().remove(&call);
+                    reply.inspect_err(|_| reached(Bound::CancelledCalls)).ok()
+                }
+            };
             // First, so that the room goes to those who waited before this caller's connection wakes.
             drop(share);
-            caller.running.update(|running| running - 1);
-            if let Some(replies) = &mut *caller.replies.borrow_mut() {
-                replies.push(call, reply.into());
-            }
+            caller.finish(call, reply);
         });
     }
 }
@@ -226,7 +262,12 @@ impl Connection {
 
     /// Whether the socket may be read. A long request that has begun to arrive gets its claim here.
     fn find_room(&mut self, context: &Context) -> bool {
-        if self.caller.running.get() >= RUNNING_MAX || self.rooms.running.is_full(&self.waiter, context) {
+        if self.caller.running.get() >= Bounds::STANDARD.requests_per_peer {
+            reached(Bound::RequestsPerPeer);
+            return false;
+        }
+        if self.rooms.running.is_full(&self.waiter, context) {
+            reached(Bound::LaneWork);
             return false;
         }
         if self.claim.is_none()

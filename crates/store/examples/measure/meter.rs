@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use kelpie_env::{File, FileError, Folder, Instant, Local, Rt, Runtime};
+use kelpie_env::{Bound, BoundCounts, Bounds, File, FileError, Folder, Instant, Local, Rt, Runtime};
 
 type Done<T = ()> = Local<'static, Result<T, FileError>>;
 
@@ -33,6 +33,15 @@ fn count(counts: &Cell<Counts>, change: impl FnOnce(&mut Counts)) {
 }
 
 impl Runtime for Metered<Rt> {
+    fn bounds(&self) -> Bounds {
+        self.0.bounds()
+    }
+    fn reached(&self, bound: Bound) {
+        self.0.reached(bound);
+    }
+    fn bounds_reached(&self) -> BoundCounts {
+        self.0.bounds_reached()
+    }
     fn now(&self) -> Instant {
         self.0.now()
     }

@@ -1,0 +1,90 @@
+//! The limits that a node works within. `docs/bounds.md` says what happens at each.
+//!
+//! A real node always has [`Bounds::STANDARD`]. They come from the runtime so that the simulator can
+//! scale them down, and a small workload then meets what otherwise only a fleet would.
+
+use crate::{Lane, MESSAGE_SIZE_MAX};
+
+/// Roughly what keeping track of a queued message costs, so that tiny ones can't pile up without limit.
+pub const MESSAGE_OVERHEAD: usize = 256;
+/// Roughly what a running request's task costs.
+pub const REQUEST_OVERHEAD: usize = 2 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    /// The largest request or reply.
+    pub message_bytes: usize,
+    /// A list that may be long is cut into messages of about this size.
+    pub batch_bytes: usize,
+    /// Each lane's queue and work limits are divided by this.
+    pub lane_divisor: usize,
+    /// The requests that one peer may have running on one lane.
+    pub requests_per_peer: usize,
+    /// The running calls of any one kind that waits for other nodes.
+    pub long_calls: usize,
+    /// A log's encoded checkpoint. The three counts below keep a disk's and a shard's well within it.
+    pub checkpoint_bytes: usize,
+    /// Of one disk, with the deleted ones that clones still need.
+    pub snapshots: usize,
+    /// Of all of one disk's snapshots together.
+    pub clones: usize,
+    /// With those that are being made, and the deleted ones that clones still need.
+    pub disks_per_shard: usize,
+    /// The commands in a disk's log that no checkpoint covers.
+    pub pending_commands: usize,
+    /// The block masks that are worked out at a time to free what snapshots no longer need.
+    pub pins: usize,
+    /// The objects that one disk has waiting to be freed.
+    pub sweep_backlog: usize,
+}
+
+impl Bounds {
+    pub const STANDARD: Self = Self {
+        message_bytes: MESSAGE_SIZE_MAX,
+        batch_bytes: 256 << 10,
+        lane_divisor: 1,
+        requests_per_peer: 1024,
+        long_calls: 128,
+        checkpoint_bytes: MESSAGE_SIZE_MAX / 2,
+        snapshots: 16_384,
+        clones: 131_072,
+        disks_per_shard: 8192,
+        pending_commands: 32_768,
+        pins: 65_536,
+        sweep_backlog: 262_144,
+    };
+
+    /// The bytes queued for one peer at which calls are refused.
+    pub fn queue_bytes(&self, lane: Lane) -> usize {
+        lane.queue_limit() / self.lane_divisor
+    }
+
+    /// The bytes of running requests, from all peers, at which a lane's connections stop being read.
+    pub fn work_bytes(&self, lane: Lane) -> usize {
+        lane.work_limit() / self.lane_divisor
+    }
+}
+
+/// What a node counts each time that it meets a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Bound {
+    MessageBytes,
+    BatchBytes,
+    LaneQueue,
+    LaneWork,
+    RequestsPerPeer,
+    LongCalls,
+    /// Nobody waited for a call any more, and its handler was dropped.
+    CancelledCalls,
+    CheckpointBytes,
+    Snapshots,
+    Clones,
+    DisksPerShard,
+    PendingCommands,
+    Pins,
+    SweepBacklog,
+}
+
+/// How often each limit has been met. Those that never have are left out.
+pub type BoundCounts = std::collections::BTreeMap<Bound, u64>;
