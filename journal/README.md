@@ -22,7 +22,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |
-| [nbd-memory](nbd-memory.md), [nbd-backlog](nbd-backlog.md), [queued-requests](queued-requests.md), [vhost-restart](vhost-restart.md) | the front ends |
+| [nbd-memory](nbd-memory.md), [nbd-backlog](nbd-backlog.md), [queued-requests](queued-requests.md), [deep-queues](deep-queues.md), [vhost-restart](vhost-restart.md) | the front ends |
 | [api](api.md), [local-cluster](local-cluster.md), [runbook](runbook.md) | operating it |
 
 | Speed and size | |

@@ -33,13 +33,13 @@ That left a guest that reconnects in an outage. Its session first looked the dis
 Whether it is read-only follows from its name. Its size is in the config space, which QEMU reads when it starts and when it is sent a notice, and not when it reconnects.
 So the size is now looked up only when it is asked for, and a notice is still sent only once the disk is attached. Remembering the size from the last life (thought about only) could
 tell a guest an old one. On five real processes with three paused for 45 s, a reconnected guest's read failed after 26.0 to 26.7 s in six runs of six (one had four paused), and in two outages of 15 s it succeeded.
-A node that starts on an empty folder during the outage still greets nobody, since it serves only once it has been admitted: that guest waited 44 s.
+A node that starts on an empty folder during the outage still greeted nobody, since it served only once it had been admitted: that guest waited 44 s. Its front ends now start before it joins.
 
 **The price.** Nothing while requests flow, but a timer on a connection that is full. A stuck connection may hold twice the memory.
 
-**What it doesn't cover.** Over NBD, whatever a client has queued beyond both allowances is timed from when there is room to read it. We wrote that this was 16 MiB, but only 256 requests run
+**What it didn't cover.** Over NBD, whatever a client had queued beyond both allowances was timed from when there is room to read it. We wrote that this was 16 MiB, but only 256 requests run
 at once: at 3d0779b, 2,000 writes of 4 KiB all failed within 26 s, and of 3,000, 740 waited up to 51 s. At 0e18636, of 6,000 in an outage of 90 s, 1,510 waited about 76 s.
-A node can't time what it hasn't received.
+We concluded that a node can't time what it hasn't received, and called it a limit. [It can](deep-queues.md).
 
 **Limits that change.** Once requests kept their order while throttled, a write that slept under an old limit held later ones up, for 199 s after the limit was cleared in one probe.
 A change of limits now lets go all that are waiting, within a second, and forgets what they owed.

@@ -134,6 +134,10 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.outage())
     }
 
+    fn note_overdue(&self, cause: IoError) {
+        let _ = self.report::<()>("queued", Err(cause));
+    }
+
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
         self.report("read", with_volume!(self, |volume| volume.read(offset, length).await))
     }

@@ -54,10 +54,15 @@ impl Account {
     pub fn try_take(&mut self, bytes: usize) -> bool {
         let fits = self.held() == 0 || self.held() + bytes <= self.allowance();
         if fits {
-            self.held += bytes;
-            self.budget.used.set(self.budget.used.get() + bytes);
+            self.take(bytes);
         }
         fits
+    }
+
+    /// Ignores the allowance, so the caller must have a bound of its own.
+    pub fn take(&mut self, bytes: usize) {
+        self.held += bytes;
+        self.budget.used.set(self.budget.used.get() + bytes);
     }
 
     pub fn try_overdraw(&mut self, bytes: usize) -> bool {

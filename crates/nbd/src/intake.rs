@@ -19,6 +19,8 @@ use crate::request::{Agreement, Failure, is_oversized};
 const PIECE_SIZE_MAX: usize = 1 << 20;
 /// Pieces under way on one connection.
 const RUNNING_MAX: usize = 256;
+/// Refusals that a draining connection may have beside those, whatever its allowance.
+const DRAINING_MAX: usize = 64;
 
 /// What the next piece has to fit beside.
 #[derive(Clone, Copy)]
@@ -26,6 +28,8 @@ pub struct Load {
     pub running: usize,
     /// The gate needs the rest of the present write, whether it fits or not.
     pub is_wanted: bool,
+    /// The connection is draining its backlog, with this error.
+    pub drain: Option<IoError>,
 }
 
 pub enum Next {
@@ -77,6 +81,11 @@ impl Intake {
         self.closed
     }
 
+    /// Whether a long unbroken read is keeping every other request waiting.
+    pub fn is_monopolised(&self) -> bool {
+        self.alone
+    }
+
     /// Refuses every later request.
     pub fn fence(&mut self) {
         self.fenced = true;
@@ -97,8 +106,11 @@ impl Intake {
         }
         let Some(current) = &mut self.current else { return Poll::Ready(Ok(Next::Closed)) };
 
-        ready!(self.inbox.poll_skip(cx, stream, &mut current.to_skip))?;
         self.alone &= load.running > 0;
+        if let Some(error) = load.drain {
+            current.refuse_rest(error, self.agreement);
+        }
+        ready!(self.inbox.poll_skip(cx, stream, &mut current.to_skip))?;
         if current.filling.is_none() && !self.alone {
             current.filling = current.cut(self.agreement, account, load).map(|piece| (piece, Vec::new()));
         }
@@ -147,6 +159,17 @@ impl Current {
         self.refusal.is_none() && matches!(self.request.command, Command::Read | Command::Write)
     }
 
+    /// Does nothing in the middle of a piece, or of a reply that can't be broken off.
+    fn refuse_rest(&mut self, error: IoError, agreement: Agreement) {
+        let is_replying = agreement.is_unbroken_read(&self.request) && self.done > 0;
+        if self.refusal.is_none() && self.filling.is_none() && !is_replying {
+            self.refusal = Some(error.into());
+            if self.request.command == Command::Write {
+                self.to_skip = self.request.length as usize - self.done;
+            }
+        }
+    }
+
     /// An unbroken read whose first piece failed has had its answer.
     fn is_abandoned(&self, agreement: Agreement) -> bool {
         agreement.is_unbroken_read(&self.request)
@@ -181,6 +204,10 @@ impl Current {
         let cost = length + OVERHEAD;
         let is_paid_for = match load {
             Load { is_wanted: true, .. } => account.try_overdraw(cost),
+            // The requests that a drain leaves running may have the whole allowance.
+            Load { running, drain: Some(_), .. } if self.refusal.is_some() => {
+                (running < RUNNING_MAX + DRAINING_MAX).then(|| account.take(cost)).is_some()
+            }
             Load { running, .. } => running < running_max && account.try_take(cost),
         };
         is_paid_for.then_some(Piece { request, offset, length, cost, verdict: None, queued_since: None })

@@ -2,8 +2,10 @@
 //!
 //! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
 //! from `intake` through `gate` and `piece` to `outbox`, within the memory that `budget` allows. For a
-//! connection that runs out of it, `read_ahead` times the queue. `overtaking` says what the gate holds back.
+//! connection that runs out of it, `read_ahead` times the queue, and `backlog` whatever is too deep for that.
+//! `overtaking` says what the gate holds back.
 
+mod backlog;
 mod budget;
 mod gate;
 mod handshake;

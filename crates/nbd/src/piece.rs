@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::{BufMut, Bytes};
-use kelpie_front::{Extent, IoError, Volume};
+use kelpie_front::{Extent, IoError, OutagePolicy, Volume};
 use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_turns::{Outage, Queued};
@@ -63,13 +63,21 @@ impl Piece {
     pub async fn run(self, workshop: &Workshop<impl Volume>, input: Result<Bytes, Failure>) -> Finished {
         let Workshop { volume, outage, unbegun } = workshop;
         unbegun.update(|count| count - 1);
-        let result = match (self.failure(), self.queued_since) {
+        let overdue = |cause| {
+            volume.note_overdue(cause);
+            Err(cause.into())
+        };
+        let queued_since = self.queued_since.filter(|_| volume.outage() == OutagePolicy::Fail);
+        let result = match (self.failure(), &input, queued_since) {
             // Its request has failed already, and is only waiting to be answered.
-            (Some(failure), _) => Err(failure),
-            (None, None) => self.attempt(volume, outage, input).await,
-            (None, Some(since)) => {
+            (Some(failure), ..) => Err(failure),
+            (None, &Err(Failure::Volume(cause)), _) if cause.is_timeout() => overdue(cause),
+            (None, _, None) => self.attempt(volume, outage, input).await,
+            (None, _, Some(since)) => {
                 let queued = Queued { since, is_throttled: volume.is_throttled() };
-                Box::pin(outage.limit(queued, self.attempt(volume, outage, input))).await
+                Box::pin(outage.limit(queued, self.attempt(volume, outage, input)))
+                    .await
+                    .unwrap_or_else(overdue)
             }
         };
         Finished { piece: self, result }

@@ -2,7 +2,7 @@
 //!
 //! A request's time limit runs from its arrival, which a socket doesn't record. So once a connection has been
 //! stuck for a second, what its client sends is moved into memory as it comes, with the time. That takes
-//! an allowance of its own. Whatever is beyond that is timed from when there is room to read it.
+//! an allowance of its own. [`crate::backlog`] answers for whatever is beyond that.
 //!
 //! Reading ahead also finds a client that has vanished, whose queue is then dropped.
 
@@ -21,7 +21,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::Hangup;
 use crate::budget::Account;
 
-const STUCK_AFTER: Duration = Duration::from_secs(1);
+pub const STUCK_AFTER: Duration = Duration::from_secs(1);
 const CHUNK_SIZE_MAX: usize = 32 << 10;
 /// Stands for a chunk's bookkeeping, so that tiny ones are bounded too.
 const CHUNK_OVERHEAD: usize = 64;
@@ -76,6 +76,11 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         self.queued_since
     }
 
+    /// Whether it can see no further.
+    pub fn is_full(&self) -> bool {
+        self.account.held() + CHUNK_SIZE_MAX > self.account.allowance()
+    }
+
     /// The connection is no longer stuck, until another second goes by.
     pub fn note_progress(&mut self) {
         self.stuck = None;
@@ -89,7 +94,7 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         }
         let now = Instant::now();
         self.queued_since.get_or_insert(now);
-        if self.account.held() + CHUNK_SIZE_MAX > self.account.allowance() {
+        if self.is_full() {
             return Ok(true);
         }
         let mut space = vec![0; CHUNK_SIZE_MAX - CHUNK_OVERHEAD];

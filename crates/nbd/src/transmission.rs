@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{IoError, PATIENCE, Volume};
+use kelpie_front::{IoError, OutagePolicy, PATIENCE, Volume};
 use kelpie_turns::{Outage, Polling, Vigil, yield_turn};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use crate::Hangup;
+use crate::backlog::{Action, Backlog};
 use crate::budget::Account;
 use crate::gate::Gate;
 use crate::inbox::Inbox;
@@ -46,6 +47,8 @@ pub async fn transmit(
     let workshop = Workshop { volume, outage: Outage::new(PATIENCE, IoError::TimedOut), unbegun: 0.into() };
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling()),
+        backlog: None,
+        drain: None,
         gate: Gate::default(),
         workshop: &workshop,
         intake: Intake::new(inbox, agreement),
@@ -66,6 +69,9 @@ pub async fn transmit(
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
 struct Connection<'a, S, V, F> {
     input: ReadAhead<'a, S>,
+    backlog: Option<Backlog>,
+    /// The error with which the next turn refuses what it reads.
+    drain: Option<IoError>,
     gate: Gate,
     workshop: &'a Workshop<V>,
     intake: Intake,
@@ -116,10 +122,35 @@ where
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
             Poll::Ready(Next::Full) if !self.running.is_empty() && self.input.watch(cx)? => {
                 self.lane.note_stuck();
+                if self.input.is_full() && self.workshop.volume.outage() == OutagePolicy::Fail {
+                    self.backlog.get_or_insert_with(Backlog::begin);
+                }
             }
             _ => {}
         }
+        let is_idle = stopped_at.is_pending() && !has_yielded && self.running.is_empty();
+        self.time_backlog(cx, is_idle, all_sent);
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
+    }
+
+    fn time_backlog(&mut self, cx: &mut Context<'_>, is_idle: bool, all_sent: bool) {
+        let Workshop { volume, outage, .. } = self.workshop;
+        let was_draining = self.drain.take().is_some();
+        match self.backlog.as_mut().and_then(|backlog| backlog.poll(cx, is_idle, volume.is_throttled())) {
+            None => self.backlog = None,
+            Some(Action::Serve) => {}
+            Some(Action::Drain(_)) if self.running.is_empty() => {}
+            Some(Action::Drain(error)) if self.intake.is_monopolised() => outage.expire(error),
+            // Refusals take no room, so it is for unsent replies to bound them.
+            Some(Action::Drain(error)) => self.drain = all_sent.then_some(error),
+            Some(Action::Expire(error)) => {
+                outage.expire(error);
+                self.backlog = None;
+            }
+        }
+        if self.drain.is_some() && !was_draining {
+            yield_turn(cx);
+        }
     }
 
     fn close(&mut self) {
@@ -139,7 +170,11 @@ where
                 self.workshop.unbegun.update(|count| count + 1);
                 self.running.push(run(piece, self.workshop, input));
             })?;
-            let load = Load { running: self.running.len(), is_wanted: self.gate.wants_more(&self.lane) };
+            let load = Load {
+                running: self.running.len(),
+                is_wanted: self.gate.wants_more(&self.lane),
+                drain: self.drain.filter(|_| !self.gate.is_holding()),
+            };
             if self.gate.is_holding() && !load.is_wanted {
                 break Poll::Ready(Next::Full);
             }
@@ -151,7 +186,9 @@ where
                 load,
             )? {
                 Poll::Ready(Next::Piece((piece, input))) => {
-                    self.gate.push((Piece { queued_since: self.input.queued_since(), ..piece }, input));
+                    let from_backlog = || self.backlog.is_some().then(tokio::time::Instant::now);
+                    let queued_since = self.input.queued_since().or_else(from_backlog);
+                    self.gate.push((Piece { queued_since, ..piece }, input));
                 }
                 other => break other,
             }
@@ -177,7 +214,13 @@ where
                     yield_turn(cx);
                 }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
-                Ok(_) => self.input.note_progress(),
+                Err(Failure::Volume(error)) if error.is_timeout() => {
+                    self.backlog.iter_mut().for_each(|backlog| backlog.note_timeout(error));
+                }
+                Ok(_) => {
+                    self.input.note_progress();
+                    self.backlog.iter_mut().for_each(Backlog::note_success);
+                }
                 _ => {}
             }
             self.outbox.push(finished, &mut self.account)?;

@@ -11,8 +11,8 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use kelpie_front::{
-    BLOCK_SIZE, CacheMode, Error, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume,
-    VolumeInfo,
+    BLOCK_SIZE, CacheMode, Error, Exports, Extent, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX,
+    Refusal, Volume, VolumeInfo,
 };
 use tokio::sync::watch;
 
@@ -77,6 +77,8 @@ pub struct RamDisk {
     size: Cell<u64>,
     read_only: bool,
     writeback: Cell<bool>,
+    throttled: Cell<bool>,
+    outage: Cell<OutagePolicy>,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
@@ -98,6 +100,16 @@ impl RamDisk {
         self.writeback.set(true);
     }
 
+    /// Only what it says of itself changes: [`Self::hold`] stands for the limits.
+    pub fn claim_throttled(&self) {
+        self.throttled.set(true);
+    }
+
+    /// Only what it says of itself changes: [`Self::hold`] stands for the outage.
+    pub fn claim_to_wait(&self) {
+        self.outage.set(OutagePolicy::Wait);
+    }
+
     /// Requests that start in `offsets` wait, until another call leaves them out. A flush starts at 0.
     pub fn hold(&self, offsets: Range<u64>) {
         self.held.send_replace(offsets);
@@ -113,12 +125,12 @@ impl RamDisk {
         self.is_out.set(true);
     }
 
-    /// While that is [`Error::Unavailable`], the disk can't be described either.
     /// From now on, each request begins by giving way to other work, as a gateway's long ones do.
     pub fn begin_yielding(&self) {
         self.is_yielding.set(true);
     }
 
+    /// While that is [`Error::Unavailable`], the disk can't be described either.
     pub fn refuse_clients(&self, error: Option<Error>) {
         self.refusal.replace(error);
     }
@@ -227,6 +239,14 @@ impl Volume for RamVolume {
 
     fn cache(&self) -> CacheMode {
         if self.0.writeback.get() { CacheMode::Writeback } else { CacheMode::Writethrough }
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.0.throttled.get()
+    }
+
+    fn outage(&self) -> OutagePolicy {
+        self.0.outage.get()
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

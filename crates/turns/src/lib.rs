@@ -9,7 +9,7 @@ mod vigil;
 use std::pin::pin;
 use std::task::Context;
 
-pub use outage::{Outage, Queued};
+pub use outage::{Outage, Queued, STANDSTILL};
 pub use vigil::{Polling, Vigil};
 
 /// Has the task run again, but only after the event loop has looked at its sockets. Simply waking it

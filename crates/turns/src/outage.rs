@@ -8,11 +8,12 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// With no success for this long, an outage is back. It has to be well under the 5 s that may follow the limit.
-const STANDSTILL: Duration = Duration::from_secs(3);
+pub const STANDSTILL: Duration = Duration::from_secs(3);
 
 /// What one client's requests have shown of an outage. `E` is how they fail.
 pub struct Outage<E> {
@@ -20,6 +21,7 @@ pub struct Outage<E> {
     timed_out: E,
     successes: Cell<u64>,
     last_timeout: Cell<Option<Timeout<E>>>,
+    expiry: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -39,7 +41,13 @@ pub struct Queued {
 
 impl<E: Copy> Outage<E> {
     pub fn new(patience: Duration, timed_out: E) -> Self {
-        Self { patience, timed_out, successes: Cell::new(0), last_timeout: Cell::new(None) }
+        Self {
+            patience,
+            timed_out,
+            successes: Cell::new(0),
+            last_timeout: Cell::new(None),
+            expiry: Notify::new(),
+        }
     }
 
     pub fn note_success(&self) {
@@ -50,16 +58,19 @@ impl<E: Copy> Outage<E> {
         self.last_timeout.set(Some(Timeout { at: Instant::now(), error, successes: self.successes.get() }));
     }
 
+    /// Fails every request that is running under [`Self::limit`], whenever it came.
+    pub fn expire(&self, error: E) {
+        self.note_timeout(error);
+        self.expiry.notify_waiters();
+    }
+
     /// Runs a request until it ends, or has waited out an outage for as long as any may.
-    pub async fn limit<T, F: From<E>>(
-        &self,
-        queued: Queued,
-        request: impl Future<Output = Result<T, F>>,
-    ) -> Result<T, F> {
+    pub async fn limit<T>(&self, queued: Queued, request: impl Future<Output = T>) -> Result<T, E> {
         tokio::select! {
             biased;
-            result = request => result,
-            error = self.until_overdue(queued) => Err(error.into()),
+            outcome = request => Ok(outcome),
+            error = self.until_overdue(queued) => Err(error),
+            () = self.expiry.notified() => Err(self.last_timeout.get().expect("an expiry notes its error").error),
         }
     }
 
@@ -101,10 +112,7 @@ mod tests {
 
     async fn fails_after_if(outage: &Outage<()>, ago: u32, is_throttled: bool) -> Option<u64> {
         let since = Instant::now() - ago * SECOND;
-        let slow = async {
-            sleep(100 * SECOND).await;
-            Ok::<(), ()>(())
-        };
+        let slow = sleep(100 * SECOND);
         outage.limit(Queued { since, is_throttled }, slow).await.err().map(|()| since.elapsed().as_secs())
     }
 

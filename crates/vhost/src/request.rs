@@ -53,11 +53,17 @@ impl<V: Volume> Request<V> {
     /// Returns how many bytes it gave the guest.
     pub async fn run(mut self) -> Result<u32, Hangup> {
         let room = self.chain.writable.length();
+        let volume = self.volume.clone();
         let result = match self.queued_since {
             None => self.attempt().await,
             Some(since) => {
-                let is_throttled = self.volume.as_ref().is_some_and(|volume| volume.is_throttled());
-                Box::pin(self.outage.clone().limit(Queued { since, is_throttled }, self.attempt())).await
+                let is_throttled = volume.as_ref().is_some_and(|volume| volume.is_throttled());
+                let outcome =
+                    Box::pin(self.outage.clone().limit(Queued { since, is_throttled }, self.attempt())).await;
+                outcome.unwrap_or_else(|cause| {
+                    volume.inspect(|volume| volume.note_overdue(cause));
+                    Err(cause.into())
+                })
             }
         };
         let status = match result {

@@ -61,7 +61,9 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             }
             Reply::Error(_) if read_only && request.op.changes_data() => {}
             Reply::Error(_)
-                if request.span.end < fenced.min(doubted) && (early(request) || index.calm(request.span)) =>
+                if request.span.end < fenced.min(doubted)
+                    && (early(request) && !was_out_of_service(session, request)
+                        || index.calm(request.span)) =>
             {
                 report.breach(Rule::EarlyError, describe);
             }
@@ -89,6 +91,16 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             report.breach(Rule::EarlyError, || format!("{name}: {node} hung up on session {id} at {at}"));
         }
     }
+}
+
+/// Whether the session's disk had been out of service for 25 s when `failed` ended: another request had
+/// been sent 25 to 30 s before, and waited in vain.
+fn was_out_of_service(session: &Session, failed: &Request) -> bool {
+    session.requests.iter().any(|other| {
+        let waited_in_vain = matches!(other.reply, Reply::Error(_)) && other.span.length() >= EARLIEST_ERROR;
+        waited_in_vain
+            && (EARLIEST_ERROR..=LONGEST_STALL).contains(&failed.span.end.saturating_sub(other.span.start))
+    })
 }
 
 /// When a `writeback` session's node first died, other than cleanly, with writes unflushed.

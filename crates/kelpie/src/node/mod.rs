@@ -1,9 +1,10 @@
 //! `kelpie node`: joins the protocols to this machine's sockets, files and signals.
 //!
-//! A node's life: settle its `settings`, take its `claims`, join the cluster, serve, save, and stop.
+//! A node's life: settle its `settings`, take its `claims`, serve while `joining` the cluster and after, save, and stop.
 
 mod address;
 mod claims;
+mod joining;
 mod logging;
 mod settings;
 mod systemd;
@@ -20,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use settings::Flags;
 
 use self::claims::{Claims, FrontEnds};
+use self::joining::Joining;
 use self::settings::Settings;
 use crate::error::{Context, Error, Result};
 use crate::secret::api_key;
@@ -37,7 +39,7 @@ enum Ending {
 pub async fn run(rt: Rt, settings: Settings) -> Result {
     let mut stop = pin!(stop_request()?);
     let mut retire = signal(SignalKind::user_defined1()).doing("catch SIGUSR1")?;
-    let mut ending = Box::pin(async {
+    let ending = Box::pin(async {
         tokio::select! {
             () = &mut stop => Ending::Stop,
             _ = retire.recv() => Ending::Retire,
@@ -57,22 +59,28 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 
     let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
     let env = Env { rt: rt.clone(), network: PeerNetwork::new(rt.clone(), &secret), folder, run_dir };
+    let exports = Rc::new(Joining::default());
     let joining = async {
         let (opening, heartbeats) =
             Node::open(env, config(&settings)).await.on("start on", &settings.data)?;
         let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
         std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
         peers.serve(&secret, opening.service());
-        opening.join().await.doing("join the cluster")
+        let node = opening.join().await.doing("join the cluster")?;
+        rt.spawn(calls.serve(node.clone()));
+        exports.finish(node);
+        tracing::info!(api = %settings.api, "serving");
+        std::future::pending().await
     };
-    let node = tokio::select! {
-        node = joining => node?,
-        _ = &mut ending => return Ok(()),
+    // A node that is told to stop gives up joining, and so has nothing to save.
+    let ending = async {
+        tokio::select! {
+            failure = joining => failure,
+            ending = ending => Ok(ending),
+        }
     };
-
-    rt.spawn(calls.serve(node.clone()));
-    tracing::info!(api = %settings.api, "serving");
-    let (ending, dismissed) = serve_guests(&node, front_ends, ending).await?;
+    let (ending, dismissed) = serve_guests(&exports, front_ends, ending).await?;
+    let Some(node) = exports.node() else { return dismissed };
     let saved = node.shutdown().await.map_err(Error::failed);
     // `kelpie down` takes a closed API to mean that all is saved.
     if saved.is_ok() {
@@ -87,9 +95,9 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 /// Serves until `ending`, and then dismisses every guest. Also returns how that went, since the node
 /// must save their writes either way.
 async fn serve_guests(
-    node: &Rc<Node>,
+    node: &Rc<Joining>,
     FrontEnds { nbd: listeners, nbd_options, vhost }: FrontEnds,
-    ending: impl Future<Output = Ending>,
+    ending: impl Future<Output = Result<Ending>>,
 ) -> Result<(Ending, Result)> {
     let nbd = kelpie_nbd::Server::new(node.clone(), nbd_options);
     let (keep_vhost, dismissal) = tokio::sync::oneshot::channel::<()>();
@@ -103,7 +111,7 @@ async fn serve_guests(
     };
     let ending = tokio::select! {
         failure = failure => return failure,
-        ending = ending => ending,
+        ending = ending => ending?,
     };
 
     tracing::info!("stopping, once the requests under way are answered and cached writes are saved");

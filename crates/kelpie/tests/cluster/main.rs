@@ -15,6 +15,7 @@ mod lineage;
 mod membership;
 mod migration;
 mod operations;
+mod outages;
 mod reservations;
 mod returning;
 mod snapshots;

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kelpie_nbd::Options;
-use kelpie_ramdisk::Call;
-use tokio::time::Instant;
+use kelpie_ramdisk::{Call, RamDisk};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep};
 
 use crate::client::*;
 use crate::{MIB, SIZE, run};
@@ -84,4 +85,116 @@ fn an_outage_that_lifts_for_a_moment_does_not_restart_the_queues_time() {
         }
         assert_eq!(failure_times(&mut client, 1000, began).await, [26].into());
     });
+}
+
+/// Offers all of `requests` at once, however long the server takes to read them. Returns the error
+/// and the whole seconds of waiting of each of the `count` replies, which must have no data.
+async fn flood(client: &mut Client, requests: &[u8], count: usize) -> Vec<(u32, u64)> {
+    let (began, (mut input, mut output)) = (Instant::now(), tokio::io::split(&mut client.stream));
+    let receiving = async {
+        let mut replies = Vec::new();
+        for _ in 0..count {
+            let mut reply = [0; 16];
+            input.read_exact(&mut reply).await.unwrap();
+            replies.push((u32::from_be_bytes(reply[4..8].try_into().unwrap()), began.elapsed().as_secs()));
+        }
+        replies
+    };
+    tokio::join!(receiving, async { output.write_all(requests).await.unwrap() }).0
+}
+
+#[track_caller]
+fn assert_fail_on_time(replies: &[(u32, u64)]) {
+    let kinds: BTreeSet<_> = replies.iter().collect();
+    assert!(kinds.iter().all(|&&(errno, waited)| errno == EIO && (25..30).contains(&waited)), "{kinds:?}");
+}
+
+#[test]
+fn a_queue_too_deep_to_read_ahead_fails_on_time() {
+    let long_read_among_writes = [write(0, MIB).repeat(20), request(READ, 0, 0, 32 * MIB)].concat();
+    let loads = [
+        (write(0, MIB).repeat(64), 64),
+        (write(0, 4096).repeat(10_000), 10_000),
+        (write(0, 32 * MIB).repeat(4), 4),
+        (long_read_among_writes.repeat(3), 63),
+        ([request(READ, 0, 0, 32 * MIB), write(0, MIB)].concat().repeat(20), 40),
+    ];
+    for memory in [0, Options::default().memory] {
+        for (requests, count) in &loads {
+            run(Options { memory, ..Options::default() }, async |rig| {
+                let mut client = rig.open("disk", false).await;
+                rig.disk.begin_outage();
+                for _ in 0..2 {
+                    assert_fail_on_time(&flood(&mut client, requests, *count).await);
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn a_deep_queue_fails_on_time_though_the_outage_lifts_for_a_moment() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        rig.disk.hold(0..SIZE);
+        let requests = [write(0, MIB).repeat(30), write(MIB, MIB).repeat(64)].concat();
+        let lift = async {
+            sleep(Duration::from_secs(20)).await;
+            rig.disk.hold(MIB..SIZE);
+        };
+        let replies = tokio::join!(flood(&mut client, &requests, 94), lift).0;
+        assert_eq!(replies[..30], [(0, 20); 30]);
+        assert_fail_on_time(&replies[30..]);
+    });
+}
+
+#[test]
+fn a_deep_queue_survives_outages_that_only_add_up_to_the_limit() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        let requests: Vec<_> = (0..128).flat_map(|index| write(index * MIB, MIB)).collect();
+        // Three outages of 20 s, with two seconds of service after each.
+        let service = async {
+            for served in 0..=120 {
+                rig.disk.hold(served * MIB..SIZE);
+                sleep(Duration::from_millis(if served % 40 == 0 { 20_000 } else { 50 })).await;
+            }
+            rig.disk.hold(0..0);
+        };
+        let replies = tokio::join!(biased; service, flood(&mut client, &requests, 128)).1;
+        assert!(replies.iter().all(|&(errno, _)| errno == 0), "{replies:?}");
+    });
+}
+
+#[test]
+fn refusals_stop_as_soon_as_the_disk_is_back() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        rig.disk.hold(0..SIZE);
+        let requests = write(0, MIB).repeat(64);
+        let recovery = async {
+            sleep(Duration::from_secs(27)).await;
+            rig.disk.hold(0..0);
+        };
+        let replies = tokio::join!(flood(&mut client, &requests, 64), recovery).0;
+        assert_eq!(replies.last(), Some(&(0, 27)));
+        assert_eq!(flood(&mut client, &requests, 64).await, [(0, 0); 64]);
+    });
+}
+
+#[test]
+fn a_deep_queue_waits_for_as_long_as_the_operator_has_asked() {
+    for ask in [RamDisk::claim_throttled, RamDisk::claim_to_wait] {
+        run(Options::default(), async |rig| {
+            let mut client = rig.open("disk", false).await;
+            ask(&rig.disk);
+            rig.disk.hold(0..SIZE);
+            let release = async {
+                sleep(Duration::from_secs(1000)).await;
+                rig.disk.hold(0..0);
+            };
+            let requests = write(0, MIB).repeat(64);
+            assert_eq!(tokio::join!(flood(&mut client, &requests, 64), release).0, [(0, 1000); 64]);
+        });
+    }
 }

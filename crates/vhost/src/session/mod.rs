@@ -208,7 +208,10 @@ impl<E: Exports> Session<E> {
     }
 
     fn start_request(&mut self, ring: usize, Taken { head, chain, queued_since }: Taken) {
-        let cost = COST_PER_REQUEST + PIECE_SIZE_MAX.min(chain.readable.length() + chain.writable.length());
+        let length = chain.readable.length() + chain.writable.length();
+        let cost = COST_PER_REQUEST + PIECE_SIZE_MAX.min(length);
+        // A long request's later pieces queue behind its first, and the volume would time each afresh.
+        let queued_since = queued_since.or_else(|| (length > PIECE_SIZE_MAX).then(Instant::now));
         self.cost += cost;
         let request = Request {
             chain,

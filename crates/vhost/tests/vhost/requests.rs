@@ -198,3 +198,20 @@ fn a_request_does_not_wait_for_ever_for_its_disk_to_be_attached() {
         assert_eq!(driver.answer().await.1, OK);
     });
 }
+
+#[test]
+fn a_long_request_is_timed_from_its_start_and_not_from_each_piece() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+        disk.hold(0..1);
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        driver.submit(0, IN, 0, 2 * MIB);
+        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        disk.begin_outage();
+        disk.hold(0..0);
+        assert_eq!(driver.answer().await.1, IOERR);
+        assert!((25..=26).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+    });
+}

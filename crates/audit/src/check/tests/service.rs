@@ -80,6 +80,16 @@ fn errors_come_only_after_25_seconds_or_a_fence() {
 }
 
 #[test]
+fn a_request_may_fail_sooner_while_an_older_one_shows_its_disk_to_be_out_of_service() {
+    for (end, is_excused) in [(20, false), (27, true), (40, false)] {
+        let (mut story, session) = attached();
+        story.request(session, Op::FLUSH, span(1, 26), Reply::Error(5));
+        story.request(session, Op::FLUSH, span(19, end), Reply::Error(5));
+        if is_excused { story.passes() } else { story.breaks(Rule::EarlyError) }
+    }
+}
+
+#[test]
 fn only_a_dying_gateway_hangs_up() {
     let (mut story, session) = attached();
     story.detach(session, 5, Ending::ByServer);

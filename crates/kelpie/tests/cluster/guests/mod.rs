@@ -128,8 +128,7 @@ fn a_guest_over_vhost_only_pauses_when_its_gateway_dies() {
     outlives_its_gateway(FrontEnd::Vhost);
 }
 
-#[test]
-fn a_guest_whose_gateway_restarts_in_an_outage_gets_errors_until_it_is_over() {
+fn gets_errors_until_an_outage_is_over(restart: impl FnOnce(&mut Cluster)) {
     let (mut cluster, _sockets) = start("writethrough");
     let vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, GATEWAY));
     let (read, facts) = (
@@ -139,11 +138,26 @@ fn a_guest_whose_gateway_restarts_in_an_outage_gets_errors_until_it_is_over() {
     let before = vm.run(&format!("{read} status=none && {facts}"));
     let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != GATEWAY).collect();
     cluster.freeze(&others);
-    cluster.kill(&[GATEWAY]);
-    cluster.revive(&[GATEWAY]);
+    restart(&mut cluster);
     vm.run(&format!("! {read}"));
     cluster.thaw(&others);
     assert_eq!(vm.run(&format!("{read} status=none && {facts}")), before);
+}
+
+#[test]
+fn a_guest_whose_gateway_restarts_in_an_outage_gets_errors_until_it_is_over() {
+    gets_errors_until_an_outage_is_over(|cluster| {
+        cluster.kill(&[GATEWAY]);
+        cluster.revive(&[GATEWAY]);
+    });
+}
+
+#[test]
+fn a_guest_whose_gateway_starts_on_an_empty_folder_in_an_outage_is_answered_too() {
+    gets_errors_until_an_outage_is_over(|cluster| {
+        cluster.destroy(&[GATEWAY]);
+        cluster.spawn(GATEWAY);
+    });
 }
 
 #[test]

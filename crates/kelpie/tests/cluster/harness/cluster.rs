@@ -150,7 +150,7 @@ impl Cluster {
     }
 
     /// Starts a node, and doesn't wait for it.
-    fn spawn(&mut self, node: usize) {
+    pub fn spawn(&mut self, node: usize) {
         self.spawn_with(node, &[]);
     }
 
