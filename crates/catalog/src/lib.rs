@@ -1,5 +1,5 @@
 //! Disk names, in a fixed number of shards. Each shard is a small state machine on a log of its own,
-//! run by whichever node holds that log's lease.
+//! run by whichever node is that log's writer.
 //!
 //! The catalog says which id a name stands for, and which ids are dead. Everything else about a disk
 //! is in the disk's own log; what the catalog shows of it is a copy, for listing.

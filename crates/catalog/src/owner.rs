@@ -18,7 +18,9 @@ use crate::{Catalog, SHARDS};
 const CHECKPOINT_AFTER_MIN: Duration = Duration::from_millis(20);
 const CHECKPOINT_AFTER_MAX: Duration = Duration::from_secs(2);
 const CHECKPOINT_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
-/// How long a request may wait for the lease and the commit.
+/// An owner that its keepers don't confirm in this time sends the caller to one of them, which may take its place.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a request may wait for the commit.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A shard that can't commit in this time has its chores left for the next look.
 const CHORES_PATIENCE: Duration = Duration::from_secs(2);
@@ -40,8 +42,8 @@ enum Claim {
 }
 
 impl Owned {
+    /// The writer must have been confirmed since the query arrived.
     async fn answer(&self, query: &Query) -> Result<Answer, Deposed> {
-        self.writer.lease().await?;
         let answer = self.shard.borrow_mut().answer(query);
         if let Query::Change(change) = query {
             self.newest.set(self.writer.append(Payload { head: codec::encode(change), body: Bytes::new() }));
@@ -68,6 +70,7 @@ fn replay(Replay { state, records, .. }: Replay) -> Shard {
 impl Catalog {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Answer> {
         let owned = self.own(request.shard, Claim::Takeover).await?;
+        self.peers.rt().timeout(CONFIRM_TIMEOUT, owned.writer.confirm()).await.ok()?.ok()?;
         self.peers.rt().timeout(PATIENCE, owned.answer(&request.query)).await.ok()?.ok()
     }
 
@@ -136,10 +139,10 @@ impl Catalog {
         }
     }
 
-    /// The shards that this node can answer for at this moment.
+    /// The shards that this node owns, as far as it knows.
     pub fn served(&self) -> Vec<LogId> {
         let owned = self.owned.borrow();
-        owned.iter().filter(|(_, owned)| owned.writer.has_lease()).map(|(&shard, _)| shard).collect()
+        owned.iter().filter(|(_, owned)| !owned.writer.is_deposed()).map(|(&shard, _)| shard).collect()
     }
 
     /// The work waiting in the shards that this node owns. All of it is committed.

@@ -31,7 +31,7 @@ impl fmt::Display for Address {
 /// Each lane to a peer has its own connection and queue, so none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Small messages that keep things alive: epochs, leases, fences, management.
+    /// Small messages that keep things alive: epochs, confirmations, fences, management.
     Control,
     /// What a guest is waiting for: appends and reads.
     Guest,

@@ -32,7 +32,7 @@ impl Sub for Instant {
 
 /// A single-threaded executor with a clock.
 pub trait Runtime {
-    /// Keeps counting while the process is paused or the machine suspended: leases depend on it.
+    /// It may stop, or run at any rate. So it decides when to try something, and never what is true.
     fn now(&self) -> Instant;
     /// Seconds since 1970, for labels that people read. Nothing may depend on it.
     fn unix_time(&self) -> u64;

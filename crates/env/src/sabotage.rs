@@ -17,8 +17,8 @@ pub enum Rule {
     TrustRestartedKeeper,
     /// A keeper takes appends from a generation that it has fenced.
     IgnoreFence,
-    /// A gateway answers reads after its lease has run out.
-    IgnoreLease,
+    /// A writer answers reads without asking its keepers whether it still is the writer.
+    SkipConfirmation,
     /// A takeover keeps records whose author is older than their predecessor's.
     IgnoreAuthorOrder,
     /// A keeper move ends before the tail is on the new set.

@@ -1,4 +1,4 @@
-//! A machine's own clock, which starts anywhere and may run fast or slow.
+//! A machine's own clock, which starts anywhere and may run fast or slow, or stop.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -10,6 +10,8 @@ use kelpie_env::Instant;
 use crate::executor::{Event, Executor, TimerId};
 
 const MILLION: u64 = 1_000_000;
+/// Sleeps look at a clock that runs at under half speed this often, in case it has sped up again.
+const SLOW_CLOCK_LOOK_NANOS: u64 = 100 * MILLION;
 
 pub(crate) struct Clock {
     executor: Rc<Executor>,
@@ -17,16 +19,18 @@ pub(crate) struct Clock {
     origin: Cell<(u64, u64)>,
     /// Its nanoseconds in a true millisecond.
     rate: Cell<u64>,
+    is_stopped: Cell<bool>,
 }
 
 impl Clock {
     pub fn new(executor: Rc<Executor>, reading: u64) -> Rc<Self> {
-        Rc::new(Self { origin: Cell::new((executor.now(), reading)), rate: Cell::new(MILLION), executor })
+        let origin = Cell::new((executor.now(), reading));
+        Rc::new(Self { origin, rate: Cell::new(MILLION), is_stopped: Cell::new(false), executor })
     }
 
     pub fn now(&self) -> Instant {
         let (time, reading) = self.origin.get();
-        let passed = self.executor.now() - time;
+        let passed = if self.is_stopped.get() { 0 } else { self.executor.now() - time };
         let rate = self.rate.get();
         Instant(reading + passed / MILLION * rate + passed % MILLION * rate / MILLION)
     }
@@ -37,15 +41,25 @@ impl Clock {
         self.rate.set(MILLION.saturating_add_signed(parts_per_million));
     }
 
+    /// Only while nothing runs that could sleep on it.
+    pub fn set_stopped(&self, is_stopped: bool) {
+        if is_stopped != self.is_stopped.get() {
+            self.origin.set((self.executor.now(), self.now().0));
+            self.is_stopped.set(is_stopped);
+        }
+    }
+
     pub fn sleep_until(self: &Rc<Self>, deadline: Instant) -> Sleep {
         Sleep { clock: self.clone(), deadline, timer: None }
     }
 
-    /// The true time of a reading still to come, unless it is centuries away.
+    /// The true time at which to look for a reading still to come, unless it is centuries away.
     fn time_of(&self, deadline: Instant) -> Option<u64> {
         let (time, reading) = self.origin.get();
         let wait = (u128::from(deadline.0 - reading) * u128::from(MILLION)).div_ceil(self.rate.get().into());
-        i64::try_from(u128::from(time) + wait).ok().map(i64::unsigned_abs)
+        let due = i64::try_from(u128::from(time) + wait).ok()?.unsigned_abs();
+        let is_slow = self.rate.get() < MILLION / 2;
+        Some(if is_slow { due.min(self.executor.now() + SLOW_CLOCK_LOOK_NANOS) } else { due })
     }
 }
 

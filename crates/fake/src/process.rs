@@ -35,6 +35,7 @@ impl Running {
     fn kill(&self) {
         if self.group.is_alive() {
             self.host.process.take();
+            self.host.clock.set_stopped(false);
             self.executor().kill(&self.group);
             self.host.drive.abandon_operations();
             self.inbox.take();
@@ -155,7 +156,18 @@ impl Process {
         self.0.group.pause();
     }
 
+    /// Stops its tasks and its clock, as pausing a VM does to what runs inside.
+    pub fn suspend(&self) {
+        if self.is_alive() {
+            self.pause();
+            self.0.host.clock.set_stopped(true);
+        }
+    }
+
     pub fn resume(&self) {
+        if self.is_alive() {
+            self.0.host.clock.set_stopped(false);
+        }
         self.0.executor().resume(&self.0.group);
     }
 

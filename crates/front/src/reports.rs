@@ -212,8 +212,8 @@ pub struct NodeMetrics {
     pub hedged_appends: u64,
     /// Times that a holder was late with a read, and another was asked.
     pub hedged_reads: u64,
-    /// Times that an idle disk let its lease lapse.
-    pub lease_rests: u64,
+    /// Times that a writer asked its keepers whether it still is the writer.
+    pub confirmation_rounds: u64,
     /// Requests of a busy disk that waited, for a quiet one's sake.
     pub fairness_waits: u64,
     pub cached_bytes: u64,

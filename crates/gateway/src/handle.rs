@@ -98,11 +98,6 @@ impl Gateway {
 }
 
 impl Handle {
-    /// Whether the disk is so idle that its gateway has stopped renewing the lease.
-    pub fn is_resting(&self) -> bool {
-        matches!(&self.export, Export::Named(direct) if direct.is_resting())
-    }
-
     fn report<T>(&self, request: &str, outcome: Result<T, IoError>) -> Result<T, IoError> {
         // A request that meets a shutdown goes unanswered, and its client sends it again.
         outcome.inspect_err(|&cause| {

@@ -76,6 +76,8 @@ pub(crate) struct Yield {
     pub disk: DiskId,
     /// The asker's attachment, if it is coming back for one.
     pub resuming: Option<u64>,
+    /// The asker reaches no majority of the keepers directly, so it has no better claim than a newcomer.
+    pub cut_off: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -52,11 +52,6 @@ impl Direct {
         }
     }
 
-    /// Whether the disk is so idle that its gateway has stopped renewing the lease.
-    pub fn is_resting(&self) -> bool {
-        self.client().is_ok_and(Client::is_resting)
-    }
-
     fn range(&self, offset: u64, length: u64, length_max: u64) -> Result<Range<u64>, IoError> {
         let end = offset.checked_add(length).filter(|&end| end <= self.info().size && length <= length_max);
         Ok(offset..end.ok_or(IoError::OutOfRange)?)

@@ -6,7 +6,7 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::View;
 use kelpie_types::{COPIES, NodeId};
 
-use crate::messages::{Lease, Standing};
+use crate::messages::Standing;
 use crate::roster::{Roster, Seat, is_majority};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub(crate) enum Trust {
     Suspect,
     /// It doesn't have the log, or has it under another tenure.
     Forgotten,
-    /// It answered, but stands by another generation.
+    /// It refused the fence, having promised a higher generation.
     Unwilling,
     Silent,
 }
@@ -51,9 +51,7 @@ impl Answers {
         let Some(actual) = standing.seat.filter(|actual| actual.tenure == seat.tenure) else {
             return Trust::Forgotten;
         };
-        let is_willing =
-            if self.is_fence { standing.holdings.is_some() } else { standing.lease == Lease::Free };
-        if !is_willing {
+        if self.is_fence && standing.holdings.is_none() {
             Trust::Unwilling
         } else if actual.life == seat.life || broken(Rule::TrustRestartedKeeper) {
             Trust::Trusted
@@ -122,29 +120,9 @@ impl Answers {
         nodes().filter(|&node| !nodes().any(|other| other < node && view.same_host(other, node))).count()
     }
 
-    /// The node that most of the answering seats have a lease running for, and how many they are.
-    pub fn lease_holder(&self) -> Option<(NodeId, usize)> {
-        let nodes = self.roster.as_ref()?.nodes();
-        let holders = nodes.iter().filter_map(|node| match self.by_node.get(node)?.lease {
-            Lease::HeldBy(holder) => Some(holder),
-            _ => None,
-        });
-        let count = |holder| holders.clone().filter(|&other| other == holder).count();
-        holders.clone().map(|holder| (holder, count(holder))).max_by_key(|&(_, count)| count)
-    }
-
-    /// Whether another's lease leaves too few seats for a majority. Of four, the holder's own may be the
-    /// one that can't be reached, and waiting for it would gain nothing.
-    pub fn is_half_leased(&self) -> bool {
-        let roster = self.roster.as_ref().filter(|roster| roster.next.is_none());
-        roster.zip(self.lease_holder()).is_some_and(|(roster, (_, count))| 2 * count >= roster.seats.len())
-    }
-
-    /// Whether further answers could change nothing: the log is ours to take, or clearly another's.
+    /// Whether further answers could change nothing.
     pub fn is_conclusive(&self) -> bool {
-        let Some(roster) = &self.roster else { return false };
         self.is_strong()
-            || self.lease_holder().is_some_and(|(_, count)| is_majority(count, roster.seats.len()))
     }
 }
 
@@ -155,22 +133,24 @@ mod tests {
 
     use super::Trust::{Forgotten, Restarted, Silent, Suspect, Trusted, Unwilling};
     use super::*;
+    use crate::messages::Holdings;
     use crate::roster::Stamp;
 
-    /// A probe of one set, each of whose seats is on its own host and answers so as to earn this trust.
-    fn probe(trusts: &[Trust], provisional: bool) -> Answers {
-        let mut answers = Answers::new(false);
+    /// A fence of one set, each of whose seats is on its own host and answers so as to earn this trust.
+    fn fence(trusts: &[Trust], provisional: bool) -> Answers {
+        let mut answers = Answers::new(true);
         let seat = |index| Seat { node: NodeId(index), life: Life(1), tenure: 1 };
         let seats: Vec<_> = (0..trusts.len() as u64).map(seat).collect();
         for (&seat, &trust) in seats.iter().zip(trusts) {
-            let same = Standing { seat: Some(seat), ..Standing::default() };
+            let holdings = Some(Holdings { mark: None, records: Vec::new() });
+            let same = Standing { seat: Some(seat), holdings, ..Standing::default() };
             let later = Some(Seat { life: Life(2), ..seat });
             let standing = match trust {
                 Trusted => same,
                 Restarted => Standing { seat: later, lineage: vec![seat.life], ..same },
                 Suspect => Standing { seat: later, ..same },
                 Forgotten => Standing { seat: Some(Seat { tenure: 2, ..seat }), ..same },
-                Unwilling => Standing { lease: Lease::Unknown, ..same },
+                Unwilling => Standing { holdings: None, ..same },
                 Silent => continue,
             };
             answers.by_node.insert(seat.node, standing);
@@ -198,7 +178,7 @@ mod tests {
             (&[Restarted, Restarted, Silent], false, [TooFew, TooFew]),
         ];
         for (trusts, provisional, verdicts) in cases {
-            let answers = probe(trusts, provisional);
+            let answers = fence(trusts, provisional);
             assert_eq!(
                 [false, true].map(|waited| answers.verdict(&view, |_| waited)),
                 verdicts,

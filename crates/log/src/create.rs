@@ -40,7 +40,9 @@ impl Logs {
                 CREATE_PATIENCE,
             )
         });
-        self.gather(briefs).await.map(drop)
+        let briefed = self.gather(briefs).await;
+        drop(self.dismiss(&nodes, Dismiss::Release(log, generation)));
+        briefed.map(drop)
     }
 
     /// At least three successes, and those that come soon after.

@@ -4,14 +4,15 @@
 //! takeover yields the one [`Writer`].
 
 mod answers;
+mod confirmer;
 mod create;
 mod hints;
+mod incumbent;
 mod keeper;
 mod messages;
 mod owner;
 mod poll;
 mod record;
-mod renewals;
 mod roster;
 mod takeover;
 #[cfg(test)]
@@ -22,7 +23,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use confirmer::Confirmer;
 use hints::Hints;
+use incumbent::Writers;
 pub use keeper::{Keeper, KeeperReport};
 use kelpie_env::Rt;
 use kelpie_epoch::Nodes;
@@ -32,13 +35,12 @@ pub use owner::Unanswered;
 use poll::Silences;
 use record::Generation;
 pub use record::{Mark, Payload};
-use renewals::Renewals;
 use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};
 pub use writer::{Deposed, Writer};
 
-/// How long a keeper stands by a writer after hearing from it.
-pub const LEASE: Duration = Duration::from_millis(2500);
+/// For this long after its last confirmation, a writer may give answers that are allowed to be undone.
+pub const RECENT: Duration = Duration::from_millis(500);
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -60,15 +62,17 @@ struct Inner {
     owner_hints: Hints<NodeId>,
     silences: RefCell<Silences>,
     abandoned: Hints<Abandonment>,
-    renewals: Rc<Renewals>,
+    writers: Writers,
+    confirmer: Rc<Confirmer>,
     hedges: Cell<u64>,
-    rests: Cell<u64>,
+    rounds: Cell<u64>,
 }
 
 impl Logs {
     pub fn new(peers: Peers, life: Life) -> Self {
-        Self(Rc::new(Inner {
-            renewals: Renewals::start(peers.clone()),
+        let inner = Rc::new(Inner {
+            confirmer: Confirmer::start(peers.clone()),
+            writers: Writers::default(),
             peers,
             life,
             round: Cell::new(0),
@@ -77,8 +81,10 @@ impl Logs {
             silences: RefCell::default(),
             abandoned: Hints::new(),
             hedges: Cell::new(0),
-            rests: Cell::new(0),
-        }))
+            rounds: Cell::new(0),
+        });
+        inner.peers.serve(&inner, Inner::is_writing);
+        Self(inner)
     }
 
     /// How often one of this node's writers found its records late, and turned to more keepers.
@@ -86,9 +92,9 @@ impl Logs {
         self.0.hedges.get()
     }
 
-    /// How often one of this node's writers let its lease lapse.
-    pub fn rests(&self) -> u64 {
-        self.0.rests.get()
+    /// How often one of this node's writers has asked its keepers whether it still is the writer.
+    pub fn confirmation_rounds(&self) -> u64 {
+        self.0.rounds.get()
     }
 
     fn peers(&self) -> &Peers {

@@ -22,8 +22,6 @@ pub(crate) enum Refusal {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask {
     pub log: LogId,
-    /// The life of an asker that means to take over. Its own leases don't stand in its way.
-    pub taker: Option<Life>,
     pub fence: Option<Generation>,
     /// The answer must tell of nothing that a power cut could undo. That to an accepted fence never does.
     pub durable: bool,
@@ -38,20 +36,10 @@ pub(crate) struct Standing {
     pub seat: Option<Seat>,
     /// The earlier lives that its folder remembers. Left empty if the roster seats its present one.
     pub lineage: Vec<Life>,
-    pub lease: Lease,
-    /// A writer that let its lease lapse for want of work, and is probably still there.
-    pub resting: Option<NodeId>,
+    /// The node that it made that promise to, unless that has given the log up.
+    pub writer: Option<NodeId>,
     /// Present if the fence was accepted.
     pub holdings: Option<Holdings>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Lease {
-    #[default]
-    Free,
-    HeldBy(NodeId),
-    /// The keeper has just started, and may have given one before.
-    Unknown,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,10 +60,6 @@ pub(crate) struct Held {
 impl Call for Ask {
     const KIND: Kind = Kind::Ask;
     type Reply = Standing;
-
-    fn may_be_relayed(&self) -> bool {
-        self.taker.is_none()
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,8 +100,6 @@ pub(crate) struct Append {
     pub authority: Authority,
     pub records: Vec<Record>,
     pub errand: Errand,
-    /// It extends the lease too.
-    pub renews: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -140,26 +122,42 @@ impl Call for Append {
     }
 }
 
-/// All the leases that one node wants from another.
+/// Asks of each log whether the keeper would still take an append. It is answered from memory.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Renew(pub Vec<(Authority, Wish)>);
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Wish {
-    /// Only to know that it is heard.
-    Hear,
-    Extend,
-    /// To extend for the last time, until the writer next needs its lease.
-    Rest,
+pub(crate) struct Confirm {
+    pub logs: Vec<Authority>,
+    /// It is a test of the link as well, so it takes no relay.
+    pub direct: bool,
 }
 
-impl Call for Renew {
-    const KIND: Kind = Kind::Renew;
+impl Call for Confirm {
+    const KIND: Kind = Kind::Confirm;
     type Reply = Vec<Result<(), Refusal>>;
 
     fn may_be_relayed(&self) -> bool {
-        false
+        !self.direct
     }
+}
+
+/// Asks the node that the keepers name as a log's writer whether it still is.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct IsWriting {
+    pub log: LogId,
+    /// It is to call on its keepers first. Otherwise it answers from memory, and never with `CutOff`.
+    pub check_keepers: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Writing {
+    Yes,
+    /// It has the log, but most of the keepers don't answer it directly.
+    CutOff,
+    No,
+}
+
+impl Call for IsWriting {
+    const KIND: Kind = Kind::IsWriting;
+    type Reply = Writing;
 }
 
 /// Reads records back. Those that the keeper can't supply are left out.
@@ -189,7 +187,7 @@ impl Call for ReadMark {
 /// Lets a keeper off some part of its duty.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Dismiss {
-    /// The generation has stopped using its lease, for good.
+    /// The generation has given the log up, so the next writer need not ask it.
     Release(LogId, Generation),
     /// This roster stands, and leaves the keeper out.
     Retire(LogId, Roster),

@@ -7,7 +7,7 @@ use kelpie_epoch::Nodes;
 use kelpie_peers::Call;
 use kelpie_types::{LogId, NodeId};
 
-use crate::answers::{Trust, Verdict};
+use crate::answers::Trust;
 use crate::messages::ReadMark;
 use crate::poll::Purpose;
 use crate::record::Mark;
@@ -28,20 +28,17 @@ pub struct Unanswered {
 
 impl Logs {
     /// The log's writer, or else a keeper that answers. `None` if no node that answered knows the log.
-    async fn find_owner(&self, log: LogId, trust_resting: bool) -> Option<NodeId> {
-        let answers = self.poll(log, Purpose::Look).await;
+    ///
+    /// A writer that has just `failed` the caller is passed over. The keeper will find out what became of it.
+    async fn find_owner(&self, log: LogId, failed: Option<NodeId>) -> Option<NodeId> {
+        let (answers, view) = (self.poll(log, Purpose::Look).await, self.peers().view());
         let roster = answers.roster.as_ref()?;
-        if let Some((holder, _)) =
-            answers.lease_holder().filter(|_| self.verdict(&answers) == Verdict::TooFew)
-        {
-            return Some(holder);
-        }
-        let newest = answers.by_node.values().max_by_key(|standing| (standing.promised, standing.resting));
-        let resting = newest.and_then(|standing| standing.resting);
-        let willing = roster.all_seats().find(|&seat| answers.trust(seat) != Trust::Silent);
-        resting
-            .filter(|&writer| trust_resting && self.peers().view().is_up(writer))
-            .or(Some(willing.map_or(self.peers().me(), |seat| seat.node)))
+        let writer = answers.writer().map(|(_, node)| node).filter(|&node| Some(node) != failed);
+        let answered = roster.all_seats().filter(|&seat| answers.trust(seat) != Trust::Silent);
+        let candidates = writer.into_iter().chain(answered.map(|seat| seat.node));
+        // A writer that is marked down may be alive all the same, and then no keeper will take its place.
+        let suits = |&node: &NodeId| view.is_up(node) || (Some(node) == writer && failed.is_some());
+        Some(candidates.min_by_key(|node| !suits(node)).unwrap_or(self.peers().me()))
     }
 
     /// Calls the log's writer, or a keeper that can become it. A reply of `None` means "not me".
@@ -54,14 +51,13 @@ impl Logs {
         deadline: Instant,
     ) -> Result<T, Unanswered> {
         let mut unanswered = Unanswered { maybe_done: false };
-        let mut trust_resting = true;
+        let mut failed = None;
         let mut pause = PAUSE_MIN;
         while self.rt().now() < deadline {
             let hint = self.0.owner_hints.get(log);
             let owner = match hint {
                 Some(node) => node,
-                // A resting writer may have died unnoticed, so it gets only the first try.
-                None => match self.find_owner(log, std::mem::take(&mut trust_resting)).await {
+                None => match self.find_owner(log, failed).await {
                     Some(node) => node,
                     None => break,
                 },
@@ -75,6 +71,7 @@ impl Logs {
             // An owner that is deposed halfway says "not me" too.
             unanswered.maybe_done = true;
             self.0.owner_hints.take(log);
+            failed = Some(owner);
             if hint.is_none() {
                 self.rt().sleep(self.rt().jitter(pause)).await;
                 pause = (pause * 2).min(PAUSE_MAX);

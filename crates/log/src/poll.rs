@@ -51,7 +51,7 @@ impl Silences {
         let answered = |node: &NodeId| answers.by_node.contains_key(node);
         self.0.retain(|node, silence| now - silence.last < SILENCE_GAP_MAX && !answered(node));
         // If few answered, it may be this node that is cut off. If it was conclusive, we didn't wait.
-        let has_waited = !answers.is_conclusive() && !answers.is_half_leased();
+        let has_waited = !answers.is_conclusive();
         if roster.has_majority(|seat| answered(&seat.node)) && has_waited {
             for node in roster.nodes().into_iter().filter(|node| !answered(node)) {
                 self.0.entry(node).or_insert(Silence { first: now, last: now }).last = now;
@@ -68,7 +68,6 @@ impl Logs {
     /// Asks the log's keepers, following rosters to newer ones, until the answers are conclusive or
     /// there is nobody left to wait for.
     pub(crate) async fn poll(&self, log: LogId, purpose: Purpose) -> Answers {
-        let taker = matches!(purpose, Purpose::Probe | Purpose::Fence(_)).then_some(self.0.life);
         let fence = if let Purpose::Fence(generation) = purpose { Some(generation) } else { None };
         let durable = purpose == Purpose::Verify;
         let view = self.peers().view();
@@ -81,7 +80,7 @@ impl Logs {
         let mut broadcast = None;
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
-                let call = self.peers().call(node, Ask { log, taker, fence, durable }, PATIENCE);
+                let call = self.peers().call(node, Ask { log, fence, durable }, PATIENCE);
                 calls.push(async move { (node, call.await) });
             }
             let Some((node, reply)) = calls.next().await else {
@@ -106,7 +105,7 @@ impl Logs {
                 answers.roster = Some(roster.clone());
             }
             answers.by_node.insert(node, standing);
-            if answers.is_conclusive() || (purpose == Purpose::Probe && answers.is_half_leased()) {
+            if answers.is_conclusive() {
                 break;
             }
         }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use kelpie_env::Instant;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::Nodes;
 use kelpie_peers::Kind;
@@ -13,7 +12,6 @@ use kelpie_types::{LogId, NodeId, Position};
 
 use crate::answers::{Answers, Trust, Verdict};
 use crate::messages::{Dismiss, Held, ReadMark, Recall};
-use crate::poll::Purpose;
 use crate::record::{Generation, Mark, Payload, Record};
 use crate::roster::{Roster, Seat, Stamp};
 use crate::writer::{Inheritance, Writer};
@@ -25,8 +23,9 @@ const RECALL_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TakeoverError {
-    #[error("another node holds the lease")]
-    Leased(NodeId),
+    /// `cut_off` says that this node reaches no majority of the keepers directly.
+    #[error("another node is writing the log")]
+    HasWriter { node: NodeId, cut_off: bool },
     #[error("too few of the log's keepers answered")]
     Unavailable,
 }
@@ -49,7 +48,6 @@ enum Mode {
 /// The outcome of step 2.
 struct Fence {
     generation: Generation,
-    sent: Instant,
     answers: Answers,
 }
 
@@ -90,13 +88,13 @@ impl Logs {
     }
 
     async fn attempt(&self, log: LogId, mode: Mode) -> Result<(Writer, Replay), TakeoverError> {
-        self.judge(log, &self.poll(log, Purpose::Probe).await, mode)?;
+        self.judge(log, &self.probe(log).await?, mode)?;
 
-        let (generation, sent) = (self.next_generation(), self.rt().now());
-        let fence = Fence { generation, sent, answers: self.poll(log, Purpose::Fence(generation)).await };
+        let generation = self.next_generation();
+        let fence = Fence { generation, answers: self.fence(log, generation).await };
         let result = self.succeed(log, &fence, mode).await;
         if let (Err(_), Some(roster)) = (&result, &fence.answers.roster) {
-            // Else the next to try would have to wait out the leases that the fence gave.
+            // Else the next to try would have to ask this node first.
             drop(self.dismiss(&roster.nodes(), Dismiss::Release(log, generation)));
         }
         result
@@ -104,15 +102,14 @@ impl Logs {
 
     /// Step 3.
     fn judge(&self, log: LogId, answers: &Answers, mode: Mode) -> Result<Verdict, TakeoverError> {
-        match (self.verdict(answers), answers.lease_holder()) {
-            (Verdict::TooFew, Some((holder, _))) => Err(TakeoverError::Leased(holder)),
-            (Verdict::TooFew, None) if mode == Mode::Takeover => {
+        match self.verdict(answers) {
+            Verdict::TooFew if mode == Mode::Takeover => {
                 let trust = |set: &[Seat]| set.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>();
                 let sets: Vec<_> = answers.roster.iter().flat_map(Roster::sets).map(trust).collect();
                 tracing::debug!(%log, ?sets, "too few keepers for a takeover");
                 Err(TakeoverError::Unavailable)
             }
-            (verdict, _) => Ok(verdict),
+            verdict => Ok(verdict),
         }
     }
 
@@ -123,13 +120,11 @@ impl Logs {
         fence: &Fence,
         mode: Mode,
     ) -> Result<(Writer, Replay), TakeoverError> {
-        let &Fence { generation, sent, ref answers } = fence;
+        let &Fence { generation, ref answers } = fence;
         let verdict = self.judge(log, answers, mode)?;
         let (roster, must_store) = restamp(answers, generation, verdict).ok_or(TakeoverError::Unavailable)?;
-        let promised = answers.by_node.values().filter(|standing| standing.holdings.is_some());
-        let promised = promised.filter_map(|standing| standing.seat).collect();
-        // The writer exists from here on, so that its lease is kept up while the tail is fetched.
-        let writer = Writer::new(self, log, generation, roster, promised, sent);
+        // The writer exists from here on, so that rivals leave the log alone while the tail is fetched.
+        let writer = Writer::new(self, log, generation, roster);
         let mark = self.fetch_mark(log, answers).await?;
         let mut prefix = prefix(answers, &mark);
         if let Some(abandonment) = self.0.abandoned.take(log) {

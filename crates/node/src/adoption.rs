@@ -66,7 +66,7 @@ impl Node {
     }
 
     async fn adopt(&self, log: LogId) {
-        if self.keeper.retire_if_left_out(&self.logs, log).await {
+        if self.keeper.is_left_to_writer(log).await || self.keeper.retire_if_left_out(&self.logs, log).await {
             return;
         }
         let Some(disk) = log.disk() else { return self.catalog.adopt(log).await };

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 
 const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
+const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
 
@@ -99,7 +100,7 @@ impl Node {
             if left == 0 {
                 return Ok(());
             }
-            self.rt().sleep(kelpie_log::LEASE).await;
+            self.rt().sleep(SALVAGE_PAUSE).await;
         }
         Err(Error::Unknown)
     }

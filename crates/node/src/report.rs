@@ -116,7 +116,7 @@ impl Node {
             peer_bytes_sent: self.peers.bytes_sent(),
             relayed_calls: self.peers.calls_relayed(),
             hedged_appends: self.logs.hedges(),
-            lease_rests: self.logs.rests(),
+            confirmation_rounds: self.logs.confirmation_rounds(),
             peer_calls: self.peers.calls_sent(),
             bounds_reached: self
                 .rt()

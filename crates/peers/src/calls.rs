@@ -8,14 +8,15 @@
 //! | `call_while_alive`        | the way in use            | if it is lost | when pings go unanswered            |
 //! | `call_by_any_way`         | that, then a new detour   | if it is lost | the same                            |
 //! | `call_around_while_alive` | a few relays at once      |               | when relayed pings go unanswered    |
-//! | `call_if_relayed`         | the relay in use, or none |               |                                     |
+//! | `call_unless_dead`        | the way in use, then both | if it is lost | after 2 s of silence by every way   |
 //!
 //! Only the first two count towards the node's promptness.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{Either, join, select, select_ok};
 use kelpie_env::{NetError, race};
 use kelpie_types::NodeId;
 
@@ -26,6 +27,10 @@ use crate::{Call, Peers};
 const RELAYS_AT_ONCE: usize = 3;
 /// How often a node is looked at during the silence that would end a call to it.
 const LOOKS_PER_SILENCE: u32 = 4;
+/// A node that has answered nothing for this long is presumed dead. That only decides when to try without it.
+const DEAD_AFTER: Duration = Duration::from_secs(2);
+/// Even then, each call gives it this long.
+const LAST_WORD: Duration = Duration::from_millis(200);
 
 /// After any of these, the request may or may not have been carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -162,16 +167,40 @@ impl Peers {
         race(self.call_around(to, request, patience), silent).await
     }
 
-    /// If `to` is reached by a relay, sends it a request that way which [`call`](Self::call) wouldn't.
-    pub fn call_if_relayed<C: Call>(
+    /// For a caller that will take something from the node unless it answers, and so gives it every chance.
+    ///
+    /// Silence is counted for the node and not for the call. So however many calls meet a dead node, only
+    /// the first wait long. The request may be carried out several times.
+    pub async fn call_unless_dead<C: Call + Clone>(
         &self,
         to: NodeId,
-        request: &C,
-        patience: Duration,
-    ) -> Option<impl Future<Output = Option<C::Reply>> + use<C>> {
-        let way = Some(self.way_to(to)).filter(|way| matches!(way, Way::Relay(_)))?;
-        let (reply, rt) = (self.send(way, to, request, None), self.rt().clone());
-        Some(async move { rt.timeout(patience, reply).await.ok()?.ok() })
+        request: C,
+        timeout: Duration,
+    ) -> Outcome<C> {
+        let deadline = self.rt().now() + timeout;
+        let seems_dead = || !self.view().is_up(to) || self.silence(to) >= DEAD_AFTER;
+        let mut around = seems_dead();
+        loop {
+            let left = deadline - self.rt().now();
+            let direct = pin!(self.call_while_alive(to, request.clone(), left, LAST_WORD));
+            let relayed = pin!(self.call_around_while_alive(to, request.clone(), left, LAST_WORD));
+            let is_final = |reply: &Outcome<C>| matches!(reply, Ok(_) | Err(CallError::NoSuchNode));
+            let reply = match around {
+                false => direct.await,
+                true => match select(direct, relayed).await {
+                    Either::Left((reply, _)) | Either::Right((reply, _)) if is_final(&reply) => reply,
+                    Either::Left((_, relayed)) => relayed.await,
+                    Either::Right((_, direct)) => direct.await,
+                },
+            };
+            if is_final(&reply) || (around && seems_dead()) || self.rt().now() >= deadline {
+                return reply;
+            }
+            if std::mem::replace(&mut around, true) {
+                // A call that is refused at once hasn't counted towards the silence.
+                let _ = join(self.call(to, Ping, LAST_WORD), self.rt().sleep(LAST_WORD / 4)).await;
+            }
+        }
     }
 
     /// Ends when the node has answered nothing at all for `silence`, by the way that calls take now.

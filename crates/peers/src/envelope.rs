@@ -20,10 +20,11 @@ pub enum Kind {
     Install = 11,
     Brief = 12,
     Append = 13,
-    Renew = 14,
+    Confirm = 14,
     Recall = 15,
     Dismiss = 16,
     ReadMark = 17,
+    IsWriting = 19,
 
     Read = 30,
     Merge = 31,
@@ -84,8 +85,7 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
         true
     }
 
-    /// Whether it may go by way of a third node. Calls that win a lease may not: a gateway that is cut
-    /// off from a log's keepers must lose the log.
+    /// Whether it may go by way of a third node. A call that is to test the link itself may not.
     fn may_be_relayed(&self) -> bool {
         true
     }

@@ -119,7 +119,7 @@ impl Node {
 /// A busy drive can hold up most calls, and must not make its node look dead: routing around a node
 /// costs more work, just when there is none to spare.
 fn is_instant(kind: Kind) -> bool {
-    matches!(kind, Kind::Ping | Kind::Renew)
+    matches!(kind, Kind::Ping | Kind::Confirm)
 }
 
 /// One call under way. Dropping it unfinished counts the wait so far against the node.

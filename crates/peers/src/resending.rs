@@ -26,6 +26,7 @@ const RESETS_MAX: u32 = 4;
 /// Between questions about a long call. It doubles each time.
 const INQUIRY_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const INQUIRY_INTERVAL_MAX: Duration = Duration::from_secs(4);
+const REPLY_LAG: Duration = Duration::from_millis(10);
 
 /// Tells one node's long calls apart. After a restart an id may match an old call's, which only delays
 /// the resending until that call has ended.
@@ -130,6 +131,8 @@ impl Peers {
                     interval = (interval * 2).min(INQUIRY_INTERVAL_MAX);
                     due = self.rt().now() + interval;
                     if self.send_repeatedly(way.clone(), to, &question, interval).await == Ok(false) {
+                        // The call may have ended just then, with its reply not far behind.
+                        self.rt().sleep(REPLY_LAG).await;
                         return None;
                     }
                 }

@@ -29,10 +29,6 @@ impl Guest {
         self.server.call(|_| work(self.handle.clone())).await.expect("the node outlives the request")
     }
 
-    pub fn is_resting(&self) -> bool {
-        self.handle.is_resting()
-    }
-
     pub async fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, IoError> {
         Ok(self.request(async move |handle| handle.read(offset, length).await).await?.concat())
     }

@@ -56,7 +56,7 @@ impl Display for Page {
             ("staged_bytes_total", m.staged_bytes, "Bytes written straight to their holders, past the log."),
             ("hedged_appends_total", m.hedged_appends, "Times that more keepers were asked, as one was late."),
             ("hedged_reads_total", m.hedged_reads, "Times that another holder was asked, as one was late."),
-            ("lease_rests_total", m.lease_rests, "Times that an idle disk let its lease lapse."),
+            ("confirmation_rounds_total", m.confirmation_rounds, "Times that reads asked a log's keepers."),
             ("fairness_waits_total", m.fairness_waits, "Requests of a busy disk that waited for a quiet one."),
             ("relayed_calls_total", m.relayed_calls, "Calls passed on between nodes with a broken link."),
             ("peer_sent_bytes_total", m.peer_bytes_sent, "Bytes sent to other nodes."),

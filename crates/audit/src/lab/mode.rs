@@ -28,7 +28,7 @@ pub enum Mode {
     Floods,
     /// Clones of shared images, on two gateways with room to cache them
     Clones,
-    /// Many disks that fall idle, and so give up their leases
+    /// Many disks that fall idle, and then wake
     Drowsy,
     /// Resize, flatten, import and export
     Chores,
@@ -74,7 +74,7 @@ impl Mode {
             Mode::Staged => &["kelpie_staged_bytes_total"],
             Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
             Mode::Hogs => &["kelpie_fairness_waits_total"],
-            Mode::Drowsy => &["kelpie_lease_rests_total"],
+            Mode::Drowsy => &["kelpie_confirmation_rounds_total"],
             Mode::Chores => &["disk import"],
             _ => &[],
         }

@@ -13,8 +13,8 @@ pub(super) struct Attachment {
     pub id: u64,
     pub name: String,
     pub fenced: Cell<bool>,
-    /// When another node's wish for the disk last ended a rest.
-    pub roused_at: Cell<Option<Instant>>,
+    /// When another node last told it, to its surprise, that it had lost the log.
+    pub surprised_at: Cell<Option<Instant>>,
     pub clients: Cell<usize>,
     /// When a reserved disk last took a write that it might answer from memory.
     pub last_cached_write: Cell<Instant>,
@@ -33,7 +33,7 @@ impl Attachment {
             id: rt.random(),
             name: name.into(),
             fenced: Cell::new(false),
-            roused_at: Cell::new(None),
+            surprised_at: Cell::new(None),
             clients: Cell::new(0),
             last_cached_write: Cell::default(),
             awaits_flushed: Cell::new(false),

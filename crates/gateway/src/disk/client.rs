@@ -88,7 +88,11 @@ impl Disk {
         let admission = admit(&session.head.borrow(), pass);
         if let Err(refusal) = admission {
             // The reservation that this session knows of may be out of date, or not committed yet.
-            session.commit_commands().await.and(session.writer.lease().await).map_err(|_| Setback::Delay)?;
+            session
+                .commit_commands()
+                .await
+                .and(session.writer.confirm().await)
+                .map_err(|_| Setback::Delay)?;
             return Err(Setback::Refused(refusal));
         }
         // A rollback ends an attachment that had no client left.
@@ -111,8 +115,8 @@ impl Disk {
             "clients share an attachment only by the same right"
         );
         let client = Client::new(self.clone(), attachment, &session.head.borrow());
-        // The lease shows that no other gateway has the disk by now, which a mere commit wouldn't.
-        let confirmed = session.commit_commands().await.and(session.writer.lease().await);
+        // An attachment that is already in the log needs no commit, and may have ended unnoticed.
+        let confirmed = session.commit_commands().await.and(session.writer.confirm().await);
         confirmed.map(|()| client).map_err(|_| Setback::Delay)
     }
 
@@ -170,10 +174,6 @@ impl Client {
             self.size.set(session.head.borrow().size);
         }
         self.size.get()
-    }
-
-    pub fn is_resting(&self) -> bool {
-        self.disk.live_session().is_some_and(|session| session.writer.is_resting())
     }
 
     pub fn lacks_space(&self) -> bool {

@@ -48,7 +48,7 @@ impl Disk {
         if settle == Settle::IfPossible {
             self.gateway.rt().timeout(SETTLE_WAIT, session.settle_all()).await.unwrap_or(Ok(()))?;
         }
-        session.writer.lease().await?;
+        session.writer.confirm().await?;
         let (mut meta, base) = (session.head.borrow().clone(), session.base.borrow().clone());
         meta.root = base.meta.root;
         let pending = session.last_in_tail();
@@ -84,7 +84,7 @@ impl Disk {
         if vet() == Ok(Verdict::Append) {
             objection = self.object_to_detach(session, &action).await;
         }
-        session.writer.lease().await?;
+        session.writer.confirm().await?;
 
         // Nothing waits from here to the append, so the verdict still holds then.
         if session.head.borrow().has_forgotten(ticket, seen, &action) {
@@ -135,9 +135,6 @@ impl Disk {
             && rt.now() - session.began < ABSENT_GATEWAY_WAIT
             && self.defer_to_gateway(session).await? != Absentee::None
         {
-            // Were the writer to rest, the caller's next try would go to another node and begin the
-            // wait again.
-            session.writer.lease().await?;
             rt.sleep(SETTLE_WAIT / 4).await;
         }
         Ok(())

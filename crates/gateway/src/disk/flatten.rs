@@ -19,7 +19,7 @@ impl Disk {
     /// Copies in some of what the disk inherits, or records that nothing is left.
     pub(super) async fn flatten(&self, session: &Session) -> Result<(), Deposed> {
         session.settle_all().await?;
-        session.writer.lease().await?;
+        session.writer.confirm().await?;
         let (base, head) = (session.base.borrow().clone(), session.head.borrow().clone());
         if !head.inherits {
             return session.catalog_informed(head.unlisted).await;

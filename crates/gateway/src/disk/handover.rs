@@ -1,26 +1,26 @@
 //! Passing a disk's log from one node to another, and who gets to keep it.
 //!
-//! A gateway with a client keeps its disk for as long as it can reach the keepers. While it has a lease
-//! it is asked to give way, and refuses. Without one, as when it rests, anybody can take the log, and
-//! must then give the gateway the chance to take it back.
+//! A gateway with a client keeps its disk for as long as it can reach the keepers. While it is the log's
+//! writer it is asked to give way, and refuses. If it has lost the log for a while, as to a keeper that
+//! took it for dead, whoever has the log must give it the chance to take it back.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_log::{Deposed, LEASE};
+use kelpie_front::CacheMode;
+use kelpie_log::{Deposed, RECENT};
 use kelpie_peers::CallError;
 use kelpie_types::NodeId;
 
 use super::session::Session;
-use super::{Disk, RETRY, RETRY_MAX, SHUTDOWN_PATIENCE};
+use super::{Disk, SHUTDOWN_PATIENCE};
 use crate::Gateway;
 use crate::messages::{Reclaim, Yield, Yielded};
 
-/// A gateway that answers nothing for this long is taken to be dead.
-const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
-/// How long a gateway gets to take its log back, if it had already been trying. One that was resting
-/// gets as long as a lease lasts.
+/// How long a gateway gets to take its log back, if it had already been trying.
 const RECLAIM_TIME: Duration = Duration::from_millis(600);
+/// The same, if it didn't know that it had lost it.
+const SURPRISED_RECLAIM_TIME: Duration = Duration::from_secs(2);
 
 /// What became of the attachment that a log names.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,26 +41,22 @@ impl Disk {
             return Ok(Absentee::None);
         };
         let (gateway, question) = (attached.gateway, Reclaim { disk: self.id, attachment: attached.id });
-        let (mut around, deadline) = (false, rt.now() + LEASE + RECLAIM_TIME);
-        let absentee = loop {
-            session.last_use.set(rt.now());
-            let (question, patience) = (question.clone(), deadline - rt.now());
-            let reply = match around {
-                true => peers.call_around_while_alive(gateway, question, patience, RETRY_MAX).await,
-                false => peers.call_while_alive(gateway, question, patience, RETRY_MAX).await,
-            };
-            let is_hopeless = !peers.view().is_up(gateway) || peers.silence(gateway) >= GATEWAY_SILENCE;
-            match reply {
-                Ok(true) => break Absentee::CutOff(gateway),
-                Ok(false) => break Absentee::None,
-                // Another node has its address.
-                Err(CallError::NoSuchNode) if !around => break Absentee::None,
-                Err(_) if session.writer.is_deposed() || rt.now() >= deadline => break Absentee::Silent,
-                Err(_) if around && is_hopeless => break Absentee::Silent,
-                Err(_) => rt.sleep(RETRY / 2).await,
-            }
-            around = !around;
+        // However long it takes, the session mustn't end for want of use meanwhile.
+        let asking = peers.call_unless_dead(gateway, question, SURPRISED_RECLAIM_TIME + RECLAIM_TIME);
+        session.last_use.set(rt.now() + SURPRISED_RECLAIM_TIME);
+        let reply = session.while_writer(asking).await?;
+        session.last_use.set(rt.now());
+        let absentee = match reply {
+            Ok(true) => Absentee::CutOff(gateway),
+            // Another node may have its address.
+            Ok(false) | Err(CallError::NoSuchNode) => Absentee::None,
+            Err(_) => Absentee::Silent,
         };
+        if absentee != Absentee::None && session.head.borrow().cache == CacheMode::Writeback {
+            // It may go on answering cached writes for a moment after the fence. Unless its clock has
+            // stopped or crawls, it has given that up by now.
+            rt.sleep_until(session.began + RECENT + RECENT / 8).await;
+        }
         if session.writer.is_deposed() { Err(Deposed) } else { Ok(absentee) }
     }
 }
@@ -73,17 +69,21 @@ impl Gateway {
         else {
             return false;
         };
-        if disk.live_session().is_some_and(|session| session.writer.rouse()) {
-            attachment.roused_at.set(Some(self.rt().now()));
+        let now = self.rt().now();
+        let deadline = || attachment.surprised_at.get().map(|at| at + SURPRISED_RECLAIM_TIME);
+        // The same question may come by several ways.
+        let is_news = disk.live_session().is_some_and(|session| !session.writer.was_found_cut_off());
+        if is_news && deadline() < Some(now) {
+            attachment.surprised_at.set(Some(now));
         }
-        let deadline = attachment.roused_at.get().map(|at| at + LEASE).unwrap_or_default();
+        let deadline = deadline().unwrap_or_default().max(now + RECLAIM_TIME);
         let regained = async {
             let next = || if attachment.fenced.get() { Some(None) } else { disk.live_session().map(Some) };
             while let Some(session) = disk.changed.until(next).await
-                && session.writer.lease().await.is_err()
+                && session.writer.confirm().await.is_err()
             {}
         };
-        let _ = self.rt().deadline(deadline.max(self.rt().now() + RECLAIM_TIME), regained).await;
+        let _ = self.rt().deadline(deadline, regained).await;
         !attachment.fenced.get()
     }
 
@@ -91,12 +91,13 @@ impl Gateway {
         let disk = self.disk(request.disk);
         let Some(session) = disk.live_session() else { return Yielded::Gone };
         let outcome = async {
-            session.writer.lease().await?;
             let attached = session.head.borrow().attached.map(|attached| attached.id);
             if request.resuming.is_some_and(|id| attached != Some(id)) {
+                // The asker ends its attachment on this word, so it mustn't come from a stale session.
+                session.writer.confirm().await?;
                 return session.commit_commands().await.map(|()| Yielded::Superseded);
             }
-            if request.resuming.is_none() {
+            if request.resuming.is_none() || request.cut_off {
                 // First come, first served. Or newcomers would take the log from each other for ever,
                 // and none keep it for long enough to find that its gateway is dead.
                 let is_decided = || disk.arriving.get() == 0 || disk.has_client();
@@ -104,8 +105,7 @@ impl Gateway {
             }
             loop {
                 if !disk.is_vacated().await {
-                    // A node that is cut off from the keepers has no say, even while its old lease runs.
-                    return session.writer.fresh_lease().await.map(|()| Yielded::InUse);
+                    return Ok(Yielded::InUse);
                 }
                 session.writer.commit(session.writer.last()).await?;
                 if !disk.has_client() && !session.owes_guest() {

@@ -24,9 +24,25 @@ impl Client {
     pub async fn read(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
         loop {
             let session = self.session().await?;
+            // The keepers are asked while the holders are.
+            let confirmed = session.writer.confirm();
             // A write that is under way is waited for. Showing it early could show what is then lost,
             // and showing the older block could let a write whose client has gone land afterwards.
             if let Ok((parts, unsaved)) = session.read(&self.disk.gateway, blocks.clone()).await
+                && session.writer.commit(unsaved).await.is_ok()
+                && confirmed.await.is_ok()
+            {
+                return Ok(parts);
+            }
+        }
+    }
+
+    /// A block as a read would show it, for a write to build on. If another gateway has changed the disk
+    /// meanwhile, that write will never be saved.
+    pub(super) async fn read_unconfirmed(&self, block: u64) -> Result<Vec<Bytes>, IoError> {
+        loop {
+            let session = self.session().await?;
+            if let Ok((parts, unsaved)) = session.read(&self.disk.gateway, block..block + 1).await
                 && session.writer.commit(unsaved).await.is_ok()
             {
                 return Ok(parts);
@@ -48,6 +64,7 @@ impl Client {
         let mut pause = Duration::ZERO;
         loop {
             let session = self.session().await?;
+            let confirmed = session.writer.confirm();
             if session.ready().await.is_err() {
                 continue;
             }
@@ -58,7 +75,7 @@ impl Client {
                 continue;
             };
             let unsaved = dirty.iter().map(Run::shown_after).max().unwrap_or_default();
-            if session.writer.commit(unsaved).await.is_ok() {
+            if session.writer.commit(unsaved).await.is_ok() && confirmed.await.is_ok() {
                 return Ok(Mapped { stretches: overlay(&dirty, stored.stretches), end: stored.end });
             }
         }
@@ -75,8 +92,8 @@ impl Session {
         let mut pause = Duration::ZERO;
         loop {
             self.ready().await?;
-            // The lease, the dirty map and the checkpoint are looked at in one instant. That is when
-            // the read takes effect: holders then serve exactly that version, or nothing.
+            // The dirty map and the checkpoint are looked at in one instant. Holders then serve exactly
+            // that version, or nothing.
             let (image, mut gathered, mut unsaved) =
                 (self.image(), Gathered::new(blocks.clone()), Position::ZERO);
             let mut absent = false;
@@ -96,10 +113,12 @@ impl Session {
         }
     }
 
-    /// Waits until the dirty map and the checkpoint together are the disk, and the lease holds.
+    /// Waits until the dirty map and the checkpoint together are the disk, as far as this session knows.
     async fn ready(&self) -> Result<(), Deposed> {
         loop {
-            self.writer.lease().await?;
+            if self.writer.is_deposed() {
+                return Err(Deposed);
+            }
             // The dirty map can't undo writes, so after a rollback only a checkpoint shows the truth.
             let rolled_back = self.head.borrow().rolled_back;
             if self.base.borrow().through >= rolled_back {
@@ -112,6 +131,8 @@ impl Session {
     /// The first retry is at once, since a checkpoint that overtook the read is the usual reason.
     async fn back_off(&self, pause: &mut Duration) {
         if !pause.is_zero() {
+            // Or a later writer may have freed what this session still names. Then this ends the session.
+            drop(self.writer.confirm());
             self.rt.sleep(*pause).await;
         }
         *pause = (*pause * 2).clamp(RETRY_MIN, RETRY_MAX);

@@ -73,7 +73,6 @@ impl Disk {
             Takeover::Salvage => logs.salvage(log).await,
         };
         let (writer, replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
-        writer.allow_rest();
         let session = Session::new(&self.gateway, writer, replay);
         if takeover == Takeover::Salvage {
             session.note_salvage();
@@ -130,16 +129,16 @@ impl Disk {
     /// Tries for the log, asking its present writer to give way if there is one.
     pub(super) async fn contend(self: &Rc<Self>, resuming: Option<u64>) -> Result<Rc<Session>, Setback> {
         let (gateway, peers) = (&self.gateway, &self.gateway.peers);
-        let writer = match self.acquire().await {
+        let (writer, cut_off) = match self.acquire().await {
             Ok(session) => return Ok(session),
-            Err(TakeoverError::Leased(writer)) => writer,
+            Err(TakeoverError::HasWriter { node, cut_off }) => (node, cut_off),
             Err(TakeoverError::Unavailable) => {
                 let fate = gateway.catalog.fate(self.id, gateway.rt().now() + RETRY_MAX).await;
                 return Err(if fate == Ok(Fate::Dead) { Setback::Deleted } else { Setback::Delay });
             }
         };
-        let (request, patience) = (Yield { disk: self.id, resuming }, 2 * DEPARTURE_WAIT);
-        // A writer that is dead must not use up the time in which its lease runs out.
+        let (request, patience) = (Yield { disk: self.id, resuming, cut_off }, 2 * DEPARTURE_WAIT);
+        // It answered a moment ago. If it has died since, the next try will find that out.
         let mut reply = peers.call_while_alive(writer, request.clone(), patience, RETRY_MAX).await;
         if reply.is_err() && peers.view().is_up(writer) {
             // A detour takes seconds to find. By then the writer may have given this node's disk away, or

@@ -138,12 +138,15 @@ impl Client {
         }
     }
 
-    /// A session that may take `bytes` more. A write that is answered at once needs its lease too.
+    /// A session that may take `bytes` more. A write that is answered at once may be lost, so for that
+    /// it is enough that the keepers have lately confirmed the session.
     async fn session_with_room(&self, bytes: u64, answer: Answer) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
             if session.admit(&self.disk.gateway, bytes).await.is_ok()
-                && (answer == Answer::OnCommit || session.writer.lease().await.is_ok())
+                && (answer == Answer::OnCommit
+                    || session.writer.was_recently_confirmed()
+                    || session.writer.confirm().await.is_ok())
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
             {
@@ -166,7 +169,7 @@ impl Client {
         let completed = edges.into_iter().map(async |block| {
             // If this write is itself hidden until it commits, it can build on one that is too.
             let old = match answer {
-                Answer::AtOnce => self.read(block..block + 1).await?,
+                Answer::AtOnce => self.read_unconfirmed(block).await?,
                 Answer::OnCommit => self.peek(block).await?,
             };
             let (mut new, start) = (old.concat(), block * BLOCK);
@@ -197,7 +200,7 @@ impl Client {
         loop {
             let session = self.session().await?;
             // Even with nothing to save, a gateway that has been replaced must not say that all is well.
-            if session.writer.lease().await.is_ok() {
+            if session.writer.confirm().await.is_ok() {
                 let position = self.note_flush(&session).unwrap_or(session.last_acknowledged.get());
                 return self.save(session, position).await;
             }

@@ -87,6 +87,34 @@ fn a_paused_gateway_that_was_replaced_can_do_nothing_when_it_wakes() {
 }
 
 #[test]
+fn a_gateway_whose_clock_stopped_while_it_was_replaced_serves_no_stale_read() {
+    let mut cluster = Cluster::plan(6, &[]);
+    cluster.use_stoppable_clocks();
+    let mut cluster = cluster.launch();
+    for cache in ["writethrough", "writeback"] {
+        cluster.run(&format!("disk create {cache} --size 8M --cache {cache}"));
+        let mut image = Image::zeros(8 * MIB);
+        let [mut reader, mut flusher] = [(); 2].map(|()| cluster.connect(0, cache));
+        image.scribble(&mut reader, 0, BLOCK);
+        reader.flush().unwrap();
+        reader.read(0, BLOCK).unwrap();
+
+        let mut new = cluster.with_clock_stopped(0, |cluster| {
+            let mut new = cluster.connect(1, cache);
+            image.scribble(&mut new, 0, BLOCK);
+            new.flush().unwrap();
+            // These wait in its sockets, so they are the first thing that it sees.
+            reader.send(Command::Read, 0, BLOCK, &[]).unwrap();
+            flusher.send(Command::Flush, 0, 0, &[]).unwrap();
+            new
+        });
+        assert!(reader.receive().is_err(), "the old gateway served a stale read");
+        assert!(flusher.receive().is_err(), "the old gateway answered a flush");
+        assert_same(&new.read(0, BLOCK).unwrap(), &image[..BLOCK], "the new gateway's block");
+    }
+}
+
+#[test]
 fn a_paused_gateway_that_was_not_replaced_carries_on() {
     let mut cluster = Cluster::start(7);
     let image = cluster.fill("vm", 8 * MIB);

@@ -140,7 +140,7 @@ fn await_spared_name(cluster: &mut Cluster, disk: &str, lost: &[usize]) {
         cluster.freeze(lost);
         // `status` takes the names of stranded disks from the checkpoints of keepers that answer.
         let status = cluster.await_status("stranded logs", |status| status["health"] == "unavailable");
-        // Either way, so that the loss strikes a cluster that is well and whose leases are running.
+        // Either way, so that the loss strikes a cluster that is well.
         cluster.thaw(lost);
         cluster.await_ok();
         let stranded = status["stranded"].as_array().unwrap();

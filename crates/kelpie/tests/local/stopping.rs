@@ -52,7 +52,7 @@ fn down_succeeds_with_most_nodes_dead_if_nothing_is_unsaved() {
 
 #[test]
 fn down_names_a_node_that_could_not_save() {
-    // A gateway answers writes without its keepers only while its lease lasts. A slow machine may miss that.
+    // A gateway answers writes without its keepers only just after it last heard them. A slow machine may miss that.
     let (cluster, _client) = std::iter::repeat_with(start_with_a_client)
         .take(3)
         .find_map(|(cluster, mut client)| {

@@ -12,9 +12,9 @@ use kelpie_wal::Room;
 use super::Keeper;
 use super::kept::Kept;
 use crate::messages::{
-    Append, Ask, Authority, Brief, Dismiss, Held, Holdings, Install, Lease, Refusal, Standing, Wish,
+    Append, Ask, Authority, Brief, Confirm, Dismiss, Held, Holdings, Install, Refusal, Standing,
 };
-use crate::record::Record;
+use crate::record::{Generation, Record};
 use crate::roster::{Roster, Seat};
 
 impl Keeper {
@@ -29,13 +29,11 @@ impl Keeper {
     fn standing(&self, from: NodeId, ask: &Ask) -> Standing {
         let mut logs = self.logs.borrow_mut();
         let Some(kept) = logs.get_mut(&ask.log) else { return Standing::default() };
-        let lease = self.lease(kept, ask.taker);
-        let fence = ask.fence.filter(|&generation| {
-            kept.duty.tenure.is_some() && lease == Lease::Free && generation >= kept.duty.promised
-        });
+        let fence =
+            ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
         let holdings = fence.map(|generation| {
-            kept.promise(&self.wal, generation);
-            self.grant(kept, generation, from, Wish::Extend);
+            kept.promise(&self.wal, generation, from);
+            kept.heard_at = self.peers.rt().now();
             let records = kept.records.iter().map(|(&position, stub)| Held {
                 position,
                 author: stub.author,
@@ -52,13 +50,12 @@ impl Keeper {
             roster: kept.duty.roster.clone(),
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
             lineage: if lineage_matters { self.identity.lineage.clone() } else { Vec::new() },
-            lease,
-            resting: kept.grant.filter(|grant| grant.resting).map(|grant| grant.holder),
+            writer: kept.duty.writer,
             holdings,
         }
     }
 
-    pub(super) async fn install(self: Rc<Self>, _: NodeId, install: Install) -> Result<Seat, Refusal> {
+    pub(super) async fn install(self: Rc<Self>, from: NodeId, install: Install) -> Result<Seat, Refusal> {
         let tenure = {
             let mut logs = self.logs.borrow_mut();
             if !logs.contains_key(&install.log) && self.wal.room(0) == Room::None {
@@ -69,7 +66,8 @@ impl Keeper {
                 return Err(Refusal::Fenced(kept.duty.promised));
             }
             let tenure = kept.duty.tenure.unwrap_or_else(|| kept.begin_tenure(self.peers.rt().random()));
-            kept.duty.promised = install.stamp.generation;
+            (kept.duty.promised, kept.duty.writer) = (install.stamp.generation, Some(from));
+            kept.heard_at = self.peers.rt().now();
             kept.duty.invited = kept.duty.invited.max(Some(install.stamp));
             kept.save_duty(&self.wal);
             tenure
@@ -96,16 +94,22 @@ impl Keeper {
         {
             return Err(Refusal::WrongSeat);
         }
+        kept.heard_at = self.peers.rt().now();
         Ok(action(kept))
     }
 
-    pub(super) async fn brief(self: Rc<Self>, _: NodeId, brief: Brief) -> Result<(), Refusal> {
+    /// This needs no sync. A fence shows in memory before it is answered, and so before it counts.
+    pub(super) async fn confirm(self: Rc<Self>, _: NodeId, confirm: Confirm) -> Vec<Result<(), Refusal>> {
+        confirm.logs.into_iter().map(|authority| self.obey(authority, |_| ())).collect()
+    }
+
+    pub(super) async fn brief(self: Rc<Self>, from: NodeId, brief: Brief) -> Result<(), Refusal> {
         let Brief { authority, roster, mark } = brief;
         if self.wal.room(mark.as_ref().map_or(0, |mark| mark.state.len())) == Room::None {
             return Err(Refusal::NoRoom);
         }
         self.obey(authority, |kept| {
-            kept.promise(&self.wal, authority.generation);
+            kept.promise(&self.wal, authority.generation, from);
             // The mark goes first: a keeper that a crash leaves with a roster must have a mark too.
             if let Some(mark) = mark {
                 kept.set_mark(&self.wal, mark);
@@ -121,17 +125,13 @@ impl Keeper {
     }
 
     pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Result<(), Refusal> {
-        let Append { authority, records, renews, .. } = append;
-        if renews {
-            self.renew_one(from, authority, Wish::Extend)?;
-        }
+        let Append { authority, records, .. } = append;
         if !self.has_room_for(authority, &records) {
             return Err(Refusal::NoRoom);
         }
         let was_empty = self.obey(authority, |kept| {
             let was_empty = kept.records.is_empty();
-            kept.appended_at = Some(self.peers.rt().now());
-            kept.promise(&self.wal, authority.generation);
+            kept.promise(&self.wal, authority.generation, from);
             kept.accept_all(&self.wal, records, authority.generation);
             was_empty
         })?;
@@ -160,6 +160,15 @@ impl Keeper {
             Dismiss::Release(log, generation) => self.release(log, generation),
             Dismiss::Retire(log, roster) => self.retire(log, roster),
             Dismiss::Destroy(log) => self.destroy(log),
+        }
+    }
+
+    fn release(&self, log: LogId, generation: Generation) {
+        let mut logs = self.logs.borrow_mut();
+        if let Some(kept) = logs.get_mut(&log).filter(|kept| kept.duty.promised == generation)
+            && kept.duty.writer.take().is_some()
+        {
+            kept.save_duty(&self.wal);
         }
     }
 

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kelpie_env::Instant;
-use kelpie_types::{LogId, Position, codec};
+use kelpie_types::{LogId, NodeId, Position, codec};
 use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
-use super::grants::Grant;
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp};
 
@@ -25,6 +24,8 @@ pub(super) struct Duty {
     /// Absent once retired.
     pub tenure: Option<u64>,
     pub promised: Generation,
+    /// The node that has that generation, until it gives the log up. This is only a hint of whom to ask.
+    pub writer: Option<NodeId>,
     pub roster: Option<Roster>,
     /// It was invited under this roster, so only a later one can send it away.
     pub invited: Option<Stamp>,
@@ -57,14 +58,8 @@ pub(super) struct Kept {
     pub duty: Duty,
     pub mark: Option<MarkHead>,
     pub records: BTreeMap<Position, Stub>,
-    /// The latest lease given in this life.
-    pub grant: Option<Grant>,
-    /// When a writer last sent records. One that has just woken does so before it has a lease.
-    pub appended_at: Option<Instant>,
-    /// A generation that has given its lease up. Its renewals may still be on their way.
-    pub released: Generation,
-    /// It was loaded from the file, so an earlier life may have given a lease.
-    pub inherited: bool,
+    /// When its writer was last heard of.
+    pub heard_at: Instant,
     /// Since when it has needed a writer and had none.
     pub orphaned_since: Option<Instant>,
     /// In this epoch and under this roster, too many keepers were found to have forgotten or been rolled back.
@@ -78,10 +73,7 @@ impl Kept {
             duty: Duty::default(),
             mark: None,
             records: BTreeMap::new(),
-            grant: None,
-            appended_at: None,
-            released: Generation::default(),
-            inherited: false,
+            heard_at: Instant::default(),
             orphaned_since: None,
             hopeless_under: None,
         }
@@ -99,9 +91,9 @@ impl Kept {
         wal.put(self.key(DUTY), codec::encode(&self.duty), Bytes::new());
     }
 
-    pub fn promise(&mut self, wal: &Wal, generation: Generation) {
+    pub fn promise(&mut self, wal: &Wal, generation: Generation, writer: NodeId) {
         if generation > self.duty.promised {
-            self.duty.promised = generation;
+            (self.duty.promised, self.duty.writer) = (generation, Some(writer));
             self.save_duty(wal);
         }
     }
@@ -232,7 +224,7 @@ pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Ke
     let mut logs = BTreeMap::new();
     let mut intact = true;
     for (key, head) in entries {
-        let kept = logs.entry(key.log).or_insert_with(|| Kept { inherited: true, ..Kept::new(key.log) });
+        let kept = logs.entry(key.log).or_insert_with(|| Kept::new(key.log));
         let loaded = match key.position {
             DUTY => codec::decode(&head).map(|duty| kept.duty = duty),
             MARK => codec::decode(&head).map(|mark| kept.mark = Some(mark)),

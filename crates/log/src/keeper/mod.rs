@@ -1,7 +1,6 @@
 //! The acceptor: one node's share of all the logs that it keeps.
 
 mod acceptor;
-mod grants;
 mod kept;
 mod orphans;
 mod recall;
@@ -56,7 +55,7 @@ impl Keeper {
         peers.serve(&keeper, Self::install);
         peers.serve(&keeper, Self::brief);
         peers.serve(&keeper, Self::append);
-        peers.serve(&keeper, Self::renew);
+        peers.serve(&keeper, Self::confirm);
         peers.serve(&keeper, Self::recall);
         peers.serve(&keeper, Self::read_mark);
         peers.serve(&keeper, Self::dismiss);

@@ -1,4 +1,7 @@
 //! Noticing logs that need a writer and have none.
+//!
+//! An idle writer sends nothing, so its silence means little. The epoch says which processes are alive,
+//! once for all their logs, and a writer that it vouches for is asked only now and then.
 
 use std::time::Duration;
 
@@ -6,13 +9,15 @@ use kelpie_epoch::View;
 use kelpie_types::{COPIES, DiskId, LogId};
 
 use super::Keeper;
-use super::grants::Grant;
 use super::kept::Kept;
 use crate::Logs;
+use crate::messages::{IsWriting, Writing};
 use crate::poll::Purpose;
 
 /// After a writer vanishes, its client gets this long to reconnect before a keeper steps in.
 const GRACE: Duration = Duration::from_secs(3);
+/// A process that is alive may have given a log up unheard, and the epoch may be unable to change.
+const ASK_WRITER_AFTER: Duration = Duration::from_secs(8);
 /// Each keeper waits this much longer than the one before it, so that they don't all step in.
 const STAGGER: Duration = Duration::from_millis(1500);
 
@@ -66,22 +71,41 @@ impl Keeper {
         });
     }
 
+    /// Whether the epoch shows the very process that this keeper has made its promise to as up.
+    fn epoch_vouches_for_writer(&self, kept: &Kept, view: &View) -> bool {
+        let writer = kept.duty.writer.filter(|&node| view.is_up(node)).and_then(|node| view.member(node));
+        writer.is_some_and(|writer| writer.life == kept.duty.promised.life)
+    }
+
+    fn heard_writer_within(&self, kept: &Kept, period: Duration) -> bool {
+        kept.duty.writer.is_some() && self.peers.rt().now() - kept.heard_at.max(self.started) < period
+    }
+
+    pub(super) fn has_writer(&self, kept: &Kept, view: &View) -> bool {
+        self.heard_writer_within(kept, GRACE) || self.epoch_vouches_for_writer(kept, view)
+    }
+
+    /// Whether the need can be left to the log's writer for now.
+    fn is_attended(&self, kept: &Kept, need: &Need, view: &View) -> bool {
+        let may_be_idle = *need != Need::Move && self.epoch_vouches_for_writer(kept, view);
+        self.heard_writer_within(kept, if may_be_idle { ASK_WRITER_AFTER } else { GRACE })
+    }
+
     /// The logs whose turn it is for this node to adopt.
     pub fn orphans(&self) -> Vec<LogId> {
         let (view, now) = (self.peers.view(), self.peers.rt().now());
         let mut orphans = Vec::new();
-        self.examine(&view, |kept, _| {
-            if self.is_leased(kept) {
+        self.examine(&view, |kept, need| {
+            if self.is_attended(kept, &need, &view) {
                 kept.orphaned_since = None;
                 return;
             }
             let since = *kept.orphaned_since.get_or_insert(now);
             let up = view.first_up(kept.log.partition(), COPIES);
             let rank = up.iter().position(|&node| node == self.identity.node).unwrap_or(COPIES);
-            // A resting writer sees the same epochs, and wakes to put its log in order.
-            let may_wake = |grant: &Grant| grant.resting && view.is_up(grant.holder) && now - since < GRACE;
-            let grace_over = kept.grant.is_none_or(|grant| now > grant.until + GRACE && !may_wake(&grant));
-            if up.len() == COPIES && grace_over && now - since >= STAGGER * rank as u32 {
+            // A writer that is alive sees the same epochs, and puts its log in order by itself.
+            let head_start = if self.epoch_vouches_for_writer(kept, &view) { GRACE } else { Duration::ZERO };
+            if up.len() == COPIES && now - since >= head_start + STAGGER * rank as u32 {
                 orphans.push(kept.log);
             }
         });
@@ -90,10 +114,32 @@ impl Keeper {
 
     /// Whether a log that [`orphans`](Self::orphans) gave still is one.
     pub fn is_orphan(&self, log: LogId) -> bool {
-        self.logs
-            .borrow()
-            .get(&log)
-            .is_some_and(|kept| self.need(kept, &self.peers.view()) != Need::None && !self.is_leased(kept))
+        let view = self.peers.view();
+        self.logs.borrow().get(&log).is_some_and(|kept| {
+            let need = self.need(kept, &view);
+            need != Need::None && !self.is_attended(kept, &need, &view)
+        })
+    }
+
+    /// Asks an orphan's writer, if the epoch vouches for it, and says whether the log can be left to it.
+    pub async fn is_left_to_writer(&self, log: LogId) -> bool {
+        let view = self.peers.view();
+        let writer_and_need = self.logs.borrow().get(&log).and_then(|kept| {
+            let is_this_process = kept.duty.promised.life == self.identity.life;
+            let is_alive = is_this_process || self.epoch_vouches_for_writer(kept, &view);
+            Some((kept.duty.writer.filter(|_| is_alive)?, self.need(kept, &view)))
+        });
+        let Some((writer, need)) = writer_and_need else { return false };
+        // An idle writer may not know that a keeper has lost its seat, until it calls on them.
+        let question = IsWriting { log, check_keepers: need == Need::Move };
+        // Nobody is waiting, and a cluster that is merely slow has no use for takeovers.
+        let reply = self.peers.call_while_alive(writer, question, 2 * GRACE, GRACE).await;
+        // After a move the writer is there all right, but this keeper may have been left out.
+        let is_left_to_writer = reply == Ok(Writing::Yes) && need != Need::Move;
+        if let Some(kept) = self.logs.borrow_mut().get_mut(&log).filter(|_| is_left_to_writer) {
+            kept.heard_at = self.peers.rt().now();
+        }
+        is_left_to_writer
     }
 
     /// The disks whose logs are kept here. One whose maker didn't get as far as a mark isn't a disk yet.

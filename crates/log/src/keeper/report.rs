@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use super::Keeper;
 use super::kept::Kept;
 use super::orphans::Need;
-use crate::LEASE;
 
 const STRANDED_LISTED_MAX: usize = 1000;
 
@@ -28,8 +27,7 @@ impl Keeper {
         let view = self.peers.view();
         let mut report = KeeperReport { bytes: self.wal.live_bytes(), ..KeeperReport::default() };
         self.examine(&view, |kept, need| {
-            let has_writer =
-                self.is_leased(kept) || kept.appended_at.is_some_and(|at| self.peers.rt().now() - at < LEASE);
+            let has_writer = self.has_writer(kept, &view);
             report.unsettled += u64::from(need == Need::Move || (need == Need::Writer && !has_writer));
         });
         let logs = self.logs.borrow();

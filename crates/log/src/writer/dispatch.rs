@@ -4,15 +4,15 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::Instant;
 use kelpie_peers::Kind;
 use kelpie_types::{COPIES, Position};
 use smallvec::SmallVec;
 
-use super::members::{Bits, Members, Quorum};
+use super::confirming::Question;
+use super::members::{Bits, Member, Members, Quorum};
 use super::tail::Entry;
 use super::{Shared, State};
-use crate::messages::{Append, Errand, Refusal, Wish};
+use crate::messages::{Append, Errand, Refusal};
 use crate::record::Record;
 use crate::roster::Seat;
 
@@ -26,6 +26,8 @@ const HEDGE_MAX: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a member is left alone after an append to it has failed.
 const SHUNNED_FOR: Duration = Duration::from_millis(50);
+/// When nothing has committed for this long, the keepers are asked whether they are there at all.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// A member that can take records. The most promising compares lowest.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -36,13 +38,17 @@ struct Candidate {
 }
 
 /// The candidates, in order.
-struct Ranking(SmallVec<[Candidate; 8]>);
+pub(super) struct Ranking(SmallVec<[Candidate; 8]>);
 
 impl Ranking {
     /// How long to wait for the usual quorum before asking more.
-    fn hedge_delay(&self) -> Duration {
+    pub fn hedge_delay(&self) -> Duration {
         let slowest = self.0.get(COPIES - 1).or(self.0.last()).map_or(HEDGE_MAX, |it| it.expected);
         (slowest * HEDGE_FACTOR).clamp(HEDGE_MIN, HEDGE_MAX)
+    }
+
+    pub fn fastest_quorum(&self, quorum: &Quorum, members: &Members) -> Bits {
+        self.choose(Situation { counted_on: 0, tried: 0 }, quorum, members)
     }
 
     /// The best of the untried members that bring a record closer to a quorum.
@@ -83,10 +89,15 @@ impl Batch {
 impl Shared {
     fn ranking(&self, state: &State) -> Ranking {
         let now = self.rt().now();
+        self.rank(state, Kind::Append, |member| member.is_briefed() && member.shunned_until <= now)
+    }
+
+    /// The `eligible` members, by how soon they have been answering this kind of call.
+    pub(super) fn rank(&self, state: &State, kind: Kind, eligible: impl Fn(&Member) -> bool) -> Ranking {
         let mut ranked: SmallVec<_> = (state.members.iter())
-            .filter(|(_, member)| !member.gone && member.stamp.is_some() && member.shunned_until <= now)
+            .filter(|(_, member)| eligible(member))
             .map(|(bit, member)| {
-                let expected = self.logs.peers().expected(member.seat.node, Kind::Append);
+                let expected = self.logs.peers().expected(member.seat.node, kind);
                 Candidate {
                     expected: if member.down { expected + PATIENCE } else { expected },
                     bit,
@@ -111,6 +122,7 @@ impl Shared {
     }
 
     pub(super) async fn hedge_late_records(self: Rc<Self>) {
+        let mut stall = None;
         loop {
             let oldest = |state: &State| {
                 let entry = state.tail.get(state.tail.committed().next())?;
@@ -129,6 +141,16 @@ impl Shared {
             }
             self.logs.0.hedges.update(|count| count + 1);
             let uncommitted = self.state.borrow().tail.uncommitted();
+            let stall_at = *uncommitted.start();
+            match stall.filter(|&(position, _)| position == stall_at) {
+                Some((_, since)) if now - since < STALLED_AFTER => {}
+                Some(_) => {
+                    // The round ends this turn if they aren't. Drives that are merely slow don't delay it.
+                    self.request_confirmation();
+                    stall = Some((stall_at, now));
+                }
+                None => stall = Some((stall_at, now)),
+            }
             // A member that is late with the oldest record is no use for the later ones either.
             let mut late: Option<Bits> = None;
             self.send(uncommitted, Errand::Commit, |entry| {
@@ -176,14 +198,15 @@ impl Shared {
         }
         messages.extend(ranking.0.iter().zip(batches).map(|(to, batch)| (to.seat, batch.records)));
         for (seat, records) in messages.into_iter().filter(|(_, records)| !records.is_empty()) {
-            // As with renewals, only a keeper that is reached directly counts towards the lease.
-            let renews = !self.logs.peers().is_relayed(seat.node) && state.append_renews(seat, now);
-            self.send_append(Append { authority: self.authority(seat), records, errand, renews }, now);
+            self.send_append(
+                Append { authority: self.authority(seat), records, errand },
+                state.question(now),
+            );
         }
     }
 
-    fn send_append(self: &Rc<Self>, append: Append, sent: Instant) {
-        let (seat, renews) = (append.authority.seat, append.renews);
+    fn send_append(self: &Rc<Self>, append: Append, question: Question) {
+        let seat = append.authority.seat;
         let positions: SmallVec<[Position; 8]> =
             append.records.iter().map(|record| record.position).collect();
         let (call, this) = (self.logs.peers().call(seat.node, append, PATIENCE), Rc::downgrade(self));
@@ -192,9 +215,8 @@ impl Shared {
             let Some(this) = this.upgrade() else { return };
             // Whoever restores copies waits for every answer about a committed record, whichever lane it took.
             let was_committed = positions.first() <= Some(&this.state.borrow().tail.committed());
-            if renews && reply == Ok(Ok(())) {
-                this.state.borrow_mut().heard(seat, sent, Wish::Extend);
-                this.progress.notify();
+            if reply == Ok(Ok(())) {
+                this.confirmed_by(seat, question);
             }
             this.answered(seat, &positions, reply == Ok(Ok(())));
             match (reply, positions.last()) {

@@ -53,6 +53,8 @@ impl Writer {
         self.tasks.borrow_mut().extend([
             rt.task(shared.clone().send_new_records()),
             rt.task(shared.clone().hedge_late_records()),
+            rt.task(shared.clone().hedge_late_rounds()),
+            rt.task(shared.clone().notice_restarts()),
             rt.task(shared.clone().keep_placed()),
         ]);
         self.commit_steadily(self.last()).await?;

@@ -6,7 +6,7 @@ use kelpie_epoch::View;
 use kelpie_types::{COPIES, NodeId, Position};
 use smallvec::SmallVec;
 
-use super::lease::Contact;
+use super::confirming::Contact;
 use crate::roster::{Roster, Seat, Stamp, is_majority};
 
 /// A set of members, one bit each.
@@ -32,6 +32,11 @@ pub(super) struct Member {
 impl Member {
     pub fn is_usable(&self) -> bool {
         !self.gone && !self.down
+    }
+
+    /// Only then is it sent records, or asked to confirm.
+    pub fn is_briefed(&self) -> bool {
+        !self.gone && self.stamp.is_some()
     }
 }
 

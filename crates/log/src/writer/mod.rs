@@ -2,41 +2,41 @@
 //!
 //! [`Writer`] is the handle, and `shared` what it has in common with its tasks.
 //!
-//! | Module     | Job                                                              |
-//! |------------|------------------------------------------------------------------|
-//! | `inherit`  | commits again what a takeover found, and starts the tasks        |
-//! | `dispatch` | gets each record of the `tail` onto a quorum of the `members`    |
-//! | `marks`    | turns committed checkpoints into marks, which trim the tail      |
-//! | `briefing` | tells the members of new rosters and marks                       |
-//! | `moving`   | replaces members; `copying` gives the tail to those that lack it |
-//! | `lease`    | keeps the lease up, or lets it `rest`                            |
+//! | Module       | Job                                                              |
+//! |--------------|------------------------------------------------------------------|
+//! | `inherit`    | commits again what a takeover found, and starts the tasks        |
+//! | `dispatch`   | gets each record of the `tail` onto a quorum of the `members`    |
+//! | `marks`      | turns committed checkpoints into marks, which trim the tail      |
+//! | `briefing`   | tells the members of new rosters and marks                       |
+//! | `moving`     | replaces members; `copying` gives the tail to those that lack it |
+//! | `confirming` | proves to reads that there is no later writer                    |
+//! | `checking`   | finds out whether the members are in reach, and still seated     |
 
 mod briefing;
+mod checking;
+mod confirming;
 mod copying;
 mod dispatch;
 mod inherit;
-mod lease;
 mod marks;
 mod members;
 mod moving;
-mod rest;
 mod shared;
 mod tail;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
+pub(crate) use confirming::{CONFIRM_TIMEOUT, Question};
 pub(crate) use inherit::Inheritance;
-use kelpie_env::{Instant, Task};
+use kelpie_env::Task;
 use kelpie_types::{LogId, Position};
-pub(crate) use lease::Occasion;
 pub(crate) use shared::Shared;
 use shared::State;
 
 use crate::Logs;
-use crate::messages::Wish;
 use crate::record::{Generation, Payload, RecordKind};
-use crate::roster::{Roster, Seat};
+use crate::roster::Roster;
 use crate::takeover::Abandonment;
 
 /// The writer's turn is over. Records that it hadn't committed may or may not be in the log.
@@ -44,26 +44,16 @@ use crate::takeover::Abandonment;
 #[error("this writer has lost the log")]
 pub struct Deposed;
 
-/// Dropping it ends its turn and gives up its lease.
+/// Dropping it ends its turn, and tells the keepers so.
 pub struct Writer {
     shared: Rc<Shared>,
     tasks: RefCell<Vec<Task>>,
 }
 
 impl Writer {
-    /// `promised` are the seats that accepted the fence sent at `fenced_at`, and gave a lease with it.
-    pub(crate) fn new(
-        logs: &Logs,
-        log: LogId,
-        generation: Generation,
-        roster: Roster,
-        promised: Vec<Seat>,
-        fenced_at: Instant,
-    ) -> Self {
-        let mut state = State::new(roster, &logs.peers().view());
-        promised.into_iter().for_each(|seat| state.heard(seat, fenced_at, Wish::Extend));
-        let shared = Shared::new(logs.clone(), log, generation, state);
-        logs.0.renewals.add(&shared);
+    pub(crate) fn new(logs: &Logs, log: LogId, generation: Generation, roster: Roster) -> Self {
+        let shared = Shared::new(logs.clone(), log, generation, State::new(roster, &logs.peers().view()));
+        logs.0.writers.add(log, &shared);
         Self { shared, tasks: RefCell::default() }
     }
 
@@ -102,7 +92,7 @@ impl Writer {
     }
 
     pub fn is_deposed(&self) -> bool {
-        self.shared.state.borrow().deposed
+        self.shared.is_deposed()
     }
 
     /// Waits for the turn to end.
@@ -124,6 +114,7 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
+        self.shared.logs.0.writers.remove(self.shared.log, &self.shared);
         // With neither tasks nor a turn it was closed, or its takeover failed, and the keepers were told then.
         if !self.tasks.take().is_empty() || !self.is_deposed() {
             drop(self.shared.release());

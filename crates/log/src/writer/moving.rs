@@ -176,14 +176,7 @@ impl Shared {
         }
         self.state.borrow_mut().quorum.alone = Some(staying);
         // A checkpoint may trim records before they are copied; then its mark must be there instead.
-        let copied =
-            broken(Rule::MoveWithoutTail) || (self.restore_copies().await? && self.step(has_mark).await?);
-        if !copied {
-            return Ok(false);
-        }
-        // A taker that hears the final roster asks only the new set, so the lease must rest on that too.
-        self.renew_now();
-        self.step(State::lease_rests_on_every_set).await
+        Ok(broken(Rule::MoveWithoutTail) || (self.restore_copies().await? && self.step(has_mark).await?))
     }
 
     /// Step 4.

@@ -8,9 +8,8 @@ use kelpie_epoch::{Nodes, View};
 use kelpie_types::{LogId, Position};
 
 use super::Deposed;
-use super::lease::Lease;
+use super::confirming::Confirmations;
 use super::members::{Member, Members, Quorum};
-use super::rest::Rest;
 use super::tail::Tail;
 use crate::Logs;
 use crate::messages::{Authority, Dismiss, Refusal};
@@ -24,10 +23,15 @@ pub(crate) struct Shared {
     pub(super) state: RefCell<State>,
     /// There may be records to send.
     pub(super) work: Signal,
-    /// More is committed, the lease was renewed, or the turn is over.
+    /// More is committed, or the turn is over.
     pub(super) progress: Signal,
     /// The roster, the mark, or what some seat knows of them, has changed.
     pub(super) seating: Signal,
+    /// More requests are confirmed, or the turn is over.
+    pub(super) confirmation: Signal,
+    pub(super) round_began: Signal,
+    /// Held while the writer tries whether it reaches its keepers.
+    pub(super) checking: tokio::sync::Mutex<()>,
 }
 
 pub(super) struct State {
@@ -39,21 +43,33 @@ pub(super) struct State {
     pub tail: Tail,
     /// Where this generation's START is, once there is one.
     pub start: Option<Position>,
-    pub lease: Lease,
-    pub rest: Rest,
+    pub confirmations: Confirmations,
     /// The keepers are the right ones, or as near as the nodes that are up allow.
     pub placed: bool,
     /// Nodes that were sent the log, and may be waiting to hear whether they have a seat.
     pub invited: Nodes,
     /// The newest record that a keeper had no room for.
     pub refused_for_room: Position,
+    pub found_cut_off: bool,
     pub deposed: bool,
 }
 
 impl Shared {
     pub(super) fn new(logs: Logs, log: LogId, generation: Generation, state: State) -> Rc<Self> {
-        let (work, progress, seating) = Default::default();
-        Rc::new(Self { logs, log, generation, state: RefCell::new(state), work, progress, seating })
+        let (work, progress, seating, confirmation, round_began, checking) = Default::default();
+        let state = RefCell::new(state);
+        Rc::new(Self {
+            logs,
+            log,
+            generation,
+            state,
+            work,
+            progress,
+            seating,
+            confirmation,
+            round_began,
+            checking,
+        })
     }
 
     pub(super) fn rt(&self) -> &Rt {
@@ -75,8 +91,6 @@ impl Shared {
 
     pub(super) fn append(&self, kind: RecordKind, payload: Payload) -> Position {
         let mut state = self.state.borrow_mut();
-        // The record's own messages renew the lease.
-        self.use_lease(&mut state);
         let position = state.tail.last().next();
         state.tail.push(Record { position, author: self.generation, kind, payload });
         self.work.notify();
@@ -101,10 +115,15 @@ impl Shared {
         }
     }
 
+    pub(crate) fn is_deposed(&self) -> bool {
+        self.state.borrow().deposed
+    }
+
     pub(super) fn depose(&self, why: &str) {
         if !std::mem::replace(&mut self.state.borrow_mut().deposed, true) {
             tracing::debug!(log = %self.log, "the writer's turn is over: {why}");
             self.progress.notify();
+            self.confirmation.notify();
             self.seating.notify();
         }
     }
@@ -127,11 +146,11 @@ impl State {
             mark: Mark::default(),
             tail: Tail::default(),
             start: None,
-            lease: Lease::default(),
-            rest: Rest::default(),
+            confirmations: Confirmations::default(),
             placed: false,
             invited: Nodes::new(),
             refused_for_room: Position::ZERO,
+            found_cut_off: false,
             deposed: false,
         }
     }

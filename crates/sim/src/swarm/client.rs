@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use kelpie_env::Instant;
 use kelpie_front::{IoError, Volume};
 use kelpie_node::Handle;
 
@@ -17,6 +18,8 @@ use crate::judge::{Era, History, Reader, SECTOR, Stamp, Tick, Write, ZEROS, fill
 /// The promised 25 and 30 seconds, by a clock that may be a few percent off.
 const ERROR_AFTER: Duration = Duration::from_secs(24);
 const STALL_MAX: Duration = Duration::from_secs(30);
+/// By this long after its last request, a disk has been checkpointed, and its gateway sends nothing about it.
+const RESTS_AFTER: Duration = Duration::from_secs(5);
 const DEEP_WRITES: u64 = 300;
 
 #[derive(Clone, Debug)]
@@ -48,6 +51,8 @@ pub struct Client {
     pub idle: Cell<bool>,
     /// When its latest request that succeeded was issued, or else when it began.
     served: Cell<Tick>,
+    /// When a request last began or ended.
+    active_at: Cell<Instant>,
 }
 
 /// The stamps that a volume holds in `sectors`.
@@ -81,6 +86,7 @@ impl Client {
             troubled: Cell::new(false),
             idle: Cell::new(false),
             served: Cell::new(era),
+            active_at: Cell::new(stage.cluster.rt().now()),
         });
         stage.clients.borrow_mut().retain(|other| other.strong_count() > 0);
         stage.clients.borrow_mut().push(Rc::downgrade(&client));
@@ -88,7 +94,8 @@ impl Client {
     }
 
     pub fn is_resting(&self) -> bool {
-        self.server.process.is_alive() && !self.superseded.get() && self.handles[0].0.is_resting()
+        let is_quiet = self.stage.cluster.rt().now() - self.active_at.get() >= RESTS_AFTER;
+        self.server.process.is_alive() && !self.superseded.get() && is_quiet
     }
 
     /// Whether it has had the disk, and nothing has gone wrong since.
@@ -161,7 +168,14 @@ impl Client {
         let (stage, name, rt) = (&self.stage, &self.name, self.stage.cluster.rt());
         let (handle, fenced) = stage.random().pick(&self.handles);
         let (began, issued, pauses) = (rt.now(), stage.tick(), stage.pauses.get());
+        let own_clock = self.server.process.rt();
+        let began_by_own_clock = own_clock.now();
+        self.active_at.set(began);
         let must_fail = self.superseded.get() || fenced.get();
+        // P4 lets a cached write be lost, so a gateway whose clock misleads it may still answer one.
+        let is_cached = self.writeback
+            && matches!(request, Request::Write { fua: false, .. } | Request::Zero { fua: false, .. });
+        let may_be_misled = is_cached && !fenced.get() && !stage.clocks_are_sound_since(self.era);
         let outcome = match request.clone() {
             Request::Read(sectors) => self.read(handle, sectors).await,
             Request::Extents(sectors) => self.extents(handle, sectors).await,
@@ -170,17 +184,24 @@ impl Client {
             Request::Flush => self.flush(handle).await,
         };
         let took = rt.now() - began;
+        self.active_at.set(rt.now());
+        let is_timed_truly = stage.clocks_are_sound_since(issued);
         tracing::trace!("{name}, era {}: {request:?} took {took:?}: {outcome:?}", self.era);
-        assert!(took < STALL_MAX || stage.pauses.get() != pauses, "{name}: {request:?} stalled for {took:?}");
+        let has_time_limit = stage.pauses.get() == pauses && is_timed_truly;
+        assert!(took < STALL_MAX || !has_time_limit, "{name}: {request:?} stalled for {took:?}");
         stage.work.borrow_mut().fenced_probes += u64::from(must_fail);
         let Err(error) = outcome else {
-            assert!(!must_fail, "wrong answer: {name}: {request:?} worked on a fenced handle");
+            assert!(
+                !must_fail || may_be_misled,
+                "wrong answer: {name}: {request:?} worked on a fenced handle"
+            );
             self.served.update(|served| served.max(issued));
             return true;
         };
         let is_excused = match error {
             IoError::Fenced | IoError::ShuttingDown => true,
-            IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
+            IoError::TimedOut | IoError::NoSpace if is_timed_truly => took >= ERROR_AFTER,
+            IoError::TimedOut | IoError::NoSpace => own_clock.now() - began_by_own_clock >= ERROR_AFTER,
             IoError::OutOfRange | IoError::ReadOnly | IoError::WritesLost => false,
         };
         let has_cause = self.superseded.get() || !self.is_healthy();

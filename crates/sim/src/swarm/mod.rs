@@ -90,13 +90,11 @@ async fn watch_status(stage: Rc<Stage>) {
     loop {
         cluster.sleep(rt.jitter(Duration::from_secs(4))).await;
         let server = cluster.any_server().await;
-        let (began, pauses) = (rt.now(), stage.pauses.get());
+        let (began, asked, pauses) = (rt.now(), stage.tick(), stage.pauses.get());
         if let Some(status) = server.status().await {
             let took = rt.now() - began;
-            assert!(
-                took < Duration::from_millis(2100) || stage.pauses.get() != pauses,
-                "status took {took:?}"
-            );
+            let has_time_limit = stage.pauses.get() == pauses && stage.clocks_are_sound_since(asked);
+            assert!(took < Duration::from_millis(2100) || !has_time_limit, "status took {took:?}");
             assert_eq!(status.health == kelpie_front::Health::Ok, status.problems.is_empty(), "{status:?}");
         }
     }

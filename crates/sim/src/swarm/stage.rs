@@ -25,12 +25,14 @@ pub struct Work {
     pub faults: u64,
     /// Folders that went back to a copy with no way to tell.
     pub unaware_rollbacks: u64,
+    /// Clocks that were stopped, or set to run at a wrong rate.
+    pub clock_faults: u64,
     /// Attempts to attach beside a healthy client, which were duly refused.
     pub refusals: u64,
     pub at_rest: AtRest,
 }
 
-/// What befell disks whose gateways had stopped renewing their leases.
+/// What befell disks that had been idle for so long that their gateways sent nothing about them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AtRest {
     pub faults: u64,
@@ -59,6 +61,8 @@ pub struct Stage {
     pub calm_since: Cell<Tick>,
     /// Counts pauses, which void time limits.
     pub pauses: Cell<u64>,
+    /// Since when no clock has been stopped, or been off by more than a few percent.
+    pub clocks_sound_since: Cell<Tick>,
     pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
     pub clients: RefCell<Vec<Weak<Client>>>,
     /// Something is about to happen, so clients should be busy.
@@ -79,6 +83,7 @@ impl Stage {
             ticks: Cell::new(0),
             calm_since: Cell::new(NEVER),
             pauses: Cell::default(),
+            clocks_sound_since: Cell::new(0),
             snapshots: RefCell::default(),
             clients: RefCell::default(),
             stir: Signal::default(),
@@ -100,6 +105,10 @@ impl Stage {
 
     pub fn is_calm_since(&self, tick: Tick) -> bool {
         self.calm_since.get() < tick
+    }
+
+    pub fn clocks_are_sound_since(&self, tick: Tick) -> bool {
+        self.clocks_sound_since.get() < tick
     }
 
     pub fn is_lull_due(&self) -> bool {

@@ -165,14 +165,14 @@ fn one_of_several_rivals_takes_a_disk_over_within_five_seconds() {
     }
 }
 
-/// Its last renewal is still running when its guest wakes it, and it goes on to ask for more.
+/// The keepers go on hearing from it, which says nothing about whether it hears them.
 #[test]
 fn a_deaf_gateway_that_wakes_cant_put_off_the_takeover() {
     for seed in 0..50 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
             let old = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
             write_slots(&old, 1, 1).await;
-            crate::resting::until_resting(&cluster, &old).await;
+            crate::resting::until_resting(&cluster).await;
             let (gateway, began) = (cluster.machine(0), cluster.rt().now());
             (1..7).for_each(|other| cluster.world.cut_one_way(&cluster.machine(other), &gateway));
             let wake = async {

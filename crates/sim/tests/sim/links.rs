@@ -100,7 +100,7 @@ fn three_nodes_keep_writing_with_one_link_cut() {
 }
 
 #[test]
-fn a_gateway_that_is_cut_off_from_most_keepers_gets_no_lease_by_relays() {
+fn a_gateway_that_is_cut_off_from_most_keepers_cannot_keep_its_disk_by_relays() {
     for (seed, cut_earlier) in (0..12).zip([0, 2].into_iter().cycle()) {
         Cluster::simulate(seed, Layout::of(15), async |cluster| {
             execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })

@@ -253,8 +253,11 @@ async fn make_and_lose_name(cluster: &Cluster, command: DiskCommand) -> String {
     let (doomed, spared) = ([0, 2, 3], [1, 4]);
     spared.iter().for_each(|&node| cluster.world.cut(&cluster.machine(0), &cluster.machine(node)));
     cluster.server(2).execute("disk", command).await.unwrap();
+    // A salvage stops at a hole, so the disk's first records must be on a spared keeper too.
+    cluster.machine(0).drive().set_latency(secs(1)..=secs(1));
     let guest = cluster.server(2).open("disk").await.unwrap();
     cluster.machine(0).kill();
+    cluster.machine(0).drive().mend();
     cluster.world.heal();
     // With the founder gone, each of these is on a spared keeper.
     write_slots(&guest, SLOTS / 2, 2).await;

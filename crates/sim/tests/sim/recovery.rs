@@ -146,7 +146,7 @@ pub fn keeper_rolled_back(seed: u64, delay: Duration) {
         // At once, before anything could be mended.
         let read = async { expect_slots(&server.open("disk").await.unwrap(), 20, 1).await };
         futures::join!(read, async {
-            // Longer than any lease, but too short for the late ones to be given up on.
+            // Long enough to try a takeover, but too short for the late ones to be given up on.
             cluster.sleep(secs(6)).await;
             (0..2).for_each(|index| cluster.machine(index).set_extra_latency(delay.min(SLIGHTLY_LATE)));
         });

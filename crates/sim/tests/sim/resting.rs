@@ -1,4 +1,4 @@
-//! Idle disks let their leases lapse, and are no less their gateway's for that.
+//! Idle disks cost no messages, and are no less their gateway's for that.
 
 use std::time::Duration;
 
@@ -10,15 +10,12 @@ use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
-/// Long enough after the last request for the lease to have lapsed.
+/// Long enough after the last request for all that it caused to have ended.
 pub const REST: Duration = secs(30);
 
-pub async fn until_resting(cluster: &Cluster, guest: &Guest) {
-    let deadline = cluster.rt().now() + REST;
-    while !guest.is_resting() {
-        assert!(cluster.rt().now() < deadline, "the disk never rests");
-        cluster.sleep(Duration::from_millis(10)).await;
-    }
+/// Just long enough after a write for its checkpoint, after which the gateway says no more about the disk.
+pub async fn until_resting(cluster: &Cluster) {
+    cluster.sleep(QUIET).await;
 }
 
 fn control_bytes(cluster: &Cluster, node: usize) -> u64 {
@@ -43,11 +40,13 @@ fn idle_disks_cost_their_gateway_no_messages() {
             join_all(names.iter().map(async |name| cluster.server(0).open(name).await.unwrap())).await;
         let attached = sent_in_ten_seconds().await;
         assert!(attached < 2 * detached + 2000, "{attached} bytes when attached, and {detached} when not");
-        let metrics = cluster.server(0).call(async |node| node.metrics()).await.unwrap();
-        assert!(metrics.lease_rests >= 40);
+        let rounds =
+            async || cluster.server(0).call(async |node| node.metrics()).await.unwrap().confirmation_rounds;
+        let before = rounds().await;
         for guest in &guests {
             expect_slots(guest, 1, 1).await;
         }
+        assert!(rounds().await >= before + 40);
     });
 }
 
@@ -62,7 +61,6 @@ fn a_resting_gateway_keeps_its_disk() {
                 write_slots(&guest, 2, round).await;
                 guest.flush().await.unwrap();
                 cluster.sleep(REST).await;
-                // Restarted keepers don't remember who was resting.
                 if seed % 3 == 0 {
                     for node in 1..7 {
                         cluster.machine(node).kill();
@@ -110,7 +108,7 @@ fn the_first_read_is_prompt_however_short_the_rest() {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         write_slots(&guest, 1, 1).await;
         for tenths in 0..60 {
-            until_resting(&cluster, &guest).await;
+            until_resting(&cluster).await;
             cluster.sleep(Duration::from_millis(100 * tenths)).await;
             let began = cluster.rt().now();
             expect_slots(&guest, 1, 1).await;
@@ -164,7 +162,7 @@ fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
     });
 }
 
-/// Were the writer to rest while it waits for the gateway, the next try would begin the wait again elsewhere.
+/// Were the writer to leave while it waits for the gateway, the next try would begin the wait again elsewhere.
 #[test]
 fn a_snapshot_outwaits_the_dead_gateway_of_a_writeback_disk() {
     for seed in 0..20 {
@@ -183,7 +181,7 @@ fn a_snapshot_outwaits_the_dead_gateway_of_a_writeback_disk() {
     }
 }
 
-/// Each of the two is one of four keepers, so each hears just two of them speak for the other's lease.
+/// Each of the two is one of four keepers, so each hears just three of them.
 #[test]
 fn a_second_attach_across_a_known_cut_is_refused_without_waiting_for_the_far_keeper() {
     for seed in 0..10 {
@@ -237,7 +235,7 @@ fn a_newcomer_across_a_broken_link_is_refused_without_waiting_for_a_detour() {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
             let guest = create(&cluster, "disk", CacheMode::Writethrough, 2).await;
             write_slots(&guest, 1, 1).await;
-            until_resting(&cluster, &guest).await;
+            until_resting(&cluster).await;
             cluster.world.cut(&cluster.machine(1), &cluster.machine(2));
             let began = cluster.rt().now();
             let refusal = cluster.server(1).open("disk").await.err();

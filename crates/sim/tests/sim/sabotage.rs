@@ -8,7 +8,7 @@ use kelpie_sim::run_seed;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{lineage, recovery, staging};
+use crate::{clocks, lineage, recovery, staging};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
@@ -100,8 +100,10 @@ fn trust_restarted_keeper() {
 }
 
 #[test]
-fn ignore_lease() {
-    script_catches(Rule::IgnoreLease, WRONG, || take_over_from(Mishap::Paused, 1));
+fn skip_confirmation() {
+    script_catches(Rule::SkipConfirmation, WRONG, || take_over_from(Mishap::Paused, 1));
+    script_catches(Rule::SkipConfirmation, WRONG, || clocks::read_after_a_stopped_clock(0));
+    a_seed_catches(Rule::SkipConfirmation, WRONG);
 }
 
 #[test]

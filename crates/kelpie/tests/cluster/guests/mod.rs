@@ -170,7 +170,7 @@ fn a_writeback_guest_outlives_a_restart_but_is_told_of_lost_writes() {
     files::await_progress(&vm);
     vm.run("touch /tmp/stop; wait; umount /mnt");
 
-    // While its lease lasts, a gateway with frozen keepers answers writes that it can't save.
+    // For a moment, a gateway with frozen keepers answers writes that it can't save.
     let written = || cluster.metric(GATEWAY, "guest_written_bytes_total");
     let before = written();
     vm.run("(while dd if=/dev/zero of=/dev/vda bs=4k count=9999 oflag=direct status=none; do :; done) &");

@@ -1,5 +1,6 @@
 //! What the tests share. Nothing here judges speed: a wait ends when something is true, or gives up.
 
+mod clock;
 mod cluster;
 mod commands;
 mod data;

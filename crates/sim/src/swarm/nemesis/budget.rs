@@ -58,7 +58,7 @@ impl Budget {
             OlderVolume => (opens_episode || self.unaware) && self.leaves_room_for_cut(index),
             _ if !self.unaware => true,
             Restart | Blackout | Destroy | OlderCopy | Rot => true,
-            Kill | Terminate | Pause | Isolate => self.try_harm(index),
+            Kill | Terminate | Pause | StoppedClock | Isolate => self.try_harm(index),
             _ => false,
         }
     }

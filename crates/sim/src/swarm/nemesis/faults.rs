@@ -6,10 +6,13 @@ use kelpie_fake::Conditions;
 use kelpie_front::{ClusterCommand, Control};
 
 use super::Nemesis;
+use crate::judge::NEVER;
 use crate::swarm::RECOVERY;
 use crate::swarm::timing::churn;
 
 const NODES_MAX: usize = 11;
+/// In parts per million: a thousandth of the true rate, a third, three times, and twenty times.
+const WRONG_DRIFTS: [i64; 4] = [-999_000, -667_000, 2_000_000, 19_000_000];
 
 /// Seeds draw from these in this order, so a change to it changes every seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
@@ -22,6 +25,10 @@ pub enum Fault {
     PowerCut,
     Blackout,
     Pause,
+    /// A pause that the node's clock doesn't count, as inside a paused VM.
+    StoppedClock,
+    /// A clock runs many times too fast or too slow.
+    WrongClock,
     NewAddress,
     /// Empties as many folders as the limits allow, just after a write was saved.
     Destroy,
@@ -63,6 +70,16 @@ impl Nemesis {
                 machine.process().inspect(|process| process.pause());
                 stage.count_pause();
             }
+            Fault::StoppedClock => {
+                machine.process().inspect(|process| process.suspend());
+                stage.count_pause();
+                self.count_clock_fault();
+            }
+            Fault::WrongClock => {
+                machine.set_drift(*cluster.random().pick(&WRONG_DRIFTS));
+                self.wrong_clocks.insert(index);
+                self.count_clock_fault();
+            }
             Fault::NewAddress => {
                 machine.kill();
                 machine.set_address(format!("n{index}:{}", stage.tick()).as_str());
@@ -86,6 +103,11 @@ impl Nemesis {
             Fault::BadReads => self.spoil_reads(),
             Fault::FullDrives => self.fill_drives(),
         }
+    }
+
+    fn count_clock_fault(&self) {
+        self.stage.clocks_sound_since.set(NEVER);
+        self.stage.work.borrow_mut().clock_faults += 1;
     }
 
     fn terminate(&mut self, index: usize) {

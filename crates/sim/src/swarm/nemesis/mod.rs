@@ -35,6 +35,7 @@ pub struct Nemesis {
     /// Nodes whose drives give them a reason to exit.
     ailing: BTreeSet<usize>,
     backups: BTreeMap<usize, DriveImage>,
+    wrong_clocks: BTreeSet<usize>,
     /// Told to stop. What hasn't exited by the end of the episode is killed.
     terminated: Vec<Process>,
     /// Faults that go on until the end of the episode.
@@ -50,6 +51,7 @@ impl Nemesis {
             has_rotted: false,
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
+            wrong_clocks: BTreeSet::new(),
             terminated: Vec::new(),
             tasks: Vec::new(),
         }
@@ -60,10 +62,7 @@ impl Nemesis {
     pub async fn run(mut self) -> bool {
         let (stage, cluster) = (self.stage.clone(), self.cluster.clone());
         let (plan, random) = (&stage.plan, cluster.random());
-        for index in cluster.nodes() {
-            let drift = random.below(2 * plan.drift_max + 1) as i64 - plan.drift_max as i64;
-            cluster.machine(index).set_drift(drift);
-        }
+        cluster.nodes().for_each(|index| self.set_usual_drift(index));
         self.begin_calm();
         cluster.sleep(random.duration(&(Duration::ZERO..=Duration::from_secs(4)))).await;
         for _ in 0..plan.episodes {
@@ -80,6 +79,12 @@ impl Nemesis {
         // What was held up on the network arrives, and what has given up on it tries again.
         cluster.sleep(plan.weather.straggle_max).await;
         self.has_rotted
+    }
+
+    fn set_usual_drift(&self, index: usize) {
+        let drift_max = self.stage.plan.drift_max;
+        let drift = self.cluster.random().below(2 * drift_max + 1) as i64 - drift_max as i64;
+        self.cluster.machine(index).set_drift(drift);
     }
 
     async fn episode(&mut self) {
@@ -129,6 +134,10 @@ impl Nemesis {
             machine.set_extra_latency(Duration::ZERO);
             machine.drive().mend();
             machine.process().inspect(|process| process.resume());
+        }
+        std::mem::take(&mut self.wrong_clocks).into_iter().for_each(|index| self.set_usual_drift(index));
+        if self.stage.clocks_sound_since.get() == NEVER {
+            self.stage.clocks_sound_since.set(self.stage.tick());
         }
         self.restart_the_dead();
     }

@@ -93,7 +93,7 @@ impl Tenant {
         self.old_clients.clear();
     }
 
-    /// Lets the client go idle until its gateway rests. It wakes during the deed or after it.
+    /// Lets the client go idle until its disk is at rest. It wakes during the deed or after it.
     async fn perform_in_lull(&mut self, deed: Deed) {
         let Some(client) = self.client.as_ref().map(|busy| Rc::downgrade(&busy.client)) else { return };
         // It is held weakly, so that it can still hang up.

@@ -72,7 +72,7 @@ fn a_node_that_writes_a_shard_of_the_catalog_can_list_the_disks() {
             let began = cluster.rt().now();
             let disks = cluster.server(index).call(async |node| node.disks().await).await.unwrap();
             assert_eq!(disks.map(|disks| disks.len()), Ok(1), "through n{index}");
-            assert!(cluster.rt().now() - began < secs(1), "n{index} waited for its own lease to end");
+            assert!(cluster.rt().now() - began < secs(1), "n{index} waited for itself to give the shard up");
         }
     });
 }

@@ -14,7 +14,7 @@ use kelpie_sim::{Cluster, Layout};
 use crate::rig::*;
 
 #[test]
-fn the_loser_of_a_race_for_a_disk_does_not_end_the_winners_lease() {
+fn the_loser_of_a_race_for_a_disk_leaves_it_with_the_winner() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
         for _ in 0..20 {

@@ -1,0 +1,119 @@
+//! Calling on the keepers when there is a reason to. An idle writer sends them nothing otherwise.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::join_all;
+
+use super::members::Member;
+use super::{Shared, Writer};
+use crate::PATIENCE;
+use crate::messages::Confirm;
+use crate::roster::Seat;
+
+/// A writer has this many tries, this far apart, to show that it isn't cut off.
+const TRIES: u32 = 4;
+const RETRY: Duration = Duration::from_millis(250);
+const RESTART_RETRY: Duration = Duration::from_millis(700);
+
+impl Writer {
+    /// Whether it couldn't reach most keepers, the last time that somebody who wanted the log made it try.
+    pub fn was_found_cut_off(&self) -> bool {
+        self.shared.state.borrow().found_cut_off
+    }
+}
+
+impl Shared {
+    /// Whether a majority of the keepers answers without the help of a relay.
+    ///
+    /// All are asked. So each learns that the log has a writer, and the writer learns of any that has lost its seat.
+    pub(crate) async fn reaches_keepers(self: &Rc<Self>) -> bool {
+        // The question may come by several ways, and from several rivals. They share one try.
+        let Ok(_turn) = self.checking.try_lock() else {
+            drop(self.checking.lock().await);
+            return !self.state.borrow().found_cut_off;
+        };
+        let reaches = self.try_keepers(if self.seems_cut_off() { 1 } else { TRIES }).await;
+        self.state.borrow_mut().found_cut_off = !reaches;
+        if !reaches || self.state.borrow().members.those(|member| member.gone) != 0 {
+            // This ends the turn in time, if too few are left for the writer to mend its log.
+            self.request_confirmation();
+        }
+        reaches
+    }
+
+    /// By what all this node's calls have shown, so that the wait is borne once and not for each log.
+    fn seems_cut_off(&self) -> bool {
+        let (state, peers) = (self.state.borrow(), self.logs.peers());
+        let is_in_reach = |node| !peers.is_relayed(node) && peers.silence(node) < TRIES * RETRY;
+        !state.quorum.has_majority(state.members.those(|member| is_in_reach(member.seat.node)))
+    }
+
+    async fn try_keepers(self: &Rc<Self>, tries: u32) -> bool {
+        let seats = self.state.borrow().members.seats(|_| true);
+        for &seat in seats.iter().filter(|seat| self.logs.peers().is_relayed(seat.node)) {
+            let this = self.clone();
+            self.rt().spawn(async move { _ = this.check(seat, false).await });
+        }
+        let (sender, mut answers) = mpsc::unbounded();
+        let mut answered = Vec::new();
+        for _ in 0..tries {
+            for &seat in seats.iter().filter(|seat| !answered.contains(*seat)) {
+                // In a task, so that a refusal is acted on even if it comes after the majority.
+                let (this, sender) = (self.clone(), sender.clone());
+                self.rt().spawn(async move {
+                    if this.check(seat, true).await {
+                        _ = sender.unbounded_send(seat);
+                    }
+                });
+            }
+            let deadline = self.rt().now() + RETRY;
+            while let Ok(Some(seat)) = self.rt().deadline(deadline, answers.next()).await {
+                answered.push(seat);
+                let state = self.state.borrow();
+                if state.quorum.has_majority(state.members.bits(&answered)) {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// Asks each member that the epoch shows to have restarted, so that it is seated anew if need be.
+    pub(super) async fn notice_restarts(self: Rc<Self>) {
+        let mut views = self.logs.peers().views();
+        let mut answered = Vec::new();
+        loop {
+            let view = views.borrow_and_update().clone();
+            let has_restarted = |member: &Member| {
+                let Seat { node, life, .. } = member.seat;
+                !member.gone && view.is_up(node) && view.member(node).is_some_and(|now| now.life != life)
+            };
+            let mut seats = self.state.borrow().members.seats(has_restarted);
+            seats.retain(|seat| !answered.contains(seat));
+            let replies = join_all(seats.iter().map(|&seat| self.check(seat, false))).await;
+            answered.extend(seats.iter().zip(&replies).filter(|&(_, &did)| did).map(|(&seat, _)| seat));
+            let news = match replies.contains(&false) {
+                true => self.rt().timeout(RESTART_RETRY, views.changed()).await,
+                false => Ok(views.changed().await),
+            };
+            match news {
+                Ok(Ok(())) => answered.clear(),
+                Ok(Err(_)) => return,
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Says whether the seat's node answered at all.
+    async fn check(&self, seat: Seat, direct: bool) -> bool {
+        let confirm = Confirm { logs: vec![self.authority(seat)], direct };
+        let Ok(replies) = self.logs.peers().call(seat.node, confirm, PATIENCE).await else { return false };
+        if let Some(&Err(refusal)) = replies.first() {
+            self.refused(seat, refusal);
+        }
+        true
+    }
+}

@@ -1,0 +1,223 @@
+//! Showing that this is still the log's writer, with no clock: "Reads" in `docs/log.md`.
+//!
+//! Requests for confirmation are numbered, and each message to a keeper covers those made before it
+//! was sent. A request is confirmed once a commit quorum has answered messages that cover it.
+//! `confirmer` sends the messages, for all of a node's writers together.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_peers::Kind;
+
+use super::members::{Bits, Member};
+use super::{Deposed, Shared, State, Writer};
+use crate::RECENT;
+use crate::messages::{Authority, Refusal};
+use crate::roster::Seat;
+
+pub(crate) const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pauses between a late round's retries double, up to this.
+const RETRY_MAX: Duration = Duration::from_millis(250);
+/// About 5 s of them. They are counted and not timed, so that a pause of this process uses up none.
+const RETRIES_MAX: u32 = 25;
+
+#[derive(Default)]
+pub(super) struct Confirmations {
+    /// The number of the newest request.
+    requested: u64,
+    /// All requests up to this one are confirmed.
+    confirmed: u64,
+    /// One at a time. The requests that arrive meanwhile share the next.
+    round: Option<Round>,
+    is_queued: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    covers: u64,
+    began: Instant,
+    retry_at: Instant,
+    retries: u32,
+}
+
+/// What a keeper's consent to some message will prove.
+#[derive(Clone, Copy)]
+pub(crate) struct Question {
+    /// The newest request that was made before the message was sent.
+    covers: u64,
+    sent: Instant,
+}
+
+/// One member's part in confirmations.
+#[derive(Default)]
+pub(super) struct Contact {
+    /// The newest request that it has been asked about, unless that call failed.
+    asked: u64,
+    confirmed: u64,
+    /// When the newest message that it consented to was sent.
+    confirmed_at: Option<Instant>,
+}
+
+impl Writer {
+    /// Waits for proof that no later writer had begun when this was called.
+    ///
+    /// The keepers are asked from the call on, and not only from the first poll, so other work can overlap.
+    pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> {
+        let request = if broken(Rule::SkipConfirmation) { 0 } else { self.shared.request_confirmation() };
+        self.shared.until(&self.shared.confirmation, move |state| state.confirmations.confirmed >= request)
+    }
+
+    /// Whether a quorum has confirmed this writer within [`RECENT`]. That goes by a clock, so it proves
+    /// nothing: it is only for answers that are allowed to be undone.
+    pub fn was_recently_confirmed(&self) -> bool {
+        let (state, now) = (self.shared.state.borrow(), self.shared.rt().now());
+        let recent = state.members_who(|contact| contact.confirmed_at.is_some_and(|at| now - at < RECENT));
+        state.quorum.is_met(recent, &state.members)
+    }
+}
+
+impl State {
+    /// For a message that is being sent now.
+    pub(super) fn question(&self, now: Instant) -> Question {
+        Question { covers: self.confirmations.requested, sent: now }
+    }
+
+    fn members_who(&self, test: impl Fn(&Contact) -> bool) -> Bits {
+        self.members.those(|member| !member.gone && test(&member.contact))
+    }
+
+    fn confirmers_of(&self, request: u64) -> Bits {
+        self.members_who(|contact| contact.confirmed >= request)
+    }
+}
+
+impl Shared {
+    /// Gives the request's number.
+    pub(super) fn request_confirmation(self: &Rc<Self>) -> u64 {
+        let state = &mut *self.state.borrow_mut();
+        state.confirmations.requested += 1;
+        if state.confirmations.round.is_none() {
+            self.enqueue(state);
+        }
+        state.confirmations.requested
+    }
+
+    fn enqueue(self: &Rc<Self>, state: &mut State) {
+        if !std::mem::replace(&mut state.confirmations.is_queued, true) {
+            self.logs.0.confirmer.enqueue(self);
+        }
+    }
+
+    /// Begins a round with the fastest quorum, or takes one that is late to all the other members.
+    pub(crate) fn next_questions(&self, mut ask: impl FnMut(Authority, Question)) {
+        let state = &mut *self.state.borrow_mut();
+        state.confirmations.is_queued = false;
+        if state.deposed || state.confirmations.confirmed == state.confirmations.requested {
+            return;
+        }
+        let question = state.question(self.rt().now());
+        let chosen = match state.confirmations.round {
+            None => self.begin_round(state, question),
+            Some(round) => state.members.those(|member| {
+                let contact = &member.contact;
+                member.is_briefed() && contact.asked.max(contact.confirmed) < round.covers
+            }),
+        };
+        for (_, member) in state.members.iter_mut().filter(|(bit, _)| bit & chosen != 0) {
+            member.contact.asked = question.covers;
+            ask(self.authority(member.seat), question);
+        }
+    }
+
+    /// Gives the members to ask first.
+    fn begin_round(&self, state: &mut State, Question { covers, sent }: Question) -> Bits {
+        let ranking = self.rank(state, Kind::Confirm, Member::is_briefed);
+        let retry_at = sent + ranking.hedge_delay();
+        state.confirmations.round = Some(Round { covers, began: sent, retry_at, retries: 0 });
+        self.logs.0.rounds.update(|count| count + 1);
+        self.round_began.notify();
+        ranking.fastest_quorum(&state.quorum, &state.members)
+    }
+
+    pub(crate) fn end_question(
+        self: &Rc<Self>,
+        seat: Seat,
+        question: Question,
+        reply: Option<Result<(), Refusal>>,
+    ) {
+        match reply {
+            Some(Ok(())) => self.confirmed_by(seat, question),
+            Some(Err(refusal)) => self.refused(seat, refusal),
+            None => {
+                if let Some((_, member)) = self.state.borrow_mut().members.find(seat)
+                    && member.contact.asked == question.covers
+                {
+                    member.contact.asked = 0;
+                }
+            }
+        }
+    }
+
+    /// Takes in that `seat` has consented to a message, be it a question or an append.
+    pub(super) fn confirmed_by(self: &Rc<Self>, seat: Seat, question: Question) {
+        let state = &mut *self.state.borrow_mut();
+        assert!(question.covers <= state.confirmations.requested, "a message covers only earlier requests");
+        if let Some((_, Member { contact, .. })) = state.members.find(seat) {
+            contact.confirmed = contact.confirmed.max(question.covers);
+            contact.confirmed_at = contact.confirmed_at.max(Some(question.sent));
+            if question.covers > state.confirmations.confirmed {
+                self.advance_confirmations(state);
+            }
+        }
+    }
+
+    /// Confirms as many requests as a quorum now has.
+    fn advance_confirmations(self: &Rc<Self>, state: &mut State) {
+        let numbers = state.members.iter().map(|(_, member)| member.contact.confirmed);
+        let reached = numbers
+            .filter(|&request| request > state.confirmations.confirmed)
+            .filter(|&request| state.quorum.is_met(state.confirmers_of(request), &state.members));
+        let Some(confirmed) = reached.max().filter(|_| !state.deposed) else { return };
+        state.confirmations.confirmed = confirmed;
+        self.confirmation.notify();
+        let round_is_over = state.confirmations.round.take_if(|round| round.covers <= confirmed).is_some();
+        if round_is_over && confirmed < state.confirmations.requested {
+            self.enqueue(state);
+        }
+    }
+
+    pub(super) async fn hedge_late_rounds(self: Rc<Self>) {
+        let retry_at = || self.state.borrow().confirmations.round.map(|round| round.retry_at);
+        loop {
+            // Most rounds end in time, so one timer outlasts many of them.
+            let due = self.round_began.until(retry_at).await;
+            self.rt().sleep_until(due).await;
+            if retry_at() == Some(due) && self.retry_round().is_err() {
+                // The log may have gone to other keepers, and only a takeover would find those.
+                return self.depose("it can't hear a majority");
+            }
+        }
+    }
+
+    fn retry_round(self: &Rc<Self>) -> Result<(), Deposed> {
+        let (state, now) = (&mut *self.state.borrow_mut(), self.rt().now());
+        // A move may have changed the quorum.
+        self.advance_confirmations(state);
+        let Some(round) = &mut state.confirmations.round else { return Ok(()) };
+        round.retry_at = now + (now - round.began).min(RETRY_MAX);
+        round.retries += 1;
+        let Round { covers, retries, .. } = *round;
+        if retries > RETRIES_MAX {
+            if !state.quorum.has_majority(state.confirmers_of(covers)) {
+                return Err(Deposed);
+            }
+            // Two of three have answered. A new round will show whether they still do.
+            state.confirmations.round = None;
+            state.confirmations.requested += 1;
+        }
+        self.enqueue(state);
+        Ok(())
+    }
+}
