@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} nodes are down, so some data may have one copy left. See kelpie status."
+      - alert: KelpieCannotLoseARack
+        expr: max(kelpie_critical_racks) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Losing one rack would stop disks or lose data. kelpie status says which."
       - alert: KelpieGuestErrors
         expr: increase(kelpie_guest_errors_total[5m]) > 0
         labels: {severity: critical}

@@ -2,6 +2,7 @@
 //! `kelpie-membership` agrees on epochs and spreads them.
 
 mod placement;
+mod racks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -9,6 +10,7 @@ use std::rc::Rc;
 use kelpie_env::Address;
 use kelpie_types::{COPIES, ClusterId, Life, NodeId};
 pub use placement::Nodes;
+pub use racks::RackLoss;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

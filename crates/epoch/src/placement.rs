@@ -190,6 +190,10 @@ impl View {
         self.table.all_up
     }
 
+    pub fn spans_racks(&self) -> bool {
+        self.table.racks > 1
+    }
+
     pub fn same_host(&self, a: NodeId, b: NodeId) -> bool {
         a == b || self.member(a).zip(self.member(b)).is_some_and(|(a, b)| a.host == b.host)
     }

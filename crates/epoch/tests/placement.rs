@@ -90,3 +90,20 @@ fn two_keepers_that_are_down_give_up_their_seats_as_far_as_others_can_take_them(
         assert_eq!((keepers.len(), keepers.iter().filter(|&&node| view.is_up(node)).count()), (5, up));
     }
 }
+
+#[test]
+fn a_rack_is_called_critical_exactly_when_some_log_has_under_three_keepers_outside_it() {
+    for sizes in (0..4usize.pow(4)).map(|code| [0, 2, 4, 6].map(|shift| code >> shift & 3)) {
+        let racks: Vec<_> = (0..4).flat_map(|rack| vec![format!("r{rack}"); sizes[rack]]).collect();
+        let mut epoch = epoch(racks.len() as u64, 1);
+        epoch.members.iter_mut().zip(&racks).for_each(|(member, rack)| member.rack = rack.clone());
+        let outside =
+            |keepers: Nodes, rack: &String| keepers.iter().filter(|it| racks[it.0 as usize] != *rack).count();
+        epoch.voters = View::new(epoch.clone()).keepers(Partition(0)).into_vec();
+        let view = View::new(epoch);
+        let is_critical =
+            |rack: &&String| (0..200).any(|log| outside(view.keepers(Partition(log)), rack) < 3);
+        let critical: BTreeSet<_> = racks.iter().filter(is_critical).map(String::as_str).collect();
+        assert!(view.critical_racks().iter().map(|(rack, _)| rack).eq(&critical), "{sizes:?}");
+    }
+}

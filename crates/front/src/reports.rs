@@ -86,7 +86,7 @@ pub struct Status {
     pub recovery: Recovery,
     /// What is wrong and what is at risk, in plain sentences. Empty exactly when health is ok.
     pub problems: Vec<String>,
-    /// What should be mended, but is being worked around and puts no data at risk: broken links.
+    /// What should be mended, but does no harm yet: broken links, and racks that the cluster can't do without.
     pub warnings: Vec<String>,
     /// Logs that have lost a majority of their keepers: disks, and catalog shards.
     pub stranded: Vec<String>,
@@ -203,6 +203,8 @@ pub struct NodeMetrics {
     pub epoch: u64,
     pub nodes_up: u64,
     pub nodes_down: u64,
+    /// Racks whose loss would stop disks or lose data.
+    pub critical_racks: u64,
     pub traffic: Traffic,
     pub attached_disks: u64,
     pub dirty_bytes: u64,

@@ -103,6 +103,7 @@ impl Node {
             epoch: view.number,
             nodes_up: count(State::Up),
             nodes_down: count(State::Down),
+            critical_racks: view.critical_racks().len() as u64,
             logs: keeper.logs,
             logs_unsettled: keeper.unsettled,
             log_bytes: keeper.bytes,

@@ -220,7 +220,10 @@ impl Cluster {
             name: member.name.clone(),
             address: member.machine.address(),
             host: format!("h{}", member.host),
-            rack: format!("r{}", member.host % self.layout.racks),
+            rack: match self.layout.racks {
+                1 => String::new(),
+                racks => format!("r{}", member.host % racks),
+            },
             weight: 1,
             join,
             bootstrap,

@@ -35,6 +35,7 @@ impl Display for Page {
             ("epoch", m.epoch, "The newest epoch that this node knows."),
             ("nodes_up", m.nodes_up, "Nodes that are up in that epoch."),
             ("nodes_down", m.nodes_down, "Nodes that are down in that epoch, but not yet out."),
+            ("critical_racks", m.critical_racks, "Racks whose loss would stop disks or lose data."),
             ("guest_read_bytes_total", m.traffic.bytes_read, "Bytes read by this gateway's clients."),
             ("guest_written_bytes_total", m.traffic.bytes_written, "Bytes written by this gateway's clients."),
             ("guest_errors_total", m.traffic.errors, "Client requests answered with an error."),

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_epoch::View;
 use kelpie_peers::Kind;
 use kelpie_types::{COPIES, Position};
 use smallvec::SmallVec;
@@ -51,6 +52,18 @@ impl Ranking {
         self.choose(Situation { counted_on: 0, tried: 0 }, quorum, members)
     }
 
+    /// With too few racks, the three fastest keepers tend to share one, and its loss would take the newest
+    /// records. So a keeper elsewhere takes the third place, unless it is so slow that it would count as late.
+    fn spread_over_racks(&mut self, view: &View) {
+        let Some(fastest) = self.0.first().filter(|_| view.spans_racks()) else { return };
+        let elsewhere = self.0.iter().position(|other| !view.same_rack(fastest.seat.node, other.seat.node));
+        if let Some(rank @ COPIES..) = elsewhere
+            && self.0[rank].expected <= self.hedge_delay()
+        {
+            self.0[COPIES - 1..=rank].rotate_right(1);
+        }
+    }
+
     /// The best of the untried members that bring a record closer to a quorum.
     fn choose(&self, situation: Situation, quorum: &Quorum, members: &Members) -> Bits {
         let shortfall = |with: Bits| quorum.shortfall(situation.counted_on | with, members);
@@ -89,7 +102,10 @@ impl Batch {
 impl Shared {
     fn ranking(&self, state: &State) -> Ranking {
         let now = self.rt().now();
-        self.rank(state, Kind::Append, |member| member.is_briefed() && member.shunned_until <= now)
+        let mut ranking =
+            self.rank(state, Kind::Append, |member| member.is_briefed() && member.shunned_until <= now);
+        ranking.spread_over_racks(&self.logs.peers().view());
+        ranking
     }
 
     /// The `eligible` members, by how soon they have been answering this kind of call.

@@ -82,7 +82,7 @@ impl Node {
             nodes: roll.nodes(),
             recovery: roll.recovery(),
             problems,
-            warnings: roll.broken_links(),
+            warnings: [roll.critical_racks(), roll.broken_links()].concat(),
             stranded: self.name_logs(stranded, deadline).await,
             traffic: roll.traffic(),
             busiest_disks: roll.busiest_disks(),

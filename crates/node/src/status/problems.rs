@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kelpie_catalog::SHARDS;
-use kelpie_epoch::{Member, State};
+use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_types::COPIES;
 
 use super::RollCall;
@@ -111,6 +111,21 @@ impl RollCall<'_> {
     ];
         let own: BTreeSet<_> = self.answers().flat_map(|report| &report.problems).collect();
         problems.into_iter().flatten().chain(own.into_iter().take(SENTENCES_MAX).cloned()).collect()
+    }
+
+    pub fn critical_racks(&self) -> Vec<String> {
+        let describe = |(rack, loss): (&str, RackLoss)| {
+            let rack =
+                if rack.is_empty() { "the hosts with no --rack".into() } else { format!("rack {rack}") };
+            let effect = match loss {
+                RackLoss::EveryCopy => "lose every copy of everything",
+                RackLoss::TooFewHosts => "leave fewer than three hosts, and stop every disk",
+                RackLoss::Keepers => "take three of some disks' five keepers, and stop those disks",
+                RackLoss::Voters => "take three of the five voters, and stop repair",
+            };
+            format!("losing {rack} would {effect}; three racks of two or more hosts can lose any one")
+        };
+        self.view.critical_racks().into_iter().map(describe).take(SENTENCES_MAX).collect()
     }
 
     pub fn broken_links(&self) -> Vec<String> {

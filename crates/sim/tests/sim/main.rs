@@ -8,6 +8,7 @@ mod links;
 mod losses;
 mod message_loss;
 mod patches;
+mod racks;
 mod recovery;
 mod regressions;
 mod resting;
