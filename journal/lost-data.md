@@ -27,3 +27,22 @@ mistake. Only a list of three hosts costs a survey of the inodes. `docs/objects.
 
 **The cost.** In the simulator's storm at 200 nodes, health was ok 54.8 s after a rack of ten went out, against 52.8 s with the
 survey switched off, and there was one more epoch. That is one run each. Many thousands of idle disks weren't tried: a survey has every idle disk's log taken over once, as `check` does.
+
+## Restarts count too
+
+The list had only folders that were given up. Three nodes that kept their identities but lost their objects left health at `ok`, on real processes and in the simulator. So did three that
+found their block maps ruined while they ran, since a ruined copy is dropped without a trace. Both now put their hosts on the list. The price is one more epoch after each restart, and a survey after each power cut.
+
+Only thought about: having peers remember how far each node's store had got. It would spare most of those surveys, but it misses whatever came after the last report, and that is what a rollback takes.
+
+## A deletion that the catalog forgot
+
+A salvage of a catalog shard can lose the record of a deletion, and that kept health degraded for good in three ways. Each has a test in `crates/sim/tests/sim/losses.rs`.
+
+| What is left | Now |
+|---|---|
+| The name, and a log that says "deleted" | The survey takes the name away. |
+| The name, and no log | `disk delete` works. It isn't automatic, since a disk that lost all five keepers looks the same. |
+| No entry, and a log that a clone still needs | It gets an entry with no name, so that its log is looked after. |
+
+The test of the last passed at first without the fix: the survey had just given the log a writer, which moved it when nodes joined. It now waits for that writer to go.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kelpie_env::Instant;
 use kelpie_front::{DiskSummary, Error, Ticket};
 use kelpie_log::Unanswered;
@@ -71,6 +72,16 @@ impl Catalog {
         self.list_by(Query::ReservedAt(node.into()), deadline).await
     }
 
+    /// The disks that were cloned from this one, deleted ones included while their own clones need them.
+    pub async fn clones(&self, disk: DiskId, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::Clones(disk), deadline).await
+    }
+
+    /// The disks that a shard listed at this checkpoint.
+    pub fn listed_in(checkpoint: &Bytes) -> Option<Vec<DiskSummary>> {
+        codec::decode::<Shard>(checkpoint).ok().map(|shard| shard.listed())
+    }
+
     async fn list_by(&self, query: Query, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
         let shards =
             (0..SHARDS).map(async |shard| match self.ask(LogId(shard), query.clone(), deadline).await? {
@@ -115,10 +126,15 @@ impl Catalog {
     pub async fn relist(
         &self,
         summary: DiskSummary,
-        flat: bool,
+        listing: Listing,
         deadline: Instant,
     ) -> Result<(), Unanswered> {
-        self.change(DiskId(summary.id), Change::Relist { summary, flat }, deadline).await
+        self.change(DiskId(summary.id), Change::Relist { summary, listing }, deadline).await
+    }
+
+    /// Takes away the name of a disk whose log says that it is deleted, if a salvage has brought that back.
+    pub async fn unlist(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Unlist(disk), deadline).await
     }
 
     /// Draws a new id for a disk that is being made. It has no claim on the name until it is published.

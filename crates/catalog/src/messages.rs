@@ -29,6 +29,8 @@ pub(crate) enum Query {
     Change(Change),
     InDoubt,
     ReservedAt(String),
+    /// The disks that were cloned from this one, and may still read its objects.
+    Clones(DiskId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +41,8 @@ pub(crate) enum Change {
     Update(DiskId, Listing),
     Bury(DiskId),
     Forget(DiskId),
-    Relist { summary: DiskSummary, flat: bool },
+    Relist { summary: DiskSummary, listing: Listing },
+    Unlist(DiskId),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -58,20 +58,37 @@ pub struct Losses {
     pub serial: u64,
     /// The folders that went out, or were replaced or removed, each with its host.
     pub folders: BTreeMap<NodeId, String>,
+    /// Up to three hosts that kept their folders but may have lost copies: a node there restarted, perhaps on
+    /// older files, or found some of its files ruined.
+    pub suspects: BTreeSet<String>,
     /// A check found an object with no good copy.
     pub found: bool,
     /// An operator has said that nothing which is missing will come back.
     pub accepted: bool,
+    /// An operator has chosen to live with a loss, and no survey has found everything sound since.
+    pub dismissed: bool,
 }
 
 impl Losses {
     pub fn is_empty(&self) -> bool {
-        self.folders.is_empty() && !self.is_grave()
+        self.hosts().is_empty() && !self.is_grave()
+    }
+
+    pub fn hosts(&self) -> BTreeSet<&String> {
+        self.folders.values().chain(&self.suspects).collect()
     }
 
     /// Whether something may have no copy left.
     pub fn is_grave(&self) -> bool {
-        self.found || self.accepted || self.folders.values().collect::<BTreeSet<_>>().len() >= COPIES
+        self.found || self.accepted || self.hosts().len() >= COPIES
+    }
+
+    pub fn suspect(&mut self, host: &str) {
+        // Three make the list grave, and every epoch's difference carries it whole.
+        if self.suspects.len() < COPIES {
+            self.suspects.insert(host.into());
+        }
+        self.serial += 1;
     }
 }
 

@@ -46,8 +46,18 @@ impl Gateway {
         settle: Settle,
         deadline: Instant,
     ) -> Result<Description, Error> {
+        let description = self.describe_log(disk, settle, deadline).await?;
+        if description.meta.deleted { Err(Refusal::NoSuchDisk.into()) } else { Ok(description) }
+    }
+
+    /// The same, even of a deleted disk whose snapshots live on for its clones.
+    pub async fn describe_log(
+        &self,
+        disk: DiskId,
+        settle: Settle,
+        deadline: Instant,
+    ) -> Result<Description, Error> {
         match self.command(disk, Command::Describe(settle), deadline).await? {
-            Reply::Described(description) if description.meta.deleted => Err(Refusal::NoSuchDisk.into()),
             Reply::Described(description) => Ok(*description),
             _ => Err(Error::Unavailable),
         }

@@ -49,6 +49,7 @@ pub struct Holder {
     may_hold_garbage: Cell<bool>,
     returned: Signal,
     scrubbed_bytes: Cell<u64>,
+    ruined_copies: Cell<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +81,7 @@ impl Holder {
             may_hold_garbage: Cell::new(true),
             returned: Signal::default(),
             scrubbed_bytes: Cell::new(0),
+            ruined_copies: Cell::new(0),
             peers: peers.clone(),
             store,
         });
@@ -124,6 +126,11 @@ impl Holder {
     /// What recovery has brought to this node since it started.
     pub fn bytes_copied(&self) -> u64 {
         self.intake.bytes_copied()
+    }
+
+    /// How many copies it has had to drop since it started, because their block maps were ruined.
+    pub fn ruined_copies(&self) -> u64 {
+        self.ruined_copies.get()
     }
 
     pub fn report(&self) -> HolderReport {

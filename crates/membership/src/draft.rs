@@ -169,16 +169,30 @@ impl<'a> Draft<'a> {
                 self.losses.found = true;
                 self.losses.serial += 1;
             }
-            Request::ClearLosses { serial } if serial == self.losses.serial => {
-                self.losses = Losses { serial: serial + 1, ..Losses::default() }
+            Request::ReportDamage { node } => {
+                let host = listed(node)?.host.clone();
+                self.losses.suspect(&host);
             }
-            Request::ClearLosses { .. } => return Err(Objection::FurtherLosses),
+            Request::ClearLosses { serial } | Request::DismissLosses { serial }
+                if serial != self.losses.serial =>
+            {
+                return Err(Objection::FurtherLosses);
+            }
+            Request::ClearLosses { serial } => {
+                // Only a grave list is cleared by a survey.
+                let dismissed = self.losses.dismissed && !self.losses.is_grave();
+                self.losses = Losses { serial: serial + 1, dismissed, ..Losses::default() }
+            }
+            Request::DismissLosses { serial } => {
+                let dismissed = self.losses.dismissed || self.losses.is_grave();
+                self.losses = Losses { serial: serial + 1, dismissed, ..Losses::default() }
+            }
         }
         self.receipt = Some(id);
         Ok(())
     }
 
-    /// The losses so far, with the folders that this draft gives up, and without those that are back.
+    /// The losses so far, with the folders that this draft gives up or sees restart, and without those that are back.
     fn losses(&self) -> Losses {
         let mut losses = self.losses.clone();
         let is_being_accepted = losses.accepted && losses.serial != self.base.losses.serial;
@@ -192,8 +206,14 @@ impl<'a> Draft<'a> {
                     losses.accepted = is_being_accepted;
                     losses.serial += 1;
                 }
-                (None, Some(_)) => drop(losses.folders.remove(&node)),
-                _ => {}
+                (before, Some(now)) => {
+                    let was_counted_on = before.is_some() || losses.folders.remove(&node).is_some();
+                    let has_restarted = self.base.member(node).is_none_or(|old| old.life != now.life);
+                    if was_counted_on && has_restarted {
+                        losses.suspect(&now.host);
+                    }
+                }
+                (None, None) => {}
             }
         }
         losses

@@ -46,8 +46,16 @@ pub enum Request {
     },
     /// Says that some object was seen to have no good copy.
     ReportLoss,
+    /// Says that a running node has lost copies.
+    ReportDamage {
+        node: NodeId,
+    },
     /// Empties the epoch's losses, unless they have changed since they had this serial.
     ClearLosses {
+        serial: u64,
+    },
+    /// The same on an operator's word, although something may still be lost.
+    DismissLosses {
         serial: u64,
     },
 }

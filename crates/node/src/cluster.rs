@@ -50,7 +50,7 @@ impl Node {
             }
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
-            ClusterCommand::DismissLoss => Request::ClearLosses { serial: view.losses.serial },
+            ClusterCommand::DismissLoss => Request::DismissLosses { serial: view.losses.serial },
             ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost).await,
         })
         .await

@@ -65,12 +65,18 @@ impl Control for Node {
                 disk_seen: 0,
             };
             let Some(found) = found else { return Ok(ticket) };
+            if self.is_log_gone(DiskId(found.id)).await {
+                return Ok(Ticket { disk: Some(found.id), ..ticket });
+            }
             match self.gateway.describe(DiskId(found.id), Settle::No, deadline).await {
                 Ok(description) => {
                     (ticket.disk, ticket.disk_seen) = (Some(found.id), description.meta.recent.count())
                 }
-                // It was being deleted, and by now the catalog knows.
-                Err(Error::Refused(Refusal::NoSuchDisk)) => continue,
+                // It was being deleted, and by now the catalog knows, unless a salvage has made it forget.
+                Err(Error::Refused(Refusal::NoSuchDisk)) => {
+                    self.catalog.unlist(DiskId(found.id), deadline).await.map_err(|_| Error::Unavailable)?;
+                    continue;
+                }
                 Err(error) => return Err(error),
             }
             return Ok(ticket);
@@ -93,6 +99,9 @@ impl Control for Node {
                 bytes_per_second: limits.bytes_per_second.filter(|&rate| rate > 0),
                 ..limits
             }),
+            DiskCommand::Delete { .. } if self.is_log_gone(disk.clone()?).await => {
+                return self.delete_without_log(name, disk?).await;
+            }
             DiskCommand::Delete { with_snapshots } => Action::Delete { with_snapshots },
             DiskCommand::CreateSnapshot { snapshot } => {
                 Action::Snapshot { name: named(snapshot)?, created: self.rt().unix_time() }

@@ -76,6 +76,8 @@ pub struct Node {
     recovery_speed: RefCell<speed::Speed>,
     /// If this node is the surveyor, the disks that it last found wanting.
     harmed_disks: RefCell<Vec<String>>,
+    /// How many of the copies that the holder has found ruined the epoch's losses account for.
+    ruined_copies_reported: Cell<u64>,
 }
 
 /// A node that has loaded its folder and is yet to find its cluster.
@@ -116,6 +118,7 @@ impl Node {
             stopping: Cell::new(false),
             recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),
+            ruined_copies_reported: Cell::new(0),
         });
         peers.serve(&node, Self::report);
         peers.serve(&node, Self::find_leaks);

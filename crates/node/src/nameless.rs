@@ -1,7 +1,8 @@
-//! Finding the disks whose names a salvage of the catalog has lost, and listing them again.
+//! Squaring the catalog with the disks' logs after a loss: logs that have no name, and names that have no log.
 //!
-//! Such a disk still has its log and its objects. Unlisted, it could be neither read nor deleted, and
-//! neither the survey nor `kelpie check` would know that it was missing.
+//! A disk whose name a salvage has lost still has its log and its objects. Unlisted, it could be neither read nor
+//! deleted, and neither the survey nor `kelpie check` would know that it was missing. A name with no log is what
+//! is left of a disk whose deletion the catalog has lost, or whose keepers are all gone.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,7 +10,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::{State, View};
+use kelpie_catalog::Listing;
+use kelpie_epoch::{Member, State, View};
 use kelpie_front::{DiskSummary, Error, Parent, Refusal};
 use kelpie_gateway::Settle;
 use kelpie_peers::{Call, Kind};
@@ -40,16 +42,58 @@ impl Node {
         if ids.is_empty() {
             return true;
         }
-        let up = view.members.iter().filter(|member| member.state == State::Up);
-        let ask = |node| self.peers.call_by_any_way(node, FindNameless(ids.clone()), PATIENCE, SILENCE);
-        let replies = stream::iter(up).map(|member| ask(member.id)).buffer_unordered(NODES_AT_ONCE);
-        let replies: Vec<_> = replies.collect().await;
-        let mut is_complete = replies.iter().all(Result::is_ok);
-        for disk in replies.into_iter().flatten().flatten().collect::<BTreeSet<_>>() {
+        let (disks, mut is_complete) = self.find_logs(view, ids).await;
+        for disk in disks {
             is_complete &=
                 matches!(self.relist(disk).await, Ok(()) | Err(Error::Refused(Refusal::NoSuchDisk)));
         }
         is_complete
+    }
+
+    /// The disks among `ids` whose logs some node keeps, and whether every node that isn't out has answered.
+    async fn find_logs(&self, view: &View, ids: Vec<Range<DiskId>>) -> (BTreeSet<DiskId>, bool) {
+        let members = view.members.iter().filter(|member| member.state != State::Out);
+        let ask = |node| self.peers.call_by_any_way(node, FindNameless(ids.clone()), PATIENCE, SILENCE);
+        let replies = stream::iter(members).map(|member| ask(member.id)).buffer_unordered(NODES_AT_ONCE);
+        let replies: Vec<_> = replies.collect().await;
+        let is_complete = replies.iter().all(Result::is_ok);
+        (replies.into_iter().flatten().flatten().collect(), is_complete)
+    }
+
+    /// Whether every node says that it lacks the disk's log, but for those that an operator has given up.
+    pub(crate) async fn is_log_gone(&self, disk: DiskId) -> bool {
+        let view = self.peers.view();
+        let follows_a_loss = view.losses.is_grave() || view.losses.dismissed;
+        let is_awaited = |member: &Member| match member.state {
+            State::Up => false,
+            State::Down => true,
+            State::Out => !view.losses.accepted,
+        };
+        if !follows_a_loss || view.members.iter().any(is_awaited) {
+            return false;
+        }
+        // Twice, since the log may move from nodes that are asked late to nodes that were asked early.
+        for _ in 0..2 {
+            let (found, is_complete) = self.find_logs(&view, vec![disk..DiskId(disk.0 + 1)]).await;
+            if !found.is_empty() || !is_complete {
+                return false;
+            }
+        }
+        self.peers.view().number == view.number
+    }
+
+    /// With no log to say who has a hold on the disk, the catalog is searched for its clones.
+    pub(crate) async fn delete_without_log(&self, name: &str, disk: DiskId) -> Result<(), Error> {
+        if !self.list_nameless_disks(&self.peers.view()).await {
+            return Err(Error::Unavailable);
+        }
+        let clones = self.catalog.clones(disk, self.deadline()).await.map_err(|_| Error::Unavailable)?;
+        if let Some(clone) = clones.first() {
+            let why = format!("{name} has lost its log, and its clone {} may still read from it", clone.name);
+            return Err(Refusal::Unsafe { why }.into());
+        }
+        tracing::warn!(disk = name, "deleting a disk whose log no node has");
+        self.catalog.bury(disk, self.deadline()).await.map_err(|_| Error::Unknown)
     }
 
     pub(crate) async fn find_nameless(self: Rc<Self>, _: NodeId, request: FindNameless) -> Vec<DiskId> {
@@ -59,7 +103,8 @@ impl Node {
     }
 
     async fn relist(&self, disk: DiskId) -> Result<(), Error> {
-        let meta = self.gateway.describe(disk, Settle::No, self.deadline()).await?.meta;
+        // A deleted one gets no name, but it needs an entry, or nobody would look after its log.
+        let meta = self.gateway.describe_log(disk, Settle::No, self.deadline()).await?.meta;
         let parent = |parent: DiskId| Parent { id: parent.0, disk: UNKNOWN.into(), snapshot: UNKNOWN.into() };
         let summary = DiskSummary {
             name: String::new(),
@@ -70,12 +115,20 @@ impl Node {
             created: self.rt().unix_time(),
             reserved_at: meta.reserved_at(),
         };
-        let relisted = self.catalog.relist(summary, !meta.inherits, self.deadline()).await;
+        let listing = Listing {
+            flat: !meta.inherits,
+            deleted: meta.deleted,
+            reserved_at: meta.reserved_at(),
+            ..Listing::default()
+        };
+        let relisted = self.catalog.relist(summary, listing, self.deadline()).await;
         relisted.map_err(|_| Error::Unavailable)?;
-        tracing::warn!(
-            id = disk.0,
-            "a disk's name was lost; it is now listed under one that begins `recovered-`"
-        );
+        if !meta.deleted {
+            tracing::warn!(
+                id = disk.0,
+                "a disk's name was lost; it is now listed under one that begins `recovered-`"
+            );
+        }
         Ok(())
     }
 }

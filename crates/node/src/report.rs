@@ -40,6 +40,7 @@ pub(crate) struct NodeReport {
     pub shards: Vec<LogId>,
     pub problems: Vec<String>,
     pub harmed_disks: Vec<String>,
+    pub has_unreported_damage: bool,
     /// The nodes that it reaches only by way of a third.
     pub relayed: Vec<NodeId>,
     pub writes_lack_space: bool,
@@ -69,6 +70,7 @@ impl Node {
             problems,
             relayed,
             harmed_disks: self.harmed_disks.borrow().clone(),
+            has_unreported_damage: self.has_unreported_damage(),
             writes_lack_space: self.gateway.lacks_space(),
             recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
             attached_disks: metrics.attached_disks,

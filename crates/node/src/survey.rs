@@ -1,6 +1,6 @@
 //! Finding out whether losses have left anything without a copy, which recovery can't notice.
 //!
-//! The epoch lists what has been given up since all was well. One node, the surveyor, empties that
+//! The epoch lists the hosts that may have lost copies since all was well. One node, the surveyor, empties that
 //! list once all is well again. If it may have cost every copy of something, the surveyor first has
 //! each disk's inodes compared with the copies, and until then health isn't ok.
 
@@ -79,6 +79,22 @@ impl Node {
         }
     }
 
+    pub(crate) fn has_unreported_damage(&self) -> bool {
+        self.holder.ruined_copies() > self.ruined_copies_reported.get()
+    }
+
+    /// A copy that is dropped as ruined leaves no trace, so the same on three hosts would go unnoticed.
+    pub(crate) async fn report_damage(self: Rc<Self>) {
+        loop {
+            self.rt().sleep(INTERVAL).await;
+            let (ruined, request) =
+                (self.holder.ruined_copies(), Request::ReportDamage { node: self.peers.me() });
+            if self.has_unreported_damage() && self.membership.request(request).await.is_ok() {
+                self.ruined_copies_reported.set(ruined);
+            }
+        }
+    }
+
     async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
         let status = self.assess(view, Scope::WithoutLosses).await;
         if view.losses.is_grave() && !findings.all_sound {
@@ -123,7 +139,11 @@ impl Node {
     pub(crate) async fn survey(self: Rc<Self>, _: NodeId, Survey(disk): Survey) -> Verdict {
         match self.is_sound(disk).await {
             Ok(true) => Verdict::Sound,
-            Err(Error::Refused(Refusal::NoSuchDisk)) => Verdict::Deleted,
+            Err(Error::Refused(Refusal::NoSuchDisk)) => {
+                // If this fails, the disk is on the next list again.
+                let _ = self.catalog.unlist(disk, self.deadline()).await;
+                Verdict::Deleted
+            }
             Ok(false) | Err(_) => Verdict::Harmed,
         }
     }

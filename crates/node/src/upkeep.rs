@@ -26,6 +26,7 @@ impl Node {
         self.rt().spawn(self.clone().measure_recovery());
         self.rt().spawn(self.clone().do_catalog_chores());
         self.rt().spawn(self.clone().account_for_losses());
+        self.rt().spawn(self.clone().report_damage());
     }
 
     async fn measure_recovery(self: Rc<Self>) {

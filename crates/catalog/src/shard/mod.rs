@@ -91,7 +91,7 @@ impl Shard {
             Query::LookUp(name) => {
                 Answer::Found { disk: self.names.get(name).map(summary), seen: self.removals.count() }
             }
-            Query::List => Answer::List(self.names.values().map(summary).collect()),
+            Query::List => Answer::List(self.listed()),
             Query::ReservedAt(node) => {
                 let is_there = |disk: &&DiskId| self.entries[disk].listing.reserved_at.contains(node);
                 Answer::List(self.names.values().filter(is_there).map(summary).collect())
@@ -99,6 +99,13 @@ impl Shard {
             Query::Fate(disk) => Answer::Fate(self.fate(*disk)),
             Query::Change(change) => self.apply(change),
             Query::InDoubt => Answer::InDoubt(self.in_doubt.clone()),
+            Query::Clones(parent) => {
+                let is_clone =
+                    |entry: &&Entry| entry.summary.parent.as_ref().is_some_and(|it| it.id == parent.0);
+                let clones =
+                    self.entries.values().filter(is_clone).filter(|entry| entry.phase != Phase::Buried);
+                Answer::List(clones.map(Entry::summary).collect())
+            }
         }
     }
 
@@ -126,7 +133,8 @@ impl Shard {
             Change::Update(disk, ref listing) => self.update(disk, listing),
             Change::Bury(disk) => self.bury(disk),
             Change::Forget(disk) => self.forget(disk),
-            Change::Relist { ref summary, flat } => self.relist(summary, flat),
+            Change::Relist { ref summary, ref listing } => self.relist(summary, listing),
+            Change::Unlist(disk) => self.unlist(disk),
         }
         Answer::Changed
     }
@@ -218,7 +226,7 @@ impl Shard {
     }
 
     /// The id is then no longer in doubt, so a repeat does nothing, even after the disk's deletion.
-    fn relist(&mut self, summary: &DiskSummary, flat: bool) {
+    fn relist(&mut self, summary: &DiskSummary, listing: &Listing) {
         let disk = DiskId(summary.id);
         let Some(index) = self.in_doubt.iter().position(|ids| is_among(disk, ids)) else { return };
         let ids = self.in_doubt.remove(index);
@@ -231,11 +239,16 @@ impl Shard {
             .find(|name| shard_of_name(name) == shard_of_disk(disk) && !self.names.contains_key(name))
             .expect("the candidates never run out");
         self.names.insert(name.clone(), disk);
-        let (summary, listing) = (
-            DiskSummary { name, ..summary.clone() },
-            Listing { flat, reserved_at: summary.reserved_at.clone(), ..Listing::default() },
-        );
-        self.entries.insert(disk, Entry { phase: Phase::Listed, summary, listing, ticket: None });
+        let summary = DiskSummary { name, ..summary.clone() };
+        self.entries
+            .insert(disk, Entry { phase: Phase::Listed, summary, listing: listing.clone(), ticket: None });
+        if listing.deleted {
+            self.unlist(disk);
+        }
+    }
+
+    pub fn listed(&self) -> Vec<DiskSummary> {
+        self.names.values().map(|disk| self.entries[disk].summary()).collect()
     }
 
     pub fn name_of(&self, disk: DiskId) -> Option<&str> {

@@ -113,7 +113,7 @@ fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
             created: 0,
             reserved_at: Vec::new(),
         };
-        shard.apply(&Change::Relist { summary, flat: true });
+        shard.apply(&Change::Relist { summary, listing: Listing { flat: true, ..Listing::default() } });
     };
     let mut shard = Shard::new(LogId(0));
     let [dead, reserved, before, unheard_of, after] = [1, 2, 3, 4, 5].map(|n| DiskId(n * ID_STRIDE));

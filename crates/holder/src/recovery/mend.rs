@@ -25,7 +25,9 @@ impl Holder {
         for round in 0u32.. {
             rt.sleep(INTERVAL).await;
             self.repairs.borrow_mut().log_if_due(rt.now(), self.epoch(), self.doubts.len());
-            wanted.extend(self.store.take_forgotten().iter().map(ObjectId::partition));
+            let ruined = self.store.take_forgotten();
+            self.ruined_copies.update(|count| count + ruined.len() as u64);
+            wanted.extend(ruined.iter().map(ObjectId::partition));
 
             let mut stubborn = Vec::new();
             for object in self.store.damaged() {

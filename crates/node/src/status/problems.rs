@@ -42,11 +42,18 @@ impl RollCall<'_> {
     }
 
     pub fn loss(&self) -> String {
+        let losses = &self.view.losses;
+        let only_restarts = losses.folders.is_empty() && !losses.found && !losses.accepted;
         match list_some(self.answers().flat_map(|report| &report.harmed_disks)) {
             Some(names) => format!(
                 "data is lost or out of reach in: {names}; `kelpie check` shows where. Overwrite or delete it, \
                  or see `kelpie cluster dismiss-loss`"
             ),
+            None if only_restarts => {
+                "three or more hosts have restarted, so every disk is being looked over \
+                                      in case their drives have gone back in time"
+                    .into()
+            }
             None => {
                 "some data may have no copy left; every disk is looked over once recovery has ended".into()
             }
@@ -98,6 +105,7 @@ impl RollCall<'_> {
             .map(|count| format!("{count} copies hold only recent writes, and wait to be completed")),
         total(|r| r.holder.damaged)
             .map(|count| format!("{count} copies have damaged blocks, which are being replaced")),
+        those(&|r| r.has_unreported_damage).map(|names| format!("copies have been found ruined on: {names}")),
         total(|r| r.keeper.unsettled).map(|count| {
             format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted")
         }),

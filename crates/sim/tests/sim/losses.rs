@@ -112,6 +112,40 @@ fn three_drives_replaced_faster_than_recovery_are_noticed_without_an_operator() 
 }
 
 #[test]
+fn three_holders_that_keep_their_identities_but_lose_their_objects_are_noticed() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (doomed, _) = fill(&cluster, 0).await;
+        for &index in &doomed {
+            cluster.machine(index).kill();
+            let drive = cluster.machine(index).drive();
+            let store = drive.files().into_iter().filter(|name| name.starts_with("store"));
+            store.for_each(|name| drive.remove_file(&name));
+        }
+        doomed.iter().for_each(|&index| cluster.start(index));
+        cluster.sleep(secs(3)).await;
+        expect_named_as_harmed(&cluster).await;
+    });
+}
+
+#[test]
+fn three_holders_that_find_their_block_maps_ruined_while_they_run_are_noticed() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (doomed, _) = fill(&cluster, 0).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        for drive in doomed.iter().map(|&index| cluster.machine(index).drive()) {
+            for name in drive.files().iter().filter(|name| name.starts_with("store-log")) {
+                let pages = (0..drive.read_file(name).unwrap().len() as u64).step_by(BLOCK);
+                pages.for_each(|offset| drive.flip_bit_at(name, offset));
+            }
+        }
+        // The scrubbers come upon it.
+        cluster.sleep(secs(90)).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        expect_named_as_harmed(&cluster).await;
+    });
+}
+
+#[test]
 fn losses_with_recovery_between_them_never_raise_the_alarm() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         fill(&cluster, 0).await;
@@ -299,6 +333,89 @@ fn a_clone_whose_name_went_still_reads_from_its_parent_and_lets_go_of_it() {
         cluster.sleep(2 * QUIET).await;
         assert_eq!(read_number(&open(&cluster, &name).await, (SLOTS - 1) * SLOT).await, 1);
         execute(&cluster, &name, DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+/// Deletes a disk, and loses the only three keepers that had the catalog's records of that.
+async fn delete_and_lose_the_record(cluster: &Cluster, name: &str) {
+    let (doomed, spared) = ([0, 2, 3], [1, 4]);
+    spared.iter().for_each(|&node| cluster.world.cut(&cluster.machine(0), &cluster.machine(node)));
+    let delete = DiskCommand::Delete { with_snapshots: true };
+    drop(cluster.server(2).open(name).await.unwrap());
+    cluster.server(2).execute(name, delete).await.unwrap();
+    cluster.sleep(secs(1) / 4).await;
+    cluster.machine(0).kill();
+    cluster.world.heal();
+    cluster.sleep(secs(1) / 4).await;
+    lose(cluster, &doomed).await;
+}
+
+async fn names(cluster: &Cluster) -> Vec<String> {
+    let disks = cluster.any_server().await.call(async |node| node.disks().await).await.unwrap().unwrap();
+    disks.into_iter().map(|disk| disk.name).collect()
+}
+
+#[test]
+fn a_deleted_disk_that_is_listed_again_without_its_log_can_be_deleted_and_created() {
+    Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 2).await, SLOTS, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        delete_and_lose_the_record(&cluster, "disk").await;
+        assert_eq!(names(&cluster).await, ["disk"]);
+        expect_named_as_harmed(&cluster).await;
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+        expect_slots(&create(&cluster, "disk", CacheMode::Writethrough, 1).await, SLOTS, 0).await;
+    });
+}
+
+async fn make_image_and_clone(cluster: &Cluster) {
+    write_slots(&create(cluster, "image", CacheMode::Writethrough, 2).await, SLOTS, 1).await;
+    snapshot(cluster, "image", "old").await;
+    let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
+    execute(cluster, "disk", command).await;
+}
+
+#[test]
+fn a_deleted_image_that_is_listed_again_loses_its_name_by_itself() {
+    Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
+        make_image_and_clone(&cluster).await;
+        cluster.sleep(2 * QUIET).await;
+        delete_and_lose_the_record(&cluster, "image").await;
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(names(&cluster).await, ["disk"]);
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+    });
+}
+
+#[test]
+fn a_deleted_image_that_the_catalog_forgot_moves_to_new_keepers_and_goes_with_its_clone() {
+    Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
+        let (doomed, spared) = ([0, 2, 3], [1, 4]);
+        spared.iter().for_each(|&node| cluster.world.cut(&cluster.machine(0), &cluster.machine(node)));
+        let server = cluster.server(2);
+        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
+        let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+        server.execute("image", create).await.unwrap();
+        write_slots(&server.open("image").await.unwrap(), 2, 1).await;
+        server.execute("image", DiskCommand::CreateSnapshot { snapshot: "old".into() }).await.unwrap();
+        server.execute("disk", clone).await.unwrap();
+        server.execute("image", DiskCommand::Delete { with_snapshots: true }).await.unwrap();
+        cluster.sleep(secs(1) / 4).await;
+        lose(&cluster, &doomed).await;
+        cluster.world.heal();
+        cluster.until_healthy(RECOVERY).await;
+
+        // Until the writer that the survey gave it has gone.
+        cluster.sleep(secs(20)).await;
+        (0..2).for_each(|_| cluster.start(cluster.add(cluster.size())));
+        cluster.sleep(secs(10)).await;
+        cluster.until_healthy(RECOVERY).await;
+        let [clone] = &names(&cluster).await[..] else { panic!("the image is listed") };
+        assert!(clone.starts_with("recovered-"), "the catalog lost nothing");
+        expect_slots(&open(&cluster, clone).await, 2, 1).await;
+        execute(&cluster, clone, DiskCommand::Delete { with_snapshots: false }).await;
         cluster.until_empty(RECOVERY).await;
     });
 }
