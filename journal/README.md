@@ -9,6 +9,9 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [snapshots](snapshots.md) | versions of blocks and layers of objects, with no copying |
 | [recovery](recovery.md) | pushed by whoever has the data |
 | [lost-data](lost-data.md) | noticing objects that have no copy |
+| [patch-reads](patch-reads.md) | a stand-in's copy is a true third copy |
+| [removing-nodes](removing-nodes.md) | saying what a removal costs, and undoing it |
+| [two-racks](two-racks.md) | a warning, and appends that span racks |
 | [broken-links](broken-links.md) | going round a cut, but never for a lease |
 | [commands](commands.md) | tickets make a command safe to repeat |
 | [catalog](catalog.md) | names in sixteen shards, each on a log |

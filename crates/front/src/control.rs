@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::{
     CheckReport, DiskDetails, DiskSummary, Grant, Location, NodeMetrics, ReservationCommand, SnapshotInfo,
-    Status,
+    Stakes, Status,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -160,6 +160,10 @@ pub enum Refusal {
     Superseded,
     #[error("that would put data at risk: {why}")]
     Unsafe { why: String },
+    #[error(
+        "that would lose data or stop a VM, so nothing was done; `kelpie member remove` lists the disks, and takes --yes"
+    )]
+    Unconfirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -174,7 +178,7 @@ pub enum Error {
     Unknown,
 }
 
-/// The management interface of any node. Every call but `check` and `AcceptLoss` ends within about 25 s.
+/// The management interface of any node. Every call but `check`, `stakes`, `Remove` and `AcceptLoss` ends within about 25 s.
 pub trait Control: 'static {
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error>;
     async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error>;
@@ -186,6 +190,9 @@ pub trait Control: 'static {
         ticket: Ticket,
     ) -> Result<Option<Grant>, Error>;
     async fn administer(&self, command: ClusterCommand) -> Result<(), Error>;
+    /// What it would cost to give these nodes up. It needs no majority of anything, changes nothing, and may
+    /// take a minute or so.
+    async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error>;
 
     /// Sorted by name.
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error>;

@@ -8,6 +8,7 @@ mod control;
 mod names;
 mod reports;
 mod reservation;
+mod stakes;
 mod volume;
 
 pub use control::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
@@ -17,6 +18,7 @@ pub use reservation::{
     Grant, GuestSocket, Listeners, OutagePolicy, Protocol, ReservationCommand, ReservationInfo,
     ReservedExport, ReservedNode, Token, is_reserved, loggable,
 };
+pub use stakes::{DiskRef, Stakes};
 pub use volume::{
     BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo,
 };

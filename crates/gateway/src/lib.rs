@@ -29,7 +29,7 @@ pub use disk::StagingPolicy;
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::Rt;
-use kelpie_front::{DiskLoad, NodeMetrics, Traffic};
+use kelpie_front::{DiskLoad, DiskRef, NodeMetrics, Traffic};
 use kelpie_holder::Objects;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
@@ -127,6 +127,10 @@ impl Gateway {
     /// Whether some disk's writes are held up by full drives. That can be so while each has a little room.
     pub fn lacks_space(&self) -> bool {
         self.open_disks().iter().any(|disk| disk.lacks_space())
+    }
+
+    pub fn disks_in_use(&self) -> Vec<DiskRef> {
+        self.open_disks().iter().filter_map(|disk| disk.in_use()).collect()
     }
 
     /// The few disks with the most requests lately.

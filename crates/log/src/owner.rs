@@ -85,6 +85,11 @@ impl Logs {
         self.poll(log, Purpose::Look).await.roster.map(|roster| roster.nodes()).ok_or(Unavailable)
     }
 
+    /// The committed checkpoint of the log that one keeper has.
+    pub async fn read_mark_from(&self, keeper: NodeId, log: LogId) -> Option<Mark> {
+        self.peers().call(keeper, ReadMark(log), PATIENCE).await.ok()?
+    }
+
     /// Some committed checkpoint of the log, most likely the newest.
     pub async fn read_mark(&self, log: LogId) -> Result<Mark, Unavailable> {
         let mut nodes = self.peers().view().keepers(log.partition());

@@ -32,7 +32,7 @@ impl Call for Salvage {
     type Reply = u64;
 }
 
-fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
+pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
     view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
 }
 
@@ -44,9 +44,13 @@ impl Node {
             ClusterCommand::Maintenance { node, on } => {
                 Request::Maintenance { node: id_of(&view, &node)?, on }
             }
-            ClusterCommand::Remove { nodes, .. } => {
+            ClusterCommand::Remove { nodes, yes } => {
                 let checks = nodes.iter().map(|name| self.removable(&view, name));
-                Request::Remove { nodes: futures::future::try_join_all(checks).await? }
+                let nodes = futures::future::try_join_all(checks).await?;
+                if !yes && !self.work_out_stakes(&view, &nodes).await.is_harmless() {
+                    return Err(Refusal::Unconfirmed.into());
+                }
+                Request::Remove { nodes }
             }
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),

@@ -3,14 +3,15 @@
 use kelpie_env::Instant;
 use kelpie_front::{
     CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Exports, Grant,
-    Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo, Status, Ticket,
-    VolumeInfo, check_name, check_size, is_reserved,
+    Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status,
+    Ticket, VolumeInfo, check_name, check_size, is_reserved,
 };
 use kelpie_gateway::{Handle, Settle};
 use kelpie_inode::{Action, Pages, Reservation};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
 use crate::Node;
+use crate::cluster::id_of;
 use crate::status::Scope;
 
 /// Splits `NAME` or `NAME@SNAP`.
@@ -123,6 +124,12 @@ impl Control for Node {
 
     async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
         self.change_cluster(command).await
+    }
+
+    async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error> {
+        let view = self.peers.view();
+        let nodes = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<Vec<_>, _>>()?;
+        Ok(self.work_out_stakes(&view, &nodes).await)
     }
 
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {

@@ -15,6 +15,7 @@ mod report;
 mod reservations;
 mod sockets;
 mod speed;
+mod stakes;
 mod status;
 mod survey;
 mod upkeep;
@@ -127,7 +128,15 @@ impl Node {
         peers.serve(&node, Self::find_nameless);
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::update_socket);
+        node.serve_stakes();
         Ok((Opening(node), heartbeats))
+    }
+
+    /// Returns once an operator has removed this node. Nobody can call it any more, so it must then shut down,
+    /// or the logs that it writes would be out of everybody's reach.
+    pub async fn until_removed(&self) {
+        let _ = self.peers.views().wait_for(|view| view.is_removed(self.peers.me())).await;
+        tracing::warn!("this node has been removed from the cluster, and is stopping");
     }
 
     /// Saves every acknowledged write and hands over all logs. The process should then end.

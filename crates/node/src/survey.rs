@@ -150,7 +150,7 @@ impl Node {
 
     async fn is_sound(&self, disk: DiskId) -> Result<bool, Error> {
         let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk).await?;
-        let mut missing = self.gateway.objects().missing(named).await;
+        let mut missing = self.gateway.objects().missing(named, &[]).await;
         self.drop_unnamed(disk, &mut missing).await?;
         let remains = self.remains(disk, missing.keys().copied().collect()).await?;
         missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));

@@ -55,6 +55,8 @@ pub enum Kind {
     Salvage = 62,
     Survey = 63,
     FindNameless = 64,
+    Holdings = 70,
+    Examine = 71,
 }
 
 /// How the answering node treats a kind of call.

@@ -2,7 +2,7 @@
 
 use kelpie_front::{
     CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Grant, Location,
-    NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Status, Ticket,
+    NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
 };
 
 use crate::Pretend;
@@ -28,6 +28,10 @@ impl Control for Pretend {
     async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
         self.state().administered.push(command);
         Ok(())
+    }
+
+    async fn stakes(&self, _: &[String]) -> Result<Stakes, Error> {
+        Ok(self.state().stakes.clone())
     }
 
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use kelpie_api::{Key, Server};
 use kelpie_front::{
     CheckReport, ClusterCommand, DiskCommand, DiskSummary, Error, Health, IoError, Limits, Parent, Refusal,
-    Status, check_size,
+    Stakes, Status, check_size,
 };
 
 #[derive(Clone)]
@@ -34,6 +34,7 @@ pub struct State {
     pub stale_listing: Option<Vec<DiskSummary>>,
     pub status: Status,
     pub report: CheckReport,
+    pub stakes: Stakes,
     pub administered: Vec<ClusterCommand>,
     /// What the next disk commands fail with, last first.
     pub failures: Vec<Error>,
@@ -69,6 +70,7 @@ impl Pretend {
             stale_listing: None,
             status,
             report: CheckReport::default(),
+            stakes: Stakes::default(),
             administered: Vec::new(),
             failures: Vec::new(),
             delete_failure: None,

@@ -242,7 +242,12 @@ impl Cluster {
             }
             .await;
             match joined {
-                Ok(node) => drop(member.node.replace(Some(node))),
+                Ok(node) => {
+                    member.node.replace(Some(node.clone()));
+                    node.until_removed().await;
+                    let outcome = node.shutdown().await;
+                    process.rt().halt(&format!("removed, and shut down: {outcome:?}")).await
+                }
                 Err(error) => process.rt().halt(&error.to_string()).await,
             }
         });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hyper::Method;
 use kelpie_front::{
     CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, Grant, Location, NodeMetrics,
-    Refusal, ReservationCommand, SnapshotInfo, Status, Ticket, check_name,
+    Refusal, ReservationCommand, SnapshotInfo, Stakes, Status, Ticket, check_name,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -110,6 +110,12 @@ impl Client {
         self.query(Call { patience: Patience::WhileAlive, ..Call::new(Method::POST, target) }).await
     }
 
+    pub async fn stakes(&self, nodes: &[String]) -> Result<Stakes, ClientError> {
+        let body = Bytes::from(serde_json::to_vec(nodes).expect("names are strings"));
+        let call = Call::new(Method::POST, "/v1/cluster/stakes".into());
+        self.query(Call { body, patience: Patience::WhileAlive, ..call }).await
+    }
+
     pub async fn ticket(&self, disk: &str) -> Result<Ticket, ClientError> {
         self.query(Call::new(Method::POST, path(disk, "/ticket")?)).await
     }
@@ -162,7 +168,7 @@ impl Client {
     pub async fn administer(&self, command: ClusterCommand) -> Result<(), ClientError> {
         // A wrong secret is found out here, while it is still certain that nothing has changed.
         self.about().await?;
-        let slow = matches!(command, ClusterCommand::AcceptLoss { .. });
+        let slow = matches!(command, ClusterCommand::AcceptLoss { .. } | ClusterCommand::Remove { .. });
         let patience = if slow { Patience::WhileAlive } else { Patience::Limited };
         self.command("/v1/cluster/commands".into(), &command, patience).await.map(drop)
     }

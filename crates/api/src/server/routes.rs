@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_front::{
     CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, Exports, Grant, Health, Location,
-    NodeMetrics, SnapshotInfo, Status, Ticket, check_name,
+    NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -30,8 +30,8 @@ type Answer<T> = Result<Json<T>, Fault>;
     info(title = "Kelpie"),
     security(("signature" = [])),
     paths(
-        nonce, about, counters, status, administer, check_leaks, disks, disk, snapshots, locate, ticket,
-        execute, reserve, check_disk, session::open, metrics::scrape
+        nonce, about, counters, status, administer, stakes, check_leaks, disks, disk, snapshots, locate,
+        ticket, execute, reserve, check_disk, session::open, metrics::scrape
     )
 )]
 struct Description;
@@ -57,6 +57,7 @@ pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Rout
         .route("/v1/node/counters", get(counters::<N>))
         .route("/v1/status", get(status::<N>))
         .route("/v1/cluster/commands", post(administer::<N>))
+        .route("/v1/cluster/stakes", post(stakes::<N>))
         .route("/v1/cluster/check", post(check_leaks::<N>))
         .route("/v1/disks", get(disks::<N>))
         .route("/v1/disks/{name}", get(disk::<N>))
@@ -134,6 +135,13 @@ async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
 async fn administer<N: Control>(State(link): Node<N>, Json(command): Json<ClusterCommand>) -> Answer<()> {
     tracing::info!(?command, "cluster command");
     Ok(Json(link.tell(|node| async move { node.administer(command).await }).await??))
+}
+
+/// Which disks would lose data, or their VM, if the named nodes were given up. It changes nothing.
+#[utoipa::path(post, path = "/v1/cluster/stakes", request_body = Vec<String>,
+    responses((status = 200, body = Stakes), (status = "default", body = Failure)))]
+async fn stakes<N: Control>(State(link): Node<N>, Json(nodes): Json<Vec<String>>) -> Answer<Stakes> {
+    Ok(Json(link.await_long(move |node| async move { node.stakes(&nodes).await }).await??))
 }
 
 /// Looks on every node for copies that no disk or snapshot names. It has no time limit.

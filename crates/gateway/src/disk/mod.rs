@@ -37,7 +37,7 @@ use std::time::Duration;
 use attachment::Attachment;
 pub(crate) use client::Client;
 use kelpie_env::Signal;
-use kelpie_front::DiskLoad;
+use kelpie_front::{DiskLoad, DiskRef};
 use kelpie_log::TakeoverError;
 use kelpie_types::DiskId;
 pub(crate) use reserved::Connection;
@@ -106,6 +106,12 @@ impl Disk {
 
     pub fn has_client(&self) -> bool {
         self.attachment.borrow().as_ref().is_some_and(|attachment| attachment.has_client())
+    }
+
+    /// The name that its client opened it by, if it has a client here.
+    pub fn in_use(&self) -> Option<DiskRef> {
+        let attachment = self.attachment().filter(|_| self.has_client())?;
+        Some(DiskRef { name: Some(attachment.name.clone()), id: self.id.0 })
     }
 
     pub fn load(&self) -> Option<DiskLoad> {

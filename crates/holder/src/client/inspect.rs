@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
+use kelpie_types::{BlockMask, COPIES, Coverage, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
@@ -15,6 +15,9 @@ use crate::messages::{Doubt, INSPECTIONS_PER_MESSAGE, Inspect, Missed, Outrun};
 const CALLS_AT_ONCE: usize = 16;
 const VERIFY_PATIENCE: Duration = Duration::from_secs(60);
 const VERIFY_SILENCE: Duration = Duration::from_secs(2);
+
+/// Objects, and the version that is needed of each.
+type Versions = BTreeMap<ObjectId, Position>;
 
 /// What the homes of one object have.
 #[derive(Clone, Debug, Default)]
@@ -93,13 +96,15 @@ impl Objects {
     }
 
     /// Those of the objects that no home is seen to have an undamaged copy of, at the version given.
-    /// No drive is read.
-    pub async fn missing(&self, mut objects: BTreeMap<ObjectId, Position>) -> BTreeMap<ObjectId, Position> {
+    /// No drive is read, and the `absent` nodes aren't asked.
+    pub async fn missing(&self, mut objects: Versions, absent: &[NodeId]) -> Versions {
         let view = self.peers.view();
         for rank in 0..COPIES {
             let mut by_home: BTreeMap<NodeId, Vec<ObjectId>> = BTreeMap::new();
             for (count, &object) in objects.keys().enumerate() {
-                if let Some(&home) = view.homes(object.partition()).get(rank) {
+                if let Some(&home) =
+                    view.homes(object.partition()).get(rank).filter(|it| !absent.contains(it))
+                {
                     by_home.entry(home).or_default().push(object);
                 }
                 if count % INSPECTIONS_PER_MESSAGE == 0 {
@@ -124,6 +129,33 @@ impl Objects {
             }
         }
         objects
+    }
+
+    /// Some of the objects that all nodes but the `absent` ones together lack a part of. None if there are none.
+    pub async fn lost_without(&self, objects: Versions, absent: &[NodeId]) -> Vec<ObjectId> {
+        let (view, missing) = (self.peers.view(), Vec::from_iter(self.missing(objects, absent).await));
+        // Stand-ins and former homes can be anywhere.
+        for batch in missing.chunks(INSPECTIONS_PER_MESSAGE) {
+            let inspect =
+                Inspect { objects: batch.iter().map(|&(object, _)| object).collect(), verify: false };
+            let others = view.members.iter().filter(|member| !absent.contains(&member.id));
+            let ask = |node| self.peers.call_while_alive(node, inspect.clone(), PATIENCE, SILENCE);
+            let mut replies =
+                stream::iter(others).map(|member| ask(member.id)).buffer_unordered(CALLS_AT_ONCE);
+            let mut found = BTreeMap::<ObjectId, Coverage>::new();
+            while let Some(reply) = replies.next().await {
+                let copies =
+                    reply.unwrap_or_default().copies.into_iter().flatten().filter(|copy| !copy.damaged);
+                copies.for_each(|copy| found.entry(copy.object).or_default().merge(&copy.coverage));
+            }
+            let is_lost =
+                |(object, version): &&(_, _)| found.get(object).is_none_or(|it| it.version() < *version);
+            let lost: Vec<_> = batch.iter().filter(is_lost).map(|&(object, _)| object).collect();
+            if !lost.is_empty() {
+                return lost;
+            }
+        }
+        Vec::new()
     }
 
     /// Asks the homes about each block that the live disk or a snapshot needs.

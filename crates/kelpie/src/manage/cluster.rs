@@ -4,6 +4,7 @@ use kelpie_api::Client;
 use kelpie_front::{ClusterCommand, Health, NodeState};
 use serde_json::json;
 
+use super::stakes;
 use crate::error::{Error, Result};
 use crate::output::Output;
 
@@ -40,35 +41,26 @@ async fn accept_loss(client: &Client, yes: bool, output: Output) -> Result {
     if lost.is_empty() && status.health == Health::Ok {
         return Err(Error::failed("no node is known to be missing, so there is no loss to accept"));
     }
-    let mut stakes = stakes(&lost, &status.stranded);
-    let report = json!({"done": yes, "lost": lost, "stranded": status.stranded});
+    let stakes = client.stakes(&lost).await?;
+    let mut lines = vec![match lost.is_empty() {
+        true => "No node is missing. Whatever none of them has would be given up for good.".into(),
+        false => format!("These nodes would be given up for good: {}.", lost.join(", ")),
+    }];
+    lines.extend(stakes::describe(&stakes));
+    // This also knows of keepers that answer, but can't be trusted.
+    if !status.stranded.is_empty() {
+        lines.push("These are stopped, and would go on from what is left of their logs:".into());
+        lines.extend(status.stranded.iter().map(|log| format!("  - {log}")));
+    } else if !stakes.risks_data() {
+        lines.push("No disk is known to lose anything.".into());
+    }
+    let report = stakes::report(&stakes, json!({"done": yes, "lost": lost, "stranded": status.stranded}));
     if !yes {
-        output.show(&report, |_| stakes.join("\n"))?;
+        output.show(&report, |_| lines.join("\n"))?;
         let advice = "If any of those nodes can be started, do that instead; if not, add --yes";
         return Err(Error::failed(format!("nothing was done. {advice}")));
     }
     client.administer(ClusterCommand::AcceptLoss { lost }).await?;
-    stakes.push("Done. Run `kelpie check`, and have the guests check their filesystems.".into());
-    output.show_changed(&report, |_| stakes.join("\n"))
-}
-
-/// What would be given up, a sentence to a line.
-fn stakes(lost: &[String], stranded: &[String]) -> Vec<String> {
-    let mut stakes = vec![match lost.is_empty() {
-        true => "No node is missing. Whatever none of them has would be given up for good.".into(),
-        false => format!("These nodes would be given up for good: {}.", lost.join(", ")),
-    }];
-    if stranded.is_empty() {
-        stakes.push("No log is known to have lost a majority of its keepers.".into());
-    } else {
-        stakes.push("These have lost most of their keepers. Their latest saved changes may be lost:".into());
-        stakes.extend(stranded.iter().map(|log| format!("  - {log}")));
-    }
-    if stranded.iter().any(|log| log.starts_with("catalog")) {
-        stakes.push(
-            "A disk whose name is lost will be listed as recovered-ID-N once recovery has ended.".into(),
-        );
-    }
-    stakes.push("Data whose three holders are all among those nodes stays unreadable.".into());
-    stakes
+    lines.push("Done. Run `kelpie check`, and have the guests check their filesystems.".into());
+    output.show_changed(&report, |_| lines.join("\n"))
 }

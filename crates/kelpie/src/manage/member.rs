@@ -2,8 +2,9 @@
 
 use kelpie_api::Client;
 use kelpie_front::{ClusterCommand, NodeState, Refusal};
+use serde_json::json;
 
-use super::{POLL, status};
+use super::{POLL, stakes, status};
 use crate::error::{Error, Result};
 use crate::output::{Output, count_bar};
 use crate::units::count;
@@ -63,12 +64,9 @@ impl Command {
                         "{error}\nThe drain was begun. Repeat this command to wait for it."
                     ))
                 })?;
-                output.done(format!("{name} holds nothing. Stop it, then run `kelpie member remove {name}`."))
+                report_drained(client, &name, output).await
             }
-            Self::Remove { names, yes } => {
-                client.administer(ClusterCommand::Remove { nodes: names.clone(), yes }).await?;
-                output.done(format!("Removed {}.", names.join(", ")))
-            }
+            Self::Remove { names, yes } => remove(client, names, yes, output).await,
             Self::Maintenance { name, switch } => {
                 let on = switch == Switch::On;
                 client.administer(ClusterCommand::Maintenance { node: name.clone(), on }).await?;
@@ -81,6 +79,40 @@ impl Command {
             }
         }
     }
+}
+
+async fn remove(client: &Client, nodes: Vec<String>, yes: bool, output: Output) -> Result {
+    let stakes = client.stakes(&nodes).await?;
+    let mut lines = stakes::describe(&stakes);
+    let report = |done: bool| stakes::report(&stakes, json!({"done": done, "nodes": nodes}));
+    if !yes && !stakes.is_harmless() {
+        output.show(&report(false), |_| lines.join("\n"))?;
+        return Err(Error::failed(
+            "nothing was done, since that would lose data or stop a VM; add --yes to go on",
+        ));
+    }
+    client.administer(ClusterCommand::Remove { nodes: nodes.clone(), yes }).await?;
+    lines.push(format!("Removed {}.", nodes.join(", ")));
+    output.show_changed(&report(true), |_| lines.join("\n"))
+}
+
+/// Draining moves no VM, so a node that stores nothing may still be needed.
+async fn report_drained(client: &Client, name: &str, output: Output) -> Result {
+    let stakes = client.stakes(&[name.into()]).await.map_err(|error| {
+        Error::Unfinished(format!("{error}\n{name} is drained, but may still have VMs. Repeat this command."))
+    })?;
+    let in_use: Vec<_> = stakes.in_use.iter().map(ToString::to_string).collect();
+    let message = match in_use.is_empty() {
+        true => format!("{name} holds nothing. `kelpie member remove {name}` removes it, and stops it."),
+        false => format!(
+            "{name} is drained, but these disks are attached or reserved there: {}. Move their VMs before you \
+             stop or remove it.",
+            in_use.join(", ")
+        ),
+    };
+    output.show_changed(&json!({"done": true, "message": message, "in_use": stakes.in_use}), |_| {
+        message.clone()
+    })
 }
 
 async fn await_drained(client: &Client, name: &str) -> Result {

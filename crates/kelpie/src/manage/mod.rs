@@ -11,6 +11,7 @@ mod limit;
 mod member;
 mod reserve;
 mod snapshot;
+mod stakes;
 mod status;
 mod tree;
 

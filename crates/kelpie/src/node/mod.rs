@@ -30,7 +30,7 @@ use crate::signals::stop_request;
 /// How a node is asked to stop serving.
 #[derive(PartialEq, Eq)]
 enum Ending {
-    /// SIGTERM or SIGINT: dismiss the clients, save their writes, close the API, and exit.
+    /// SIGTERM, SIGINT or removal: dismiss the clients, save their writes, close the API, and exit.
     Stop,
     /// SIGUSR1: the same, but answer peers until told to stop. That lets a whole cluster stop safely.
     Retire,
@@ -68,14 +68,15 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         peers.serve(&secret, opening.service());
         let node = opening.join().await.doing("join the cluster")?;
         rt.spawn(calls.serve(node.clone()));
-        exports.finish(node);
+        exports.finish(node.clone());
         tracing::info!(api = %settings.api, "serving");
-        std::future::pending().await
+        node.until_removed().await;
+        Ok(Ending::Stop)
     };
     // A node that is told to stop gives up joining, and so has nothing to save.
     let ending = async {
         tokio::select! {
-            failure = joining => failure,
+            outcome = joining => outcome,
             ending = ending => Ok(ending),
         }
     };

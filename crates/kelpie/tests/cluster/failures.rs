@@ -164,7 +164,7 @@ fn a_write_whose_third_copy_went_to_a_stand_in_survives_its_other_two_holders() 
     image.scribble(&mut client, 0, BLOCK);
     image.scribble(&mut client, 3 * BLOCK, MIB - 3 * BLOCK);
     drop(client);
-    homes.iter().for_each(|home| _ = cluster.run(&format!("member remove n{home}")));
+    cluster.run(&format!("member remove n{} n{} n{} --yes", homes[0], homes[1], homes[2]));
     cluster.run("recovery resume");
     cluster.assert_heals(&[("vm", &image)]);
 }

@@ -18,4 +18,5 @@ mod operations;
 mod outages;
 mod reservations;
 mod returning;
+mod slips;
 mod snapshots;

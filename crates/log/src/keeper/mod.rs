@@ -1,6 +1,7 @@
 //! The acceptor: one node's share of all the logs that it keeps.
 
 mod acceptor;
+mod contents;
 mod kept;
 mod orphans;
 mod recall;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
+pub use contents::KeptLog;
 use kelpie_env::Instant;
 use kelpie_epoch::Identity;
 use kelpie_peers::Peers;

@@ -19,4 +19,5 @@ mod seeds;
 mod sessions;
 mod snapshots;
 mod staging;
+mod stakes;
 mod storm;

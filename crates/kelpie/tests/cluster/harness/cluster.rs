@@ -191,7 +191,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn await_exit(&mut self, node: usize) -> ExitStatus {
+    pub fn await_exit(&mut self, node: usize) -> ExitStatus {
         let process = self.nodes[node].process.as_mut().unwrap();
         let status = eventually("a node to exit", || process.try_wait().unwrap().ok_or(node));
         (self.nodes[node].process, self.nodes[node].frozen) = (None, false);

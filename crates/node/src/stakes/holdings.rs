@@ -1,0 +1,122 @@
+//! One node's answers to somebody who is working out what is at stake.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_front::DiskRef;
+use kelpie_inode::{Census, Meta, Op, Unreadable};
+use kelpie_log::KeptLog;
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{DiskId, NodeId, ObjectId, Position, Slot, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+/// A busy disk frees objects while it is looked at, so a copy counts as missing only if it is so twice running.
+const LOOKS_MAX: usize = 4;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ListHoldings;
+
+impl Call for ListHoldings {
+    const KIND: Kind = Kind::Holdings;
+    type Reply = Holdings;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Holdings {
+    objects: u64,
+    pub logs: Vec<KeptLog>,
+    /// The objects that those logs' records point to, which no inode names yet.
+    pub staged: Vec<ObjectId>,
+    pub in_use: Vec<DiskRef>,
+    /// In some way that the epoch's losses don't show.
+    pub may_have_lost_copies: bool,
+}
+
+impl Holdings {
+    pub fn is_empty(&self) -> bool {
+        self.objects == 0 && self.logs.is_empty()
+    }
+}
+
+/// Has a keeper find out whether the nodes that aren't `absent` have all that its checkpoint of a disk names.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Examine {
+    pub disk: DiskId,
+    pub staged: Vec<ObjectId>,
+    pub absent: Vec<NodeId>,
+}
+
+impl Call for Examine {
+    const KIND: Kind = Kind::Examine;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Verdict;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Verdict {
+    Safe,
+    LosesData,
+    Unknown,
+}
+
+impl Node {
+    pub(super) async fn list_holdings(self: Rc<Self>, _: NodeId, _: ListHoldings) -> Holdings {
+        let (logs, holder, view) = (self.keeper.kept_logs(), self.holder.report(), self.peers.view());
+        let life = self.membership.identity().life;
+        let has_unreported_restart = view.member(self.peers.me()).is_none_or(|me| me.life != life);
+        Holdings {
+            objects: holder.objects,
+            staged: logs
+                .iter()
+                .filter_map(|kept| kept.log.disk())
+                .flat_map(|disk| self.staged_in_log(disk))
+                .collect(),
+            logs,
+            in_use: self.gateway.disks_in_use(),
+            may_have_lost_copies: has_unreported_restart
+                || holder.damaged > 0
+                || self.has_unreported_damage(),
+        }
+    }
+
+    fn staged_in_log(&self, disk: DiskId) -> impl Iterator<Item = ObjectId> + use<> {
+        self.keeper.record_heads(disk.into()).into_iter().filter_map(move |head| {
+            let Op::Staged { block, birth, .. } = codec::decode(&head).ok()? else { return None };
+            Some(ObjectId { disk, slot: Slot::of_block(block), birth })
+        })
+    }
+
+    pub(super) async fn examine(self: Rc<Self>, _: NodeId, request: Examine) -> Verdict {
+        let mut lost_before = Vec::new();
+        for _ in 0..LOOKS_MAX {
+            let Some(lost) = self.look_for_copies(&request).await else { break };
+            if lost.is_empty() {
+                return Verdict::Safe;
+            }
+            if lost.iter().any(|object| lost_before.contains(object)) {
+                return Verdict::LosesData;
+            }
+            lost_before = lost;
+            self.rt().sleep(BETWEEN_LOOKS).await;
+        }
+        Verdict::Unknown
+    }
+
+    /// Some of the objects that would have no copy. `None` if this node can't read its checkpoint.
+    async fn look_for_copies(&self, request: &Examine) -> Option<Vec<ObjectId>> {
+        let mark = self.logs.read_mark_from(self.peers.me(), request.disk.into()).await?;
+        let meta: Meta = codec::decode(&mark.state).ok()?;
+        let mut named =
+            match (Census { meta: &meta, as_of: mark.through(), pages: &*self.gateway }).named().await {
+                Ok(named) => named,
+                Err(Unreadable(page)) => return Some(vec![page]),
+            };
+        let is_unspent = |birth: Position| birth >= meta.staging_horizon;
+        let staged = request.staged.iter().filter(|object| is_unspent(object.birth));
+        named.extend(staged.map(|&object| (object, object.birth)));
+        Some(self.gateway.objects().lost_without(named, &request.absent).await)
+    }
+}

@@ -1,0 +1,198 @@
+//! What it would cost to give some nodes up: which disks would lose data, and which their VM.
+//!
+//! The question comes when logs, the catalog and the voters may all be waiting for those very nodes. So nothing is
+//! taken over. Each node that answers says what it keeps, and each disk is judged from the newest checkpoint
+//! among them. Whatever can't be shown to be safe is listed.
+
+mod holdings;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use holdings::{Examine, Holdings, ListHoldings, Verdict};
+use kelpie_catalog::{Catalog, SHARDS};
+use kelpie_epoch::{Member, State, View};
+use kelpie_front::{DiskRef, DiskSummary, Stakes};
+use kelpie_types::{COPIES, DiskId, LogId, NodeId, ObjectId, Position};
+
+use crate::Node;
+
+const HOLDINGS_TIMEOUT: Duration = Duration::from_secs(10);
+const SILENCE: Duration = Duration::from_millis(1500);
+/// How long the catalog's writers get, before its checkpoints are used instead.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// Disks that haven't been examined by then are listed as such.
+const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(60);
+const DISKS_PER_NODE: usize = 8;
+
+/// What the nodes that would be left have of one log.
+#[derive(Default)]
+struct Remainder {
+    /// The nodes that keep it, and how far each one's checkpoint goes.
+    keepers: BTreeMap<NodeId, Option<Position>>,
+    sets: BTreeSet<Vec<NodeId>>,
+    staged: BTreeSet<ObjectId>,
+}
+
+impl Remainder {
+    /// A record is committed on three keepers, so it can be lost only with three of one set.
+    fn may_lack_records(&self) -> bool {
+        let lost = |set: &Vec<NodeId>| set.iter().filter(|node| !self.keepers.contains_key(node)).count();
+        self.sets.iter().any(|set| lost(set) >= COPIES)
+    }
+
+    /// A keeper with the newest checkpoint. It differs from log to log, so that the work is shared.
+    fn best_keeper(&self, log: LogId) -> Option<NodeId> {
+        let keepers = self.keepers.iter().filter(|(_, checkpoint)| checkpoint.is_some());
+        let rank = |node: NodeId| (node.0 | 1).wrapping_mul(log.0);
+        keepers.max_by_key(|&(&node, &checkpoint)| (checkpoint, rank(node))).map(|(&node, _)| node)
+    }
+}
+
+/// The members, and what each has answered.
+struct Answers<'a> {
+    view: &'a View,
+    leaving: &'a [NodeId],
+    holdings: BTreeMap<NodeId, Holdings>,
+}
+
+impl Answers<'_> {
+    fn is_absent(&self, member: &Member) -> bool {
+        self.leaving.contains(&member.id) || !self.holdings.contains_key(&member.id)
+    }
+
+    /// Everything was on three hosts when the epoch's losses were last emptied, so it takes three to lose any.
+    fn may_lose_data(&self) -> bool {
+        let is_empty = |node| self.holdings.get(node).is_some_and(Holdings::is_empty);
+        if !self.leaving.is_empty() && self.leaving.iter().all(is_empty) {
+            return false;
+        }
+        let is_suspect = |member: &&Member| {
+            let was_counted_on = member.state != State::Out;
+            was_counted_on && (self.is_absent(member) || self.holdings[&member.id].may_have_lost_copies)
+        };
+        let (losses, suspects) = (&self.view.losses, self.view.members.iter().filter(is_suspect));
+        let hosts: BTreeSet<_> = suspects.map(|member| &member.host).chain(losses.hosts()).collect();
+        hosts.len() >= COPIES || losses.is_grave() || losses.dismissed
+    }
+
+    fn remainders(&self) -> BTreeMap<LogId, Remainder> {
+        let mut logs = BTreeMap::<LogId, Remainder>::new();
+        for (&node, holdings) in self.holdings.iter().filter(|(node, _)| !self.leaving.contains(node)) {
+            for kept in &holdings.logs {
+                let remainder = logs.entry(kept.log).or_default();
+                remainder.keepers.insert(node, kept.checkpoint);
+                remainder.sets.extend(kept.sets.iter().cloned());
+            }
+            for &object in &holdings.staged {
+                logs.entry(object.disk.into()).or_default().staged.insert(object);
+            }
+        }
+        logs
+    }
+}
+
+impl Node {
+    pub(crate) fn serve_stakes(self: &Rc<Self>) {
+        self.peers.serve(self, Self::list_holdings);
+        self.peers.serve(self, Self::examine);
+    }
+
+    pub(crate) async fn work_out_stakes(&self, view: &View, leaving: &[NodeId]) -> Stakes {
+        let ask = async |member: &Member| {
+            let reply = self.peers.call_while_alive(member.id, ListHoldings, HOLDINGS_TIMEOUT, SILENCE).await;
+            Some((member.id, reply.ok()?))
+        };
+        let holdings = join_all(view.members.iter().map(ask)).await.into_iter().flatten().collect();
+        let answers = Answers { view, leaving, holdings };
+        let logs = answers.remainders();
+        let listed = self.listed_disks(&logs).await;
+        let refer = |disk: DiskId| DiskRef { name: listed.get(&disk).map(|it| it.name.clone()), id: disk.0 };
+
+        let absent = || view.members.iter().filter(|member| answers.is_absent(member));
+        let silent = absent().filter(|member| !leaving.contains(&member.id) && member.state != State::Out);
+        let mut stakes =
+            Stakes { silent: silent.map(|member| member.name.clone()).collect(), ..Stakes::default() };
+        let attached = leaving.iter().filter_map(|node| answers.holdings.get(node)).flat_map(|it| &it.in_use);
+        let names: BTreeSet<_> = leaving.iter().map(|&node| view.name_of(node)).collect();
+        let reserved =
+            listed.iter().filter(|(_, disk)| disk.reserved_at.iter().any(|node| names.contains(node)));
+        stakes.in_use = attached.cloned().chain(reserved.map(|(&disk, _)| refer(disk))).collect();
+        if answers.may_lose_data() {
+            let is_at_risk = |log| logs.get(&log).is_none_or(Remainder::may_lack_records);
+            stakes.catalog_shards = (0..SHARDS).filter(|&shard| is_at_risk(LogId(shard))).collect();
+            let disks: BTreeSet<_> =
+                logs.keys().filter_map(|log| log.disk()).chain(listed.keys().copied()).collect();
+            stakes.latest_writes =
+                disks.iter().copied().filter(|&disk| is_at_risk(disk.into())).map(refer).collect();
+            let absent: Vec<_> = absent().map(|member| member.id).collect();
+            for (disk, verdict) in self.examine_all(&disks, &logs, &absent).await {
+                match verdict {
+                    Verdict::Safe => {}
+                    Verdict::LosesData => stakes.last_copies.push(refer(disk)),
+                    Verdict::Unknown => stakes.unexamined.push(refer(disk)),
+                }
+            }
+        }
+        for disks in
+            [&mut stakes.last_copies, &mut stakes.latest_writes, &mut stakes.unexamined, &mut stakes.in_use]
+        {
+            disks.sort();
+            disks.dedup();
+        }
+        stakes
+    }
+
+    /// From the catalog if it answers, and otherwise from the newest checkpoints of its shards that are left.
+    async fn listed_disks(&self, logs: &BTreeMap<LogId, Remainder>) -> BTreeMap<DiskId, DiskSummary> {
+        let recall = async |shard| {
+            let keeper = logs.get(&shard)?.best_keeper(shard)?;
+            Catalog::listed_in(&self.logs.read_mark_from(keeper, shard).await?.state)
+        };
+        let deadline = self.rt().now() + CATALOG_TIMEOUT;
+        let disks = match self.rt().deadline(deadline, self.catalog.list(deadline)).await {
+            Ok(Ok(disks)) => disks,
+            _ => join_all((0..SHARDS).map(LogId).map(recall)).await.into_iter().flatten().flatten().collect(),
+        };
+        disks.into_iter().map(|disk| (DiskId(disk.id), disk)).collect()
+    }
+
+    async fn examine_all(
+        &self,
+        disks: &BTreeSet<DiskId>,
+        logs: &BTreeMap<LogId, Remainder>,
+        absent: &[NodeId],
+    ) -> Vec<(DiskId, Verdict)> {
+        let (mut by_keeper, mut verdicts) = (BTreeMap::<NodeId, Vec<DiskId>>::new(), Vec::new());
+        for &disk in disks {
+            match logs.get(&disk.into()).and_then(|log| log.best_keeper(disk.into())) {
+                Some(keeper) => by_keeper.entry(keeper).or_default().push(disk),
+                // Without a checkpoint, nothing says where its data is.
+                None => verdicts.push((disk, Verdict::LosesData)),
+            }
+        }
+        let deadline = self.rt().now() + EXAMINATION_TIMEOUT;
+        let examine = async |keeper, disk: DiskId| {
+            let left = deadline.max(self.rt().now()) - self.rt().now();
+            if left.is_zero() {
+                return (disk, Verdict::Unknown);
+            }
+            let staged = logs[&disk.into()].staged.iter().copied().collect();
+            let request = Examine { disk, staged, absent: absent.to_vec() };
+            (
+                disk,
+                self.peers.call_while_alive(keeper, request, left, SILENCE).await.unwrap_or(Verdict::Unknown),
+            )
+        };
+        let examine = &examine;
+        let shares = by_keeper.into_iter().map(|(keeper, disks)| {
+            let calls = stream::iter(disks).map(move |disk| examine(keeper, disk));
+            calls.buffer_unordered(DISKS_PER_NODE.min(self.rt().bounds().long_calls)).collect::<Vec<_>>()
+        });
+        verdicts.extend(join_all(shares).await.into_iter().flatten());
+        verdicts
+    }
+}

@@ -1,0 +1,104 @@
+//! What a removal is said to cost, against what it does cost.
+
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskRef, Refusal, Stakes};
+use kelpie_node::StagingPolicy;
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const DISKS: usize = 24;
+
+fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
+    nodes.iter().map(|&node| cluster.member(node).name.clone()).collect()
+}
+
+async fn stakes(cluster: &Cluster, nodes: &[usize]) -> Stakes {
+    let nodes = names(cluster, nodes);
+    cluster.any_server().await.call(async move |node| node.stakes(&nodes).await).await.unwrap().unwrap()
+}
+
+async fn is_refused_without_yes(cluster: &Cluster, nodes: &[usize]) -> bool {
+    let remove = ClusterCommand::Remove { nodes: names(cluster, nodes), yes: false };
+    let outcome = cluster.any_server().await.call(async |node| node.administer(remove).await).await;
+    outcome == Some(Err(Refusal::Unconfirmed.into()))
+}
+
+fn has(disks: &[DiskRef], name: &str) -> bool {
+    disks.iter().any(|disk| disk.name.as_deref() == Some(name))
+}
+
+#[test]
+fn exactly_the_disks_that_lose_data_are_named_while_the_voters_and_the_catalog_are_stopped() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        let disks: Vec<_> = (0..DISKS).map(|disk| format!("disk{disk}")).collect();
+        for disk in &disks {
+            write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, 4, 1).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        let voters = cluster.until_healthy(RECOVERY).await.voters;
+        let doomed: Vec<_> = voters[..3].iter().map(|name| cluster.index_of(name)).collect();
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.nodes().filter(|node| !doomed.contains(node)).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+
+        let stakes = stakes(&cluster, &doomed).await;
+        assert!(stakes.unexamined.is_empty() && !stakes.catalog_shards.is_empty(), "{stakes:?}");
+        assert!((1..DISKS).contains(&stakes.last_copies.len()), "{stakes:?}");
+        assert!(is_refused_without_yes(&cluster, &doomed).await);
+
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &doomed) }).await;
+        for disk in &disks {
+            let (guest, mut is_whole) = (open(&cluster, disk).await, true);
+            for slot in 0..4 {
+                is_whole &= guest.read(slot * SLOT, BLOCK).await == Ok(block(1));
+            }
+            assert_eq!(is_whole, !has(&stakes.last_copies, disk), "{disk}: {stakes:?}");
+        }
+    });
+}
+
+#[test]
+fn a_staged_write_that_no_inode_names_yet_is_at_stake() {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(1, Layout { staging, ..Layout::of(9) }, async |cluster| {
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let (_, holders) = locate(&cluster, "disk").await;
+        let guest = cluster.server(holders[0]).open("disk").await.unwrap();
+        guest.write(0, block(1).repeat(256)).await.unwrap();
+        holders.iter().for_each(|&node| cluster.machine(node).kill());
+        assert!(has(&stakes(&cluster, &holders).await.last_copies, "disk"));
+    });
+}
+
+#[test]
+fn a_copy_that_is_not_at_its_home_yet_counts() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let (_, homes) = locate(&cluster, "disk").await;
+        drop(guest);
+        cluster.machine(homes[0]).kill();
+        cluster.sleep(secs(20)).await;
+        write_slots(&open(&cluster, "disk").await, 1, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        homes[1..].iter().for_each(|&node| cluster.machine(node).kill());
+        assert_eq!(stakes(&cluster, &homes).await.last_copies, []);
+    });
+}
+
+#[test]
+fn a_node_that_is_removed_while_it_runs_leaves_no_log_out_of_reach() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        administer(&cluster, ClusterCommand::Drain { node: "n0".into(), on: true }).await;
+        cluster.sleep(secs(30)).await;
+        assert!(has(&stakes(&cluster, &[0]).await.in_use, "disk"));
+        assert!(is_refused_without_yes(&cluster, &[0]).await);
+
+        write_slots(&guest, 4, 1).await;
+        administer(&cluster, ClusterCommand::Remove { nodes: vec!["n0".into()], yes: true }).await;
+        cluster.sleep(secs(2)).await;
+        assert_eq!(cluster.member(0).exit_reason().unwrap(), "removed, and shut down: Ok(())");
+        expect_slots(&open(&cluster, "disk").await, 4, 1).await;
+        cluster.until_healthy(RECOVERY).await;
+    });
+}
