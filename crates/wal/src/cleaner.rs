@@ -24,10 +24,13 @@ pub async fn run(shared: Rc<Shared>) {
             if parts.is_ok() {
                 break;
             }
+            shared.state.borrow_mut().cleaner_is_stuck = true;
+            shared.work_queued.notify();
             shared.rt.sleep(RETRY_PAUSE).await;
             places.retain(|it| shared.state.borrow().index.place_in(it.segment, it.part.id).is_some());
             parts = reader::fetch(&shared, &places).await;
         }
+        shared.state.borrow_mut().cleaner_is_stuck = false;
         // There are none if the segment has retired meanwhile.
         let parts = shared.or_halt(parts).await;
         let moves = places.into_iter().zip(parts.unwrap_or_default()).map(checked);

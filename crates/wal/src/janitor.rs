@@ -146,7 +146,17 @@ impl Janitor {
 
     async fn adjust(&mut self, adjustment: Adjustment) -> Result<(), FileError> {
         match adjustment {
-            Adjustment::Add { size } => self.add(size).await,
+            Adjustment::Add { size } => {
+                // Or the files would grow at one end while they were slowly being cut down at the other.
+                let is_reusable = |it: &Segment| it.listing.size <= size && it.file.size() == it.listing.size;
+                match self.unwanted.iter().position(is_reusable) {
+                    Some(index) => {
+                        let spare = self.unwanted.remove(index);
+                        self.recycle(vec![spare]).await
+                    }
+                    None => self.add(size).await,
+                }
+            }
             Adjustment::Delete(index) => {
                 let spare = self.shared.state.borrow_mut().index.segments.remove(index);
                 self.save(Vec::new()).await?;
@@ -185,7 +195,9 @@ impl Janitor {
         file.reserve(0, listing.size).await?;
         for offset in (0..listing.size).step_by(ZEROS_PER_WRITE as usize) {
             // Slower syncs in unwritten space are better than making the writer wait for zeros.
-            if space::is_outrun(&self.shared.state.borrow()) {
+            if space::is_outrun(&self.shared.state.borrow())
+                || space::is_overgrown(&self.shared.state.borrow())
+            {
                 return file.sync().await.map(|()| file);
             }
             let began = self.shared.rt.now();

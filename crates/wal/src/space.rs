@@ -24,6 +24,8 @@ const LEAD_MAX: u64 = 128 * MIB;
 /// Records get about this long to be trimmed before the cleaner copies them, within a bound on the space.
 const CLEANER_PATIENCE_TICKS: u64 = 4;
 const CLEANER_PATIENCE_MAX: u64 = 512 * MIB;
+/// The cleaner may fall at least this far behind before it holds anything up.
+const OVERGROWTH_MIN: u64 = 8 * MIB;
 /// A segment in which no more than one part in this many is live costs next to nothing to empty.
 const NEARLY_EMPTY: u64 = 64;
 /// Guests' data may fill the queue this far, and small puts [`SMALL_RESERVE`] further.
@@ -61,7 +63,9 @@ pub struct Demand {
 }
 
 impl Demand {
-    pub fn count(&mut self, bytes: u64) {
+    /// A frame has added `bytes`, and left `live_bytes` live.
+    pub fn count(&mut self, bytes: u64, live_bytes: u64) {
+        self.live_bytes.note(live_bytes);
         self.written_this_tick += bytes;
         self.written_per_tick.note(self.written_this_tick);
     }
@@ -76,9 +80,10 @@ impl Demand {
         }
     }
 
-    /// How far ahead of the writer to prepare.
+    /// How far ahead of the writer to prepare. A fast writer that trims as fast gets its own segments back
+    /// before it has written more than is ever live.
     fn lead(&self) -> u64 {
-        (self.written_per_tick.get() / 2).clamp(LEAD_MIN, LEAD_MAX)
+        (self.written_per_tick.get() / 2).min(self.live_bytes.get()).clamp(LEAD_MIN, LEAD_MAX)
     }
 }
 
@@ -89,6 +94,10 @@ pub fn note_peaks(state: &mut State) {
 
 fn closed(state: &State) -> impl Iterator<Item = &Segment> {
     state.index.segments.range(..state.index.closed)
+}
+
+fn closed_size_and_live_cost(state: &State) -> (u64, u64) {
+    closed(state).fold((0, 0), |(size, live), it| (size + it.listing.size, live + it.live_cost))
 }
 
 fn unclosed(state: &State) -> impl Iterator<Item = &Segment> {
@@ -179,15 +188,25 @@ pub fn is_squeezing(state: &State, drive_free: u64) -> bool {
 
 pub fn is_cleaning_due(state: &State, drive_free: u64) -> bool {
     let oldest = &state.index.segments[0];
-    let (size, live) =
-        closed(state).fold((0, 0), |(size, live), it| (size + it.listing.size, live + it.live_cost));
+    let (size, live) = closed_size_and_live_cost(state);
     // Most records are trimmed within seconds of being written, and copying those would be wasted.
     let patience = CLEANER_PATIENCE_TICKS * state.demand.written_per_tick.get();
-    let patience = patience.min(CLEANER_PATIENCE_MAX).min(drive_free / 4);
+    // One that has outlived all that is ever live at once is no such record, however short a time that took.
+    let patience = patience.min(state.demand.live_bytes.get()).min(CLEANER_PATIENCE_MAX).min(drive_free / 4);
     oldest.live_cost <= oldest.listing.size / NEARLY_EMPTY
         || size > 2 * live + patience + MIB
         || state.index.oldest < state.repair_before
         || is_squeezing(state, drive_free)
+}
+
+/// Whether the cleaner has fallen so far behind that the callers' records must wait for it.
+///
+/// It is due well before this, so that happens only when the writer is the faster. Without it the files
+/// would grow for as long as that lasted, however little was live. A drive that refuses reads is not waited
+/// for: that passes, or soon halts the node.
+pub fn is_overgrown(state: &State) -> bool {
+    let (size, live) = closed_size_and_live_cost(state);
+    size > 2 * live + 2 * state.demand.live_bytes.get() + OVERGROWTH_MIN && !state.cleaner_is_stuck
 }
 
 fn load(state: &State) -> u64 {

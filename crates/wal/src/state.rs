@@ -46,6 +46,8 @@ pub struct State {
     /// Parts that the cleaner has read, with the places that they were read from.
     pub moves: VecDeque<(Place, Bytes)>,
     pub failures: Failures,
+    /// The drive has refused the cleaner's last read, and it is waiting to try again.
+    pub cleaner_is_stuck: bool,
     pub demand: Demand,
     /// The size of the retired segments that will be spares once the manifest is saved.
     pub recycling: u64,
@@ -74,6 +76,7 @@ impl State {
             queue: Queue::new(next_put),
             moves: VecDeque::new(),
             failures: Failures::default(),
+            cleaner_is_stuck: false,
             demand: Demand::default(),
             recycling: 0,
             next_serial,

@@ -46,7 +46,7 @@ pub async fn run(shared: Rc<Shared>) {
             shared.state.borrow_mut().writing_since = None;
             finish(&shared, commit);
         } else {
-            // Either there was nothing to write after all, or there is no space for it.
+            // There was nothing to write after all, or no space for it, or the cleaner must catch up first.
             shared.upkeep_due.notify();
             shared.work_queued.notified().await;
         }
@@ -68,15 +68,18 @@ fn begin(shared: &Shared) -> Option<Commit> {
     if is_close_due(state) {
         open_next_segment(shared, state);
     }
+    let only_moves = space::is_overgrown(state);
     loop {
-        let is_urgent = !state.moves.is_empty() && space::is_short(state, shared.folder.free_space());
-        if let Some(commit) = fill_frame(state, is_urgent) {
+        let is_urgent =
+            !state.moves.is_empty() && (only_moves || space::is_short(state, shared.folder.free_space()));
+        if let Some(commit) = fill_frame(state, is_urgent, only_moves) {
             if space::is_outrun(state) {
                 shared.upkeep_due.notify();
             }
             return Some(commit);
         }
-        if (state.queue.cost() == 0 && state.moves.is_empty()) || state.index.spares() == 0 {
+        let is_done = (only_moves || state.queue.cost() == 0) && state.moves.is_empty();
+        if is_done || state.index.spares() == 0 {
             return None;
         }
         open_next_segment(shared, state);
@@ -84,7 +87,7 @@ fn begin(shared: &Shared) -> Option<Commit> {
 }
 
 /// Starts writing as much as fits in the open segment, unless nothing does.
-fn fill_frame(state: &mut State, moves_are_urgent: bool) -> Option<Commit> {
+fn fill_frame(state: &mut State, moves_are_urgent: bool, only_moves: bool) -> Option<Commit> {
     let open = &state.index.segments[state.index.closed];
     let room = (open.listing.size - open.filled).min(FRAME_SIZE_MAX).saturating_sub(FRAME_OVERHEAD_MAX);
     let fair_share = state.queue.cost().clamp(MOVES_PER_FRAME, FRAME_SIZE_MAX / 2);
@@ -94,7 +97,7 @@ fn fill_frame(state: &mut State, moves_are_urgent: bool) -> Option<Commit> {
         take_moves(state, if moves_are_urgent { room } else { room.min(fair_share) }, &mut items);
     let (mut queued, mut queued_cost) = (0, 0);
     for (record, bytes) in state.queue.waiting() {
-        if moved_cost + queued_cost + record.cost() > room {
+        if only_moves || moved_cost + queued_cost + record.cost() > room {
             break;
         }
         queued += 1;
@@ -135,7 +138,7 @@ fn finish(shared: &Shared, Commit { frame, queued, queued_cost, moved_cost, .. }
     state.next_serial += 1;
     state.last_commit = shared.rt.now();
     if queued > 0 {
-        state.demand.count(unmoved_length);
+        state.demand.count(unmoved_length, state.index.live_bytes());
         let padding = unmoved_length.saturating_sub(queued_cost);
         state.garbage_made = state.garbage_made.saturating_add(freed + padding);
         shared.committed.notify();

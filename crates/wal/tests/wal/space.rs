@@ -108,3 +108,25 @@ fn the_queue_is_bounded() {
     rig.sync();
     assert_eq!(rig.wal.room(8 << 20), Room::Plenty);
 }
+
+#[test]
+fn the_files_follow_what_is_live_however_fast_it_is_written() {
+    for (seed, window) in [(0, 4), (1, 12), (2, 32)] {
+        let mut rig = Rig::new(seed);
+        let (began, mut used_max) = (rig.world.elapsed(), 0);
+        // A busy log is trimmed each time that it fills its window, and a slow one pins every segment.
+        for position in 1..=1200 {
+            rig.put(key(1, position), MIB);
+            rig.put(key(0, position % 200), 2000);
+            if position % window == 0 {
+                rig.remove(1, 0, position);
+            }
+            rig.sync();
+            used_max = used_max.max(rig.drive.used_space());
+        }
+        let (time, written) = (rig.world.elapsed() - began, rig.drive.counters().bytes_written / MIB);
+        println!("{} MiB used at most, for {window} live; {written} MiB written in {time:?}", used_max / MIB);
+        assert!(used_max <= 7 * window * MIB + 16 * MIB);
+        rig.reopen_and_check();
+    }
+}
