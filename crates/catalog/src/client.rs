@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::Instant;
-use kelpie_front::{DiskSummary, Error, Ticket};
+use kelpie_front::{DiskSummary, Error, Refusal, Ticket};
 use kelpie_log::Unanswered;
 use kelpie_types::{DiskId, LogId, codec};
 use xxhash_rust::xxh3::xxh3_64;
@@ -138,11 +138,23 @@ impl Catalog {
     }
 
     /// Draws a new id for a disk that is being made. It has no claim on the name until it is published.
-    pub async fn reserve(&self, draft: DiskSummary, deadline: Instant) -> Result<DiskId, Unanswered> {
+    pub async fn reserve(&self, draft: DiskSummary, deadline: Instant) -> Result<DiskId, Error> {
         let shard = shard_of_name(&draft.name);
-        match self.ask(shard, Query::Change(Change::Reserve(draft)), deadline).await? {
-            Answer::Reserved(disk) => Ok(disk),
-            _ => Err(MISMATCH),
+        let limit = self.peers.rt().bounds().disks_per_shard as u64;
+        match self.ask(shard, Query::Change(Change::Reserve(draft)), deadline).await {
+            Ok(Answer::Reserved(disk)) => Ok(disk),
+            Ok(Answer::Full) => Err(Refusal::TooManyDisks { limit }.into()),
+            // At worst an id was drawn, which lapses by itself.
+            Ok(_) | Err(_) => Err(Error::Unavailable),
+        }
+    }
+
+    /// Makes sure that no try of the command will publish a disk, and says whether one already has.
+    pub async fn refuse(&self, name: &str, ticket: Ticket, deadline: Instant) -> Result<bool, Error> {
+        let change = Change::Refuse { name: name.into(), ticket: ticket.id, seen: ticket.catalog_seen };
+        match self.ask(shard_of_name(name), Query::Change(change), deadline).await {
+            Ok(Answer::Published(outcome)) => outcome,
+            Ok(_) | Err(_) => Err(Error::Unknown),
         }
     }
 

@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
-use kelpie_front::{DiskSummary, Error};
+use kelpie_front::{DiskSummary, Error, check_name};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, LogId, Position};
+use kelpie_types::{DiskId, LogId, Position, codec};
 use serde::{Deserialize, Serialize};
+
+/// Far more than any query with valid names takes, and far less than a log record may.
+const QUERY_SIZE_MAX: usize = 2 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Request {
@@ -19,6 +22,21 @@ impl Call for Request {
     const HANDLING: Handling = Handling::Long;
     /// `None` says that this node isn't the shard's owner, and couldn't become it.
     type Reply = Option<Answer>;
+
+    fn is_well_formed(&self) -> bool {
+        let has_good_names = match &self.query {
+            Query::Change(Change::Reserve(draft)) => {
+                let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
+                parent.chain([&draft.name]).all(|name| check_name(name).is_ok())
+            }
+            Query::Change(Change::Update(_, listing)) => {
+                listing.reserved_at.len() <= 2
+                    && listing.reserved_at.iter().all(|node| check_name(node).is_ok())
+            }
+            _ => true,
+        };
+        has_good_names && codec::size(&self.query) <= QUERY_SIZE_MAX
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,13 +54,27 @@ pub(crate) enum Query {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Reserve(DiskSummary),
-    Publish { disk: DiskId, name: String, ticket: u64, seen: u64 },
+    Publish {
+        disk: DiskId,
+        name: String,
+        ticket: u64,
+        seen: u64,
+    },
     Abandon(DiskId),
     Update(DiskId, Listing),
     Bury(DiskId),
     Forget(DiskId),
-    Relist { summary: DiskSummary, listing: Listing },
+    Relist {
+        summary: DiskSummary,
+        listing: Listing,
+    },
     Unlist(DiskId),
+    /// The command with this ticket has met a limit, so no other try of it may publish its disk.
+    Refuse {
+        name: String,
+        ticket: u64,
+        seen: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +87,9 @@ pub(crate) enum Answer {
     List(Vec<DiskSummary>),
     Fate(Fate),
     Reserved(DiskId),
-    /// `false` means that the reservation has lapsed.
+    /// Nothing was reserved.
+    Full,
+    /// `false` means that the reservation has lapsed, or that the refusal is on record.
     Published(Result<bool, Error>),
     Changed,
     InDoubt(Vec<Range<DiskId>>),

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Signal, race};
+use kelpie_env::{Bound, Rt, Signal, race};
 use kelpie_log::{Deposed, Payload, Replay, Writer};
 use kelpie_types::{LogId, NodeId, Position, codec};
 
@@ -43,7 +43,13 @@ enum Claim {
 
 impl Owned {
     /// The writer must have been confirmed since the query arrived.
-    async fn answer(&self, query: &Query) -> Result<Answer, Deposed> {
+    async fn answer(&self, rt: &Rt, query: &Query) -> Result<Answer, Deposed> {
+        // Decided here and not by the shard, so that its log replays whatever the limit has become since.
+        let is_full = self.shard.borrow().entries() >= rt.bounds().disks_per_shard;
+        if is_full && matches!(query, Query::Change(Change::Reserve(_))) {
+            rt.reached(Bound::DisksPerShard);
+            return self.commit().await.map(|()| Answer::Full);
+        }
         let answer = self.shard.borrow_mut().answer(query);
         if let Query::Change(change) = query {
             self.newest.set(self.writer.append(Payload { head: codec::encode(change), body: Bytes::new() }));
@@ -71,7 +77,7 @@ impl Catalog {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Answer> {
         let owned = self.own(request.shard, Claim::Takeover).await?;
         self.peers.rt().timeout(CONFIRM_TIMEOUT, owned.writer.confirm()).await.ok()?.ok()?;
-        self.peers.rt().timeout(PATIENCE, owned.answer(&request.query)).await.ok()?.ok()
+        self.peers.rt().timeout(PATIENCE, owned.answer(self.peers.rt(), &request.query)).await.ok()?.ok()
     }
 
     /// Becomes the shard's owner if it has none.

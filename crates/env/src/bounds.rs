@@ -45,12 +45,12 @@ impl Bounds {
         lane_divisor: 1,
         requests_per_peer: 1024,
         long_calls: 128,
-        checkpoint_bytes: MESSAGE_SIZE_MAX / 2,
+        checkpoint_bytes: 10 << 20,
         snapshots: 16_384,
         clones: 131_072,
         disks_per_shard: 8192,
         pending_commands: 32_768,
-        pins: 65_536,
+        pins: 131_072,
         sweep_backlog: 262_144,
     };
 

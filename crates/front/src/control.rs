@@ -150,6 +150,16 @@ pub enum Refusal {
     BadOwner,
     #[error("the disk has {count} snapshots; delete them first, or add --with-snapshots")]
     HasSnapshots { count: u64 },
+    #[error(
+        "the disk has {limit} snapshots, counting deleted ones that clones need, which is the limit; delete some"
+    )]
+    TooManySnapshots { limit: u64 },
+    #[error("the parent has {limit} clones, which is the limit; delete or flatten some")]
+    TooManyClones { limit: u64 },
+    #[error(
+        "this name's part of the catalog has {limit} disks, which is the limit; delete some, or choose another name"
+    )]
+    TooManyDisks { limit: u64 },
     #[error("the disk is {size} bytes, and can only grow")]
     WouldShrink { size: u64 },
     #[error("the offset is past the end of the disk, which is {size} bytes")]

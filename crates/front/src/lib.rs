@@ -12,7 +12,7 @@ mod stakes;
 mod volume;
 
 pub use control::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
-pub use names::{check_export_name, check_name, check_size, is_snapshot};
+pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{
     Grant, GuestSocket, Listeners, OutagePolicy, Protocol, ReservationCommand, ReservationInfo,

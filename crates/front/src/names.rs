@@ -2,7 +2,7 @@
 
 use crate::{Refusal, SECTOR_SIZE};
 
-const DISK_SIZE_MAX: u64 = 64 << 40;
+pub const DISK_SIZE_MAX: u64 = 64 << 40;
 const NAME_LENGTH_MAX: usize = 128;
 /// A refusal repeats enough of a name to show that it is too long, but not whatever was sent.
 const ECHO_LENGTH_MAX: usize = 140;

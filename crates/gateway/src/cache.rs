@@ -98,6 +98,15 @@ impl Cache {
         self.inodes.borrow_mut().insert(id, Inode::Page(page));
     }
 
+    /// Neither loads it, nor counts as a use.
+    pub fn peek_root(&self, id: ObjectId) -> Option<Rc<Root>> {
+        if let Inode::Root(root) = self.inodes.borrow().peek(&id)? { Some(root.clone()) } else { None }
+    }
+
+    pub fn peek_page(&self, id: ObjectId) -> Option<Rc<Page>> {
+        if let Inode::Page(page) = self.inodes.borrow().peek(&id)? { Some(page.clone()) } else { None }
+    }
+
     pub fn drop_inode(&self, id: ObjectId) {
         self.inodes.borrow_mut().remove(&id);
     }

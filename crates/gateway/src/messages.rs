@@ -49,6 +49,10 @@ impl Call for Request {
     /// It may take a log over, and a takeover that is longer than its caller waits must still end.
     const HANDLING: Handling = Handling::Long;
     type Reply = Option<Reply>;
+
+    fn is_well_formed(&self) -> bool {
+        !matches!(&self.command, Command::Act { action, .. } if !action.is_well_formed())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

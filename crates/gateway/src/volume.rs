@@ -18,6 +18,9 @@ use crate::image::{BLOCK, blocks_of, extents};
 use crate::meter::Demand;
 use crate::snapshot::OpenSnapshot;
 
+/// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
+const ZEROING_MAX: u64 = 4 << 30;
+
 pub(crate) struct Direct {
     gateway: Rc<Gateway>,
     target: Target,
@@ -151,7 +154,13 @@ impl Volume for Direct {
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.change(self.range(offset, length, u64::MAX)?, Data::Zeros, fua).await
+        let mut rest = self.range(offset, length, u64::MAX)?;
+        while rest.end - rest.start > ZEROING_MAX {
+            let cut = (rest.start + ZEROING_MAX) / BLOCK * BLOCK;
+            self.change(rest.start..cut, Data::Zeros, fua).await?;
+            rest.start = cut;
+        }
+        self.change(rest, Data::Zeros, fua).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {

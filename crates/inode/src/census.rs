@@ -1,15 +1,16 @@
 //! References, worked out from inodes instead of counted. Nothing here changes when it is repeated.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 use kelpie_types::{BlockMask, ObjectId, Pin, Position, Slot};
 
 use crate::page::page_of;
-use crate::{Meta, Pages, Root, Unreadable};
+use crate::{Meta, PageRef, Pages, Unreadable};
 
 /// The blocks of one object that are needed, at each version.
 type Versions = BTreeMap<Position, BlockMask>;
+/// The different pages that a disk's inodes have under one number.
+type PageVersions = BTreeMap<ObjectId, PageRef>;
 
 /// An object that may have something to free.
 #[derive(Clone, Debug)]
@@ -43,25 +44,34 @@ pub struct Census<'a, P> {
 }
 
 impl<P: Pages> Census<'_, P> {
-    /// Everything that an inode which has been given up may have been the last to need.
-    pub async fn released_by(&self, retired: ObjectId) -> Result<Vec<Suspect>, Unreadable> {
+    /// The pages that only an inode which has been given up had.
+    pub async fn pages_released_by(&self, retired: ObjectId) -> Result<Vec<PageRef>, Unreadable> {
         if retired.disk != self.meta.disk || self.meta.roots().any(|root| root == retired) {
             return Ok(Vec::new());
         }
-        let (root, survivors) = (self.pages.root(retired).await?, self.roots_since(Position::ZERO).await?);
-        let mut suspects = vec![Suspect::whole(retired)];
-        for page in root.pages().iter().filter(|page| page.id.disk == self.meta.disk) {
-            if !survivors.iter().any(|other| other.page_for(page.id.slot) == Some(page)) {
-                suspects.push(Suspect::whole(page.id));
-                let layers = self.pages.page(page).await?;
-                let own = layers.layers().iter().filter(|layer| layer.object.disk == self.meta.disk);
-                suspects.extend(own.map(|layer| Suspect {
-                    object: layer.object,
-                    released: Some(Pin { version: layer.version, blocks: layer.blocks.clone() }),
-                }));
-            }
+        let mut pages = self.pages.root(retired).await?.pages().to_vec();
+        pages.retain(|page| page.id.disk == self.meta.disk);
+        for id in self.root_ids_since(Position::ZERO) {
+            let survivor = self.pages.root(id).await?;
+            pages.retain(|page| survivor.page_for(page.id.slot) != Some(page));
         }
-        Ok(suspects)
+        Ok(pages)
+    }
+
+    /// Such a page, and everything that it may have been the last to need.
+    pub async fn released_with(&self, page: &PageRef) -> Result<Vec<Suspect>, Unreadable> {
+        let layers = self.pages.page(page).await?;
+        let own = layers.layers().iter().filter(|layer| layer.object.disk == self.meta.disk);
+        let objects = own.map(|layer| Suspect {
+            object: layer.object,
+            released: Some(Pin { version: layer.version, blocks: layer.blocks.clone() }),
+        });
+        Ok(objects.chain([Suspect::whole(page.id)]).collect())
+    }
+
+    /// How many suspects are sure to have no more than `pins` between them, or else one.
+    pub fn suspects_within(&self, pins: usize) -> usize {
+        (pins / (self.meta.snapshots.len() + 1)).max(1)
     }
 
     /// The pins on each suspect that may have something to free. None at all means that it is dead.
@@ -86,9 +96,9 @@ impl<P: Pages> Census<'_, P> {
         let Some(oldest) = by_page.values().flatten().map(|suspect| suspect.object.birth).min() else {
             return Ok(found);
         };
-        let roots = self.roots_since(oldest).await?;
+        let mut pages = self.pages_since(oldest, by_page.keys().copied()).await?;
         for (number, suspects) in by_page {
-            let needs = self.needs(&roots, number, &suspects).await?;
+            let needs = self.needs(pages.remove(&number).unwrap_or_default(), &suspects).await?;
             for suspect in suspects {
                 let versions = &needs[&suspect.object];
                 if !suspect.is_still_needed(versions) {
@@ -99,25 +109,25 @@ impl<P: Pages> Census<'_, P> {
             }
             kelpie_env::yield_now().await;
         }
+        assert!(
+            found.keys().all(|object| object.disk == self.meta.disk),
+            "an ancestor's object would be freed"
+        );
         Ok(found)
     }
 
-    /// What the `roots` need of the suspects, all of which the page with this `number` maps.
+    /// What these versions of one page need of the suspects.
     async fn needs(
         &self,
-        roots: &[Rc<Root>],
-        number: Slot,
+        pages: PageVersions,
         suspects: &[&Suspect],
     ) -> Result<BTreeMap<ObjectId, Versions>, Unreadable> {
         let mut needs: BTreeMap<_, _> =
             suspects.iter().map(|suspect| (suspect.object, Versions::new())).collect();
-        let mut visited = BTreeSet::new();
-        for page in roots.iter().filter_map(|root| root.page_for(number)) {
-            if page.id.disk == self.meta.disk && visited.insert(page.id) {
-                for layer in self.pages.page(page).await?.layers() {
-                    if let Some(versions) = needs.get_mut(&layer.object) {
-                        versions.entry(layer.version).or_default().add(&layer.blocks);
-                    }
+        for page in pages.values() {
+            for layer in self.pages.page(page).await?.layers() {
+                if let Some(versions) = needs.get_mut(&layer.object) {
+                    versions.entry(layer.version).or_default().add(&layer.blocks);
                 }
             }
         }
@@ -177,11 +187,20 @@ impl<P: Pages> Census<'_, P> {
         self.meta.roots().filter(move |root| root.disk == self.meta.disk && root.birth >= birth)
     }
 
-    async fn roots_since(&self, birth: Position) -> Result<Vec<Rc<Root>>, Unreadable> {
-        let mut roots = Vec::new();
+    /// The disk's own pages with these numbers. Only one root is in hand at a time, as there may be thousands.
+    async fn pages_since(
+        &self,
+        birth: Position,
+        numbers: impl Iterator<Item = Slot> + Clone,
+    ) -> Result<BTreeMap<Slot, PageVersions>, Unreadable> {
+        let mut pages: BTreeMap<Slot, PageVersions> = BTreeMap::new();
         for id in self.root_ids_since(birth).collect::<BTreeSet<_>>() {
-            roots.push(self.pages.root(id).await?);
+            let root = self.pages.root(id).await?;
+            let found = numbers.clone().filter_map(|number| root.page_for(number));
+            for page in found.filter(|page| page.id.disk == self.meta.disk) {
+                pages.entry(page.id.slot).or_default().insert(page.id, *page);
+            }
         }
-        Ok(roots)
+        Ok(pages)
     }
 }

@@ -22,6 +22,8 @@ use crate::{
 
 /// How many blocks are folded between chances for other tasks to run.
 const BLOCKS_PER_TURN: u64 = 256;
+/// A command looks through the snapshots, and this many cost about as much as a block.
+const SNAPSHOTS_PER_BLOCK: u64 = 64;
 
 /// What must be stored before `meta` may be committed as a checkpoint, and what to look at afterwards.
 pub struct Folded {
@@ -105,6 +107,7 @@ struct Folder<'a, P> {
 }
 
 pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Folded, Unreadable> {
+    assert!(steps.is_sorted_by(|one, next| one.position < next.position), "records are folded in log order");
     let out = Folded {
         meta: base.clone(),
         data: Vec::new(),
@@ -134,6 +137,7 @@ pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fol
             }
             folder.out.meta.apply(step.position, &step.op);
         } else {
+            work += 1 + folder.out.meta.snapshots.len() as u64 / SNAPSHOTS_PER_BLOCK;
             folder.act(step).await;
         }
         if work >= BLOCKS_PER_TURN {
@@ -142,6 +146,11 @@ pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fol
         }
     }
     folder.seal().await;
+    let Folded { meta, data, inode, .. } = &folder.out;
+    let is_possible = steps.last().is_none_or(|last| meta.is_possible_at(last.position));
+    assert!(is_possible, "the records of {} lead to an impossible state", meta.disk);
+    let changes_only_its_own = data.iter().chain(inode).all(|change| change.object.disk == meta.disk);
+    assert!(changes_only_its_own, "{} would write to an ancestor's object", meta.disk);
     Ok(folder.out)
 }
 
@@ -156,8 +165,12 @@ impl<P: Pages> Folder<'_, P> {
         }
         let meta = &mut self.out.meta;
         self.out.retired.extend(meta.root.filter(|_| ends_live_inode));
-        let before: Vec<_> =
-            meta.snapshots.iter().map(|snapshot| (snapshot.position, snapshot.root)).collect();
+        let may_end_snapshots = matches!(
+            action,
+            Some(Action::DeleteSnapshot { .. } | Action::Delete { .. } | Action::Release { .. })
+        );
+        let at_risk = meta.snapshots.iter().take_while(|_| may_end_snapshots);
+        let before: Vec<_> = at_risk.map(|snapshot| (snapshot.position, snapshot.root)).collect();
         meta.apply(step.position, &step.op);
         let is_gone =
             |position| meta.snapshots.binary_search_by_key(&position, |snapshot| snapshot.position).is_err();
@@ -205,6 +218,7 @@ impl<P: Pages> Folder<'_, P> {
     fn edit(&mut self, position: Position, slot: Slot, indices: Range<u16>, source: Source) {
         let writes = !matches!(source, Source::Zeros);
         let (meta, touched) = (&self.out.meta, BlockMask::of_range(indices.clone()));
+        assert!(meta.floor() < position, "{position} of {} would replace blocks of a snapshot", meta.disk);
         let Draft { page, changed } = self.drafts.get_mut(&page_of(slot)).expect("the page was loaded");
         let mut span = page.span_of(slot);
         if writes && !page.0[span.clone()].iter().any(|layer| meta.is_writable(layer.object)) {
@@ -278,6 +292,7 @@ impl<P: Pages> Folder<'_, P> {
     async fn seal(&mut self) {
         let was_open = std::mem::take(&mut self.is_open);
         let Some(new_root) = self.out.meta.root.filter(|_| was_open) else { return };
+        assert_ne!(Some(new_root), self.old_root, "a stored root is never overwritten");
         let mut work = 0;
         for (object, pending) in std::mem::take(&mut self.pending) {
             work += pending.blocks.len() as u64;
@@ -309,6 +324,7 @@ impl<P: Pages> Folder<'_, P> {
     }
 
     fn store_page(&mut self, id: ObjectId, page: Page) {
+        assert!(page.is_possible(), "page {id} is out of order, or maps a block twice");
         let change = stored::change(id, &page);
         let count = |layer: &Layer| layer.blocks.len() as u32;
         let mapped = page.0.iter().map(count).sum();

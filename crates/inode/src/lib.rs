@@ -8,6 +8,8 @@
 
 mod census;
 mod fold;
+mod invariants;
+mod limits;
 mod meta;
 mod op;
 mod page;
@@ -21,7 +23,7 @@ pub use fold::{Folded, fold};
 use kelpie_types::ObjectId;
 pub use meta::{Attached, Meta, Snapshot, Verdict};
 pub use op::{Action, Op, Step};
-pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, slot_runs};
+pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, page_of, slot_runs};
 pub use reservation::{Application, Part, Reservation, ReservationChange};
 
 /// An inode page could not be read just now.

@@ -18,7 +18,16 @@ pub struct Layer {
 
 /// The layers of some slots, in slot order. The layers of one slot have no block in common.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Layer>")]
 pub struct Page(pub(crate) Vec<Layer>);
+
+impl TryFrom<Vec<Layer>> for Page {
+    type Error = &'static str;
+
+    fn try_from(layers: Vec<Layer>) -> Result<Self, Self::Error> {
+        Some(Self(layers)).filter(Self::is_possible).ok_or("an impossible page")
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageRef {
@@ -46,7 +55,7 @@ impl TryFrom<Vec<PageRef>> for Root {
 }
 
 /// The number that the page which maps `slot` is stored under. For a page's own number, that number.
-pub(crate) fn page_of(slot: Slot) -> Slot {
+pub fn page_of(slot: Slot) -> Slot {
     if slot.is_inode() { slot } else { Slot(Slot::FIRST_PAGE.0 + slot.0 / SLOTS_PER_PAGE) }
 }
 
@@ -120,6 +129,19 @@ mod tests {
     use kelpie_types::codec;
 
     use super::*;
+
+    #[test]
+    fn a_page_that_gives_a_block_two_homes_does_not_decode() {
+        let layer = |slot, blocks| Layer {
+            object: ObjectId { slot: Slot(slot), ..ObjectId::default() },
+            version: Position(1),
+            blocks: BlockMask::of_range(blocks),
+        };
+        let decodes =
+            |layers: [Layer; 2]| codec::decode::<Page>(&codec::encode(&Page(layers.into()))).is_ok();
+        assert!(decodes([layer(0, 0..2), layer(0, 2..4)]) && decodes([layer(0, 0..2), layer(1, 0..2)]));
+        assert!(!decodes([layer(0, 0..2), layer(0, 1..4)]) && !decodes([layer(1, 0..2), layer(0, 0..2)]));
+    }
 
     #[test]
     fn a_root_that_would_mislead_look_ups_does_not_decode() {

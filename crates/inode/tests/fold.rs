@@ -74,7 +74,12 @@ impl Store {
     fn sweep(&mut self, folded: &Folded, as_of: Position) {
         let census = Census { meta: &folded.meta, as_of, pages: &*self };
         let mut suspects = folded.suspects.clone();
-        folded.retired.iter().for_each(|&root| suspects.extend(run(census.released_by(root)).unwrap()));
+        for &root in &folded.retired {
+            suspects.push(Suspect::whole(root));
+            for page in run(census.pages_released_by(root)).unwrap() {
+                suspects.extend(run(census.released_with(&page)).unwrap());
+            }
+        }
         for (object, pins) in run(census.pins(&suspects)).unwrap() {
             let pinned = pins.iter().flat_map(|pin| pin.blocks.iter().map(|index| (pin.version, index)));
             let kept: Vec<_> =

@@ -74,6 +74,19 @@ impl Node {
         }
     }
 
+    /// It may be an earlier try of this very command that took the last place. Then the command is done,
+    /// or must be kept from finishing later.
+    async fn refuse_at_limit(
+        &self,
+        name: &str,
+        ticket: Ticket,
+        limit: Refusal,
+        deadline: Instant,
+    ) -> Result<bool, Error> {
+        let is_done = self.catalog.refuse(name, ticket, deadline).await?;
+        if is_done { Ok(true) } else { Err(limit.into()) }
+    }
+
     /// One try, under an id of its own: a log must never be created twice. `false` means try again.
     async fn try_to_make(
         &self,
@@ -85,7 +98,12 @@ impl Node {
         if ticket.disk.is_some() {
             return Err(Refusal::NameTaken.into());
         }
-        let disk = self.catalog.reserve(draft.clone(), deadline).await.map_err(|_| Error::Unavailable)?;
+        let disk = match self.catalog.reserve(draft.clone(), deadline).await {
+            Err(Error::Refused(limit)) => {
+                return self.refuse_at_limit(&draft.name, ticket, limit, deadline).await;
+            }
+            reserved => reserved?,
+        };
         let created = async {
             let state = codec::encode(&prepare(disk).await?);
             self.logs.create(disk.into(), state).await.map_err(|_| Error::Unavailable)
@@ -96,6 +114,9 @@ impl Node {
         };
         let _ = self.catalog.abandon(disk, deadline).await;
         match error {
+            Error::Refused(limit @ Refusal::TooManyClones { .. }) => {
+                self.refuse_at_limit(&draft.name, ticket, limit, deadline).await
+            }
             Error::Refused(refusal) if refusal != Refusal::Superseded => Err(refusal.into()),
             _ => {
                 self.rt().sleep(RETRY).await;

@@ -94,8 +94,12 @@ impl Node {
     /// `repair`, that is freed.
     async fn leaks_among(&self, objects: &[ObjectId], repair: bool) -> Vec<ObjectId> {
         let (store, mut leaks) = (self.holder.store(), Vec::new());
-        for objects in objects.chunk_by(|a, b| a.disk == b.disk) {
-            for garbage in self.gateway.judge(objects[0].disk, objects).await.unwrap_or_default() {
+        let mut rest = objects;
+        while let Some(objects) = rest.chunk_by(|a, b| a.disk == b.disk).next() {
+            let judged = self.gateway.judge(objects[0].disk, objects).await;
+            let (all_garbage, count) = judged.unwrap_or((Vec::new(), objects.len()));
+            rest = &rest[count..];
+            for garbage in all_garbage {
                 match &garbage {
                     Garbage::Disk(_) => {
                         leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some()))

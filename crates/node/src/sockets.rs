@@ -14,7 +14,7 @@ use futures::future::join_all;
 use kelpie_env::{ALIGNMENT, FileError, Folder};
 use kelpie_front::{Error, GuestSocket, Listeners, OutagePolicy, Refusal, ReservedExport, Token};
 use kelpie_gateway::Settle;
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -44,6 +44,7 @@ pub(crate) struct UpdateSocket(pub DiskId);
 
 impl Call for UpdateSocket {
     const KIND: Kind = Kind::UpdateSocket;
+    const HANDLING: Handling = Handling::Long;
     type Reply = bool;
 }
 

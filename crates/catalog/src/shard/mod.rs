@@ -22,6 +22,9 @@ pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
 /// How many ids a salvage skips: more than lost records can have handed out.
 const IDS_SKIPPED: u64 = 1 << 24;
 
+/// The subject under which refused tickets are remembered among the removals. No disk has this name.
+const REFUSAL: &str = "";
+
 /// Whether a disk is in one shard's range of ids. The other shards' ids lie between its own.
 pub fn is_among(disk: DiskId, ids: &Range<DiskId>) -> bool {
     ids.contains(&disk) && shard_of_disk(disk) == shard_of_disk(ids.start)
@@ -129,6 +132,9 @@ impl Shard {
             Change::Publish { disk, ref name, ticket, seen } => {
                 return Answer::Published(self.publish(disk, name, ticket, seen));
             }
+            Change::Refuse { ref name, ticket, seen } => {
+                return Answer::Published(self.refuse(name, ticket, seen));
+            }
             Change::Abandon(disk) => self.abandon(disk),
             Change::Update(disk, ref listing) => self.update(disk, listing),
             Change::Bury(disk) => self.bury(disk),
@@ -144,34 +150,63 @@ impl Shard {
         self.next.0 += ID_STRIDE;
         let summary = DiskSummary { id: disk.0, ..draft.clone() };
         let entry = Entry { phase: Phase::Creating, summary, listing: Listing::default(), ticket: None };
-        self.entries.insert(disk, entry);
+        let replaced = self.entries.insert(disk, entry);
+        assert!(replaced.is_none(), "id {disk} is handed out twice");
         disk
     }
 
     /// The outcome rests on the name, not on the reservation, which a copy of this message may have ended.
     fn publish(&mut self, disk: DiskId, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
-        let is_ours = |disk| self.entries.get(disk).is_some_and(|entry: &Entry| entry.ticket == Some(ticket));
-        let novelty = self.removals.judge(ticket, seen, name);
-        let outcome = match self.names.get(name) {
-            _ if is_ours(&disk) => Ok(true),
-            // Another try of this very command got there first.
-            Some(other) if is_ours(other) => Ok(true),
-            // And its disk has been deleted since, or may have been.
-            _ if novelty == Novelty::Repeat => Ok(true),
-            _ if novelty == Novelty::Forgotten => Err(Error::Unknown),
-            Some(_) => Err(Refusal::NameTaken.into()),
-            None if novelty == Novelty::Superseded => Err(Refusal::Superseded.into()),
-            None => match self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Creating) {
+        let is_ours = self.entries.get(&disk).is_some_and(|entry| entry.ticket == Some(ticket));
+        let was_refused = self.removals.judge(ticket, seen, REFUSAL) == Novelty::Repeat;
+        let is_superseded = self.removals.judge(ticket, seen, name) == Novelty::Superseded;
+        let is_reserved = |entry: &&mut Entry| entry.phase == Phase::Creating && entry.summary.name == name;
+        let outcome = match self.was_published(name, ticket, seen) {
+            _ if is_ours => Ok(true),
+            Ok(false) if self.names.contains_key(name) => Err(Refusal::NameTaken.into()),
+            Ok(false) if is_superseded || was_refused => Err(Refusal::Superseded.into()),
+            Ok(false) => match self.entries.get_mut(&disk).filter(is_reserved) {
                 Some(entry) => {
                     (entry.phase, entry.ticket) = (Phase::Listed, Some(ticket));
-                    self.names.insert(name.into(), disk);
+                    self.list(name.into(), disk);
                     Ok(true)
                 }
                 None => Ok(false),
             },
+            earlier => earlier,
         };
         self.abandon(disk);
         outcome
+    }
+
+    /// Whether another try of this very command got there first, even if its disk has been deleted since.
+    fn was_published(&self, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
+        if self.names.get(name).is_some_and(|disk| self.entries[disk].ticket == Some(ticket)) {
+            return Ok(true);
+        }
+        match self.removals.judge(ticket, seen, name) {
+            Novelty::Repeat => Ok(true),
+            Novelty::Forgotten => Err(Error::Unknown),
+            Novelty::Fresh | Novelty::Superseded => Ok(false),
+        }
+    }
+
+    fn refuse(&mut self, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
+        let was_published = self.was_published(name, ticket, seen)?;
+        if !was_published {
+            self.removals.record(ticket, REFUSAL);
+        }
+        Ok(was_published)
+    }
+
+    fn list(&mut self, name: String, disk: DiskId) {
+        let previous = self.names.insert(name, disk);
+        assert_eq!(previous, None, "{disk} would take another disk's name");
+    }
+
+    /// How many disks it has an entry for, in any phase.
+    pub fn entries(&self) -> usize {
+        self.entries.len()
     }
 
     /// Ends a reservation that hasn't been published.
@@ -195,7 +230,8 @@ impl Shard {
     fn unlist(&mut self, disk: DiskId) {
         if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Listed) {
             entry.phase = Phase::Hidden;
-            self.names.remove(&entry.summary.name);
+            let named = self.names.remove(&entry.summary.name);
+            assert_eq!(named, Some(disk), "a listed disk has its name");
             self.removals.record(entry.ticket.unwrap_or_default(), &entry.summary.name);
         }
     }
@@ -238,10 +274,13 @@ impl Shard {
             .map(|attempt| format!("recovered-{}-{attempt}", disk.0))
             .find(|name| shard_of_name(name) == shard_of_disk(disk) && !self.names.contains_key(name))
             .expect("the candidates never run out");
-        self.names.insert(name.clone(), disk);
+        assert!(disk < self.next, "{disk} is in doubt, and yet to be handed out");
+        self.list(name.clone(), disk);
         let summary = DiskSummary { name, ..summary.clone() };
-        self.entries
+        let replaced = self
+            .entries
             .insert(disk, Entry { phase: Phase::Listed, summary, listing: listing.clone(), ticket: None });
+        assert!(replaced.is_none(), "{disk} was in doubt, and had an entry");
         if listing.deleted {
             self.unlist(disk);
         }

@@ -135,3 +135,44 @@ fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
     relist(&mut shard, unheard_of);
     assert_eq!((shard.fate(unheard_of), shard.names.len()), (Fate::Dead, 1));
 }
+
+#[test]
+fn a_refusal_is_final_unless_another_try_has_already_published() {
+    let mut shard = Shard::new(LogId(0));
+    let [first, second] = [ID_STRIDE, 2 * ID_STRIDE].map(DiskId);
+    shard.apply(&reserve("a", false));
+    shard.apply(&reserve("b", false));
+    assert_eq!(shard.publish(first, "a", 1, 0), Ok(true));
+    assert_eq!(shard.refuse("a", 1, 0), Ok(true));
+    assert_eq!(shard.refuse("b", 2, 0), Ok(false));
+    assert_eq!(shard.publish(second, "b", 2, 0), Err(Refusal::Superseded.into()));
+    assert_eq!(shard.fate(second), Fate::Dead);
+}
+
+#[test]
+fn a_disk_is_published_only_under_the_name_that_it_reserved() {
+    let mut shard = Shard::new(LogId(0));
+    shard.apply(&reserve("a", false));
+    assert_eq!(shard.publish(DiskId(ID_STRIDE), "b", 1, 0), Ok(false));
+    assert!(shard.names.is_empty());
+}
+
+#[test]
+fn the_largest_checkpoint_fits_with_room_to_spare() {
+    let (bounds, mut shard) = (kelpie_env::Bounds::STANDARD, Shard::new(LogId(0)));
+    shard.next = DiskId(1 << 61);
+    for number in 0..bounds.disks_per_shard {
+        let name = format!("{number:0128}");
+        let Change::Reserve(mut draft) = reserve(&name, true) else { unreachable!() };
+        draft.parent = Some(Parent { id: u64::MAX, disk: name.clone(), snapshot: name.clone() });
+        (draft.size, draft.created) = (u64::MAX, u64::MAX);
+        let disk = shard.reserve(&draft);
+        assert_eq!(shard.publish(disk, &name, !(number as u64), 0), Ok(true));
+        let reserved_at = vec![name.clone(), name];
+        shard.update(
+            disk,
+            &Listing { as_of: Position(u64::MAX), size: u64::MAX, reserved_at, ..Listing::default() },
+        );
+    }
+    assert!(kelpie_types::codec::size(&shard) < bounds.checkpoint_bytes / 4 * 3);
+}

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use kelpie_env::{Pacer, Rt, race};
+use kelpie_env::{Bound, Pacer, Rt, race};
 use kelpie_log::Deposed;
 
 use super::session::{RECORD_OVERHEAD, Session};
@@ -13,14 +13,14 @@ use crate::Gateway;
 const SLOW_AT: f64 = 0.8;
 const BURST: Duration = Duration::from_millis(2);
 const DRAIN_RATE_MIN: u64 = 256 << 10;
-const OVERDRAFT_MAX: u32 = 4096;
+const OVERDRAFT_MAX: u64 = 16 << 20;
 
 pub(super) struct Brake {
     pacer: Pacer,
     /// Bytes a second of the last checkpoint.
     drain_rate: Cell<u64>,
-    /// Trims let past the bound since the last checkpoint.
-    overdraft: Cell<u32>,
+    /// What the trims cost that were let past the bound since the last checkpoint.
+    overdraft: Cell<u64>,
 }
 
 impl Brake {
@@ -36,6 +36,10 @@ impl Brake {
     pub fn release(&self) {
         self.overdraft.set(0);
         self.pacer.forgive();
+    }
+
+    pub fn overdraw(&self, bytes: u64) {
+        self.overdraft.update(|overdraft| overdraft + bytes);
     }
 
     pub fn note_drain(&self, bytes: u64, time: Duration) {
@@ -67,8 +71,17 @@ impl Session {
                 race(brake.pacer.pay(bytes + RECORD_OVERHEAD, rate), self.checkpointed.notified()).await;
             }
             gateway.budget.freed.until(|| (has_room() || may_overdraw()).then_some(())).await;
-            brake.overdraft.update(|count| count + u32::from(!has_room()));
         };
         self.while_writer(wait).await
+    }
+
+    /// Waits until the tail may take another command. They are too small for the memory bound to stop
+    /// them, and while write-back is held up they would make a tail too long to take over.
+    pub async fn admit_command(&self) -> Result<(), Deposed> {
+        while self.pending_commands.get() >= self.rt.bounds().pending_commands {
+            self.rt.reached(Bound::PendingCommands);
+            self.settle_all().await?;
+        }
+        Ok(())
     }
 }

@@ -119,6 +119,7 @@ impl Session {
 
     pub(super) async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
         let through = self.writer.last();
+        self.surcharges.borrow_mut().begin_checkpoint();
         self.writer.commit(through).await?;
         let began = self.rt.now();
         // Half as long as it took to gather, so that it is done before the next is due.
@@ -141,7 +142,7 @@ impl Session {
         self.writer.checkpoint(through, codec::encode(&meta), has_chores).await?;
 
         self.move_base(Base { meta, through }, &steps, began);
-        self.sweeper.add(suspects, retired);
+        self.sweeper.add(&self.rt, suspects, retired);
         self.checkpointed.notify();
         Ok(())
     }
@@ -157,7 +158,9 @@ impl Session {
         if tail.is_empty() {
             tail.shrink_to(IDLE_TAIL_CAPACITY);
         }
-        let bytes = steps.iter().map(weight).sum();
+        let commands = steps.iter().filter(|step| step.blocks().is_none()).count();
+        self.pending_commands.update(|count| count - commands);
+        let bytes = steps.iter().map(weight).sum::<u64>() + self.surcharges.borrow_mut().settle(through);
         self.share.give_back(bytes);
         self.brake.release();
         // Only a checkpoint that had writes coming in beside it shows how fast they may come.

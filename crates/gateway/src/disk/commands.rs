@@ -69,7 +69,17 @@ impl Disk {
             }
             _ => false,
         };
-        let vet = || session.head.borrow().vet(ticket, seen, &action);
+        let vet = || session.vet(ticket, seen, &action);
+        // These can't be repeated without end, and may be what lets write-back go on.
+        let deletes = matches!(
+            action,
+            Action::Delete { .. }
+                | Action::DeleteSnapshot { .. }
+                | Action::Reservation(ReservationChange::Detach { .. })
+        );
+        if !(deletes && vet() == Ok(Verdict::Append)) {
+            session.admit_command().await?;
+        }
         let mut cut_off = None;
         if needs_vacancy && vet() == Ok(Verdict::Append) {
             if let Absentee::CutOff(gateway) = self.defer_to_gateway(session).await? {
@@ -142,6 +152,18 @@ impl Disk {
 }
 
 impl Session {
+    fn vet(&self, ticket: u64, seen: u64, action: &Action) -> Result<Verdict, Refusal> {
+        let head = self.head.borrow();
+        let verdict = head.vet(ticket, seen, action)?;
+        match head.limit_passed_by(action, &self.rt.bounds()).filter(|_| verdict == Verdict::Append) {
+            Some((bound, refusal)) => {
+                self.rt.reached(bound);
+                Err(refusal)
+            }
+            None => Ok(verdict),
+        }
+    }
+
     /// The reason for a refusal may pass, and the network may deliver the same command again. So a
     /// refusal goes on record, and a command that has one there stays refused.
     fn make_refusal_final(

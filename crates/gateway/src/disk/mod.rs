@@ -26,6 +26,7 @@ mod reserved;
 mod salvage;
 mod session;
 mod staging;
+mod surcharge;
 mod sweep;
 mod takeover;
 mod write;

@@ -14,9 +14,11 @@ use super::brake::Brake;
 use super::checkpoint::Schedule;
 use super::chores::Told;
 use super::staging::Stager;
+use super::surcharge::Surcharges;
 use super::sweep::Sweeper;
 use crate::Gateway;
 use crate::budget::Share;
+use crate::cache::Cache;
 use crate::dirty::{DirtyMap, Run};
 
 /// What a record costs in memory beyond its body, here and in the log's writer.
@@ -55,6 +57,10 @@ pub(super) struct Session {
     pub dirty: RefCell<DirtyMap>,
     /// The memory that the tail takes.
     pub share: Share,
+    pub surcharges: RefCell<Surcharges>,
+    cache: Rc<Cache>,
+    /// How many of the records in the tail are neither writes nor trims.
+    pub pending_commands: Cell<usize>,
     /// The newest record that is neither a write nor a trim.
     pub last_command: Cell<Position>,
     /// The newest write that was answered before it was saved.
@@ -95,6 +101,9 @@ impl Session {
             tail: RefCell::default(),
             dirty: RefCell::default(),
             share: gateway.budget.share(),
+            surcharges: RefCell::default(),
+            cache: gateway.cache.clone(),
+            pending_commands: Cell::new(0),
             last_command: Cell::default(),
             last_acknowledged: Cell::default(),
             checkpointed: Signal::default(),
@@ -161,11 +170,18 @@ impl Session {
                 });
             }
             None => {
+                self.pending_commands.update(|count| count + 1);
                 self.last_command.set(step.position);
                 self.commanded.notify();
             }
         }
-        self.share.take(weight(&step));
+        let (base, rolled_back) = (self.base.borrow().clone(), self.head.borrow().rolled_back);
+        let cost =
+            weight(&step) + self.surcharges.borrow_mut().charge(&step, &base, rolled_back, &self.cache);
+        if matches!(step.op, Op::Zero { .. }) && self.share.fullness() >= 1.0 {
+            self.brake.overdraw(cost);
+        }
+        self.share.take(cost);
         let mut tail = self.tail.borrow_mut();
         self.schedule.note_append(self.rt.now(), tail.is_empty(), &self.share);
         tail.push_back(step);

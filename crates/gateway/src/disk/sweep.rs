@@ -1,9 +1,11 @@
 //! Freeing what checkpoints no longer name. Whatever this misses, the holders' own audits find.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
+use kelpie_env::{Bound, Rt};
 use kelpie_holder::Garbage;
-use kelpie_inode::{Census, Folded, Op, Step, Suspect, Unreadable, slot_runs};
+use kelpie_inode::{Census, Folded, Op, Step, Suspect, slot_runs};
 use kelpie_types::{Content, ObjectId, Position, Set};
 
 use super::checkpoint::RETRY;
@@ -21,9 +23,10 @@ pub(super) struct Sweeper {
 }
 
 impl Sweeper {
-    pub fn add(&self, suspects: Vec<Suspect>, retired: Vec<ObjectId>) {
-        self.suspects.borrow_mut().extend(suspects);
-        self.retired.borrow_mut().extend(retired);
+    /// What doesn't fit in the backlog is left to the audits.
+    pub fn add(&self, rt: &Rt, suspects: Vec<Suspect>, retired: Vec<ObjectId>) {
+        extend_backlog(rt, &mut self.suspects.borrow_mut(), suspects);
+        extend_backlog(rt, &mut self.retired.borrow_mut(), retired);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -35,6 +38,14 @@ impl Sweeper {
     }
 }
 
+fn extend_backlog<T>(rt: &Rt, backlog: &mut Vec<T>, more: Vec<T>) {
+    let room = rt.bounds().sweep_backlog.saturating_sub(backlog.len());
+    if more.len() > room {
+        rt.reached(Bound::SweepBacklog);
+    }
+    backlog.extend(more.into_iter().take(room));
+}
+
 impl Session {
     /// Frees what checkpoints have given up, for as long as the session lasts.
     pub async fn sweep(&self, gateway: &Gateway) {
@@ -42,46 +53,69 @@ impl Session {
         loop {
             self.checkpointed.until(|| sweeper.has_backlog().then_some(())).await;
             sweeper.sweeping.set(true);
-            self.free(gateway, &sweeper.suspects.take(), &sweeper.retired.take()).await;
+            let sweep = Sweep { gateway, base: &self.base, may_go: &|_| true };
+            sweep.free(sweeper.suspects.take(), &sweeper.retired.take()).await;
             sweeper.sweeping.set(false);
-        }
-    }
-
-    async fn free(&self, gateway: &Gateway, suspects: &[Suspect], retired: &[ObjectId]) {
-        for _ in 0..TRIES {
-            let base = self.base.borrow().clone();
-            let Ok(garbage) = find_garbage(gateway, &base, suspects, retired).await else {
-                self.rt.sleep(RETRY).await;
-                continue;
-            };
-            for garbage in &garbage {
-                if let Garbage::Blocks { object, .. } = garbage {
-                    gateway.cache.drop_inode(*object);
-                }
-            }
-            return gateway.objects.free(garbage).await;
         }
     }
 }
 
-async fn find_garbage(
-    gateway: &Gateway,
-    base: &Base,
-    suspects: &[Suspect],
-    retired: &[ObjectId],
-) -> Result<Vec<Garbage>, Unreadable> {
-    let (as_of, mut suspects) = (base.through, suspects.to_vec());
-    let census = Census { meta: &base.meta, as_of, pages: gateway };
-    for &root in retired {
-        // An audit may have got there first, and freed the pages.
-        suspects.extend(census.released_by(root).await.unwrap_or_default());
+/// One round of freeing. It goes a piece at a time, because the whole grows with objects times snapshots.
+struct Sweep<'a> {
+    gateway: &'a Gateway,
+    /// The checkpoint to judge by. A later one may take its place meanwhile.
+    base: &'a RefCell<Rc<Base>>,
+    may_go: &'a dyn Fn(ObjectId) -> bool,
+}
+
+impl Sweep<'_> {
+    async fn free(&self, mut suspects: Vec<Suspect>, retired: &[ObjectId]) {
+        for &root in retired {
+            let base = self.base.borrow().clone();
+            let census = self.census(&base);
+            // An audit may have got there first, and freed the pages.
+            for page in census.pages_released_by(root).await.unwrap_or_default() {
+                suspects.extend(census.released_with(&page).await.unwrap_or_default());
+                if suspects.len() >= self.piece_size() {
+                    self.free_suspects(&std::mem::take(&mut suspects)).await;
+                }
+            }
+            suspects.push(Suspect::whole(root));
+        }
+        self.free_suspects(&suspects).await;
     }
-    Ok(census
-        .pins(&suspects)
-        .await?
-        .into_iter()
-        .map(|(object, pins)| Garbage::Blocks { object, as_of, pins })
-        .collect())
+
+    fn census<'a>(&'a self, base: &'a Base) -> Census<'a, Gateway> {
+        Census { meta: &base.meta, as_of: base.through, pages: self.gateway }
+    }
+
+    fn piece_size(&self) -> usize {
+        self.census(&self.base.borrow()).suspects_within(self.gateway.rt().bounds().pins)
+    }
+
+    async fn free_suspects(&self, suspects: &[Suspect]) {
+        if suspects.len() > self.piece_size() {
+            self.gateway.rt().reached(Bound::Pins);
+        }
+        for piece in suspects.chunks(self.piece_size()) {
+            self.free_piece(piece).await;
+        }
+    }
+
+    async fn free_piece(&self, suspects: &[Suspect]) {
+        for _ in 0..TRIES {
+            let base = self.base.borrow().clone();
+            let Ok(mut found) = self.census(&base).pins(suspects).await else {
+                self.gateway.rt().sleep(RETRY).await;
+                continue;
+            };
+            found.retain(|&object, _| (self.may_go)(object));
+            found.keys().for_each(|&object| self.gateway.cache.drop_inode(object));
+            let garbage =
+                found.into_iter().map(|(object, pins)| Garbage::Blocks { object, as_of: base.through, pins });
+            return self.gateway.objects.free(garbage.collect()).await;
+        }
+    }
 }
 
 /// With no room for a checkpoint, frees the data that it would have. The records are committed, and
@@ -92,15 +126,11 @@ pub(super) async fn free_early(gateway: &Gateway, folded: Folded, steps: &[Step]
     let trimmed =
         data.iter().filter(|change| change.blocks.iter().any(|block| block.content == Content::Discarded));
     suspects.extend(trimmed.map(|change| Suspect::whole(change.object)));
-    if let Ok(mut garbage) = find_garbage(gateway, &Base { meta, through }, &suspects, &retired).await {
-        // So do slots with staged writes, whose bytes that fold may have to read from the object itself.
-        let staged = steps.iter().filter(|step| matches!(step.op, Op::Staged { .. }));
-        let staged: Set<_> = staged
-            .flat_map(|step| slot_runs(step.blocks().unwrap_or_default()))
-            .map(|(slot, _)| slot)
-            .collect();
-        let may_go = |object: &ObjectId| !object.slot.is_inode() && !staged.contains(&object.slot);
-        garbage.retain(|garbage| matches!(garbage, Garbage::Blocks { object, .. } if may_go(object)));
-        gateway.objects.free(garbage).await;
-    }
+    // So do slots with staged writes, whose bytes that fold may have to read from the object itself.
+    let staged = steps.iter().filter(|step| matches!(step.op, Op::Staged { .. }));
+    let staged: Set<_> =
+        staged.flat_map(|step| slot_runs(step.blocks().unwrap_or_default())).map(|(slot, _)| slot).collect();
+    let may_go = |object: ObjectId| !object.slot.is_inode() && !staged.contains(&object.slot);
+    let base = RefCell::new(Rc::new(Base { meta, through }));
+    Sweep { gateway, base: &base, may_go: &may_go }.free(suspects, &retired).await;
 }

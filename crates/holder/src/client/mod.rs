@@ -49,20 +49,20 @@ impl Objects {
     /// Tells the holders what they can free. Any that miss it find out by their own audits.
     pub async fn free(&self, garbage: Vec<Garbage>) {
         let view = self.peers.view();
-        let mut by_node: BTreeMap<NodeId, Vec<Garbage>> = BTreeMap::new();
-        for garbage in garbage {
-            let nodes = match &garbage {
+        let mut by_node: BTreeMap<NodeId, Vec<&Garbage>> = BTreeMap::new();
+        for garbage in &garbage {
+            let nodes = match garbage {
                 Garbage::Blocks { object, .. } => view.holders(object.partition()).into_vec(),
                 Garbage::Disk(_) => {
                     view.members.iter().filter(|m| m.state == State::Up).map(|m| m.id).collect()
                 }
             };
-            nodes.into_iter().for_each(|node| by_node.entry(node).or_default().push(garbage.clone()));
+            nodes.into_iter().for_each(|node| by_node.entry(node).or_default().push(garbage));
         }
         let sends = stream::iter(by_node).map(async |(node, garbage)| {
             for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
-                if self.peers.call_while_alive(node, Free(garbage.to_vec()), PATIENCE, SILENCE).await.is_err()
-                {
+                let free = Free(garbage.iter().copied().cloned().collect());
+                if self.peers.call_while_alive(node, free, PATIENCE, SILENCE).await.is_err() {
                     break;
                 }
             }

@@ -21,6 +21,8 @@ use crate::units::Size;
 
 const CACHE_SIZE_DEFAULT: u64 = 256 << 20;
 const CACHE_SIZE_MIN: Size = Size(1 << 20);
+/// As long as a DNS name. Every epoch carries every node's labels, and must fit in one message.
+const LABEL_LENGTH_MAX: usize = 255;
 const REPAIR_AFTER_DEFAULT: Duration = Duration::from_secs(300);
 const WEIGHT_DEFAULT: u32 = 100;
 
@@ -164,6 +166,9 @@ impl Flags {
             polling: environment::polling(),
         };
         kelpie_front::check_name(&settings.name).map_err(|error| Error::Usage(error.to_string()))?;
+        if settings.host.len().max(settings.rack.len()) > LABEL_LENGTH_MAX {
+            return Err(Error::Usage(format!("--host and --rack may have up to {LABEL_LENGTH_MAX} bytes")));
+        }
         if settings.cache_size < CACHE_SIZE_MIN.0 {
             return Err(Error::Usage(format!("--cache-size must be at least {CACHE_SIZE_MIN}")));
         }

@@ -111,7 +111,7 @@ fn a_16_tib_disk_takes_space_only_where_it_is_written() {
     cluster.run("check");
 }
 
-fn peak_memory(cluster: &Cluster, node: usize) -> usize {
+pub fn peak_memory(cluster: &Cluster, node: usize) -> usize {
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(node))).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Lane;
 use kelpie_front::{BLOCK_SIZE, PATIENCE, Volume};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,7 @@ pub(crate) struct ForwardedRead {
 
 impl Call for ForwardedRead {
     const KIND: Kind = Kind::ForwardedRead;
+    const HANDLING: Handling = Handling::Cancellable;
     /// `None` sends the caller to look for the writer again, and to learn there if its export has ended.
     type Reply = Option<Vec<Bytes>>;
 

@@ -1,0 +1,79 @@
+//! What must be true of a disk's state and of its records.
+//!
+//! Whatever comes from outside is tested by these first, and refused. The code that relies on them then
+//! asserts the same, which only a bug of this node's can trip.
+
+use kelpie_front::{check_name, check_size};
+use kelpie_types::{BlockMask, Position, Slot, codec};
+
+use crate::{Action, Application, Meta, Page, ReservationChange, Verdict};
+
+/// More than any with a valid owner and path takes, and far less than a log record may.
+const RESERVATION_CHANGE_SIZE_MAX: usize = 2 << 10;
+
+impl Action {
+    /// Whether its own fields are in range, whatever the disk's state.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Resize { size } => check_size(*size).is_ok(),
+            Self::Snapshot { name, .. } | Self::DeleteSnapshot { name } | Self::Rollback { name } => {
+                check_name(name).is_ok()
+            }
+            Self::Reservation(change) => change.is_well_formed(),
+            _ => true,
+        }
+    }
+}
+
+impl ReservationChange {
+    fn is_well_formed(&self) -> bool {
+        let (Self::Attach(Application { node, .. })
+        | Self::Migrate { to: node, .. }
+        | Self::Detach { node, .. }) = self;
+        check_name(node).is_ok() && codec::size(self) <= RESERVATION_CHANGE_SIZE_MAX
+    }
+}
+
+impl Meta {
+    /// Whether the action could have been vetted against this state. Its ticket is not looked at.
+    pub(crate) fn allows(&self, action: &Action) -> bool {
+        match action {
+            Action::Resize { size } => *size >= self.size,
+            Action::Snapshot { name, .. } => !self.deleted && self.snapshot(name).is_none(),
+            Action::Rollback { name } => self.snapshot(name).is_some(),
+            Action::Reservation(change) => change.vet(self.reservation.as_ref()) == Ok(Verdict::Append),
+            Action::Hold { snapshot, .. } => self.visible_snapshots().any(|held| held.position == *snapshot),
+            _ => true,
+        }
+    }
+
+    /// Whether this can be the state after the records up to `position`.
+    pub(crate) fn is_possible_at(&self, position: Position) -> bool {
+        let snapshots_are_in_order =
+            self.snapshots.is_sorted_by(|older, newer| older.position < newer.position);
+        let none_is_from_the_future = self.snapshots.last().is_none_or(|newest| newest.position <= position);
+        let hidden_ones_are_held = self.snapshots.iter().all(|it| !it.hidden || !it.holds.is_empty());
+        let deletion_hid_them = !self.deleted || self.visible_snapshots().next().is_none();
+        let roots_are_roots = self.roots().all(|root| root.slot == Slot::ROOT);
+        snapshots_are_in_order
+            && none_is_from_the_future
+            && hidden_ones_are_held
+            && deletion_hid_them
+            && roots_are_roots
+    }
+}
+
+impl Page {
+    /// Whether its layers are of data slots, in order, and no block is in two of them.
+    pub(crate) fn is_possible(&self) -> bool {
+        let is_in_order = self.0.is_sorted_by_key(|layer| layer.object.slot);
+        let maps_only_data = self.0.iter().all(|layer| !layer.object.slot.is_inode());
+        let slots = self.0.chunk_by(|one, next| one.object.slot == next.object.slot);
+        let are_disjoint = slots.filter(|layers| layers.len() > 1).all(|layers| {
+            let mut all = BlockMask::default();
+            layers.iter().for_each(|layer| all.add(&layer.blocks));
+            all.len() == layers.iter().map(|layer| layer.blocks.len()).sum::<usize>()
+        });
+        is_in_order && maps_only_data && are_disjoint
+    }
+}

@@ -1,0 +1,188 @@
+//! Guests, operators and peers that ask for more than a node can give. See docs/bounds.md.
+
+use std::fs;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_api::{Client, ClientError, Key};
+use kelpie_env::{Bounds, Lane, Network};
+use kelpie_front::{CacheMode, DiskCommand, Ticket};
+use kelpie_os::{PeerNetwork, Secret};
+use kelpie_types::{ClusterId, Coverage, DiskId, NodeId, ObjectId, Position, Slot, codec};
+
+use crate::data_path::peak_memory;
+use crate::harness::nbd::Command;
+use crate::harness::*;
+
+/// What makes the kernel forget the peak of a process's memory.
+const RESET_PEAK: &str = "5";
+
+fn secret(cluster: &Cluster) -> Secret {
+    Secret::parse(&fs::read_to_string(cluster.path("secret")).unwrap()).unwrap()
+}
+
+/// Runs commands through the API, many at once, since a process for each would take minutes.
+fn execute_all(cluster: &Cluster, commands: Vec<(String, DiskCommand)>) -> Vec<Result<(), ClientError>> {
+    let client = Client::new(cluster.flag(0, "api"), Key::new(secret(cluster).reveal().as_bytes()));
+    kelpie_os::run(async |_| {
+        // They are about different names and none is repeated, so they can do without tickets of their own.
+        let shared = client.ticket(&commands[0].0).await.unwrap();
+        let outcomes = stream::iter(commands).zip(stream::iter(1..)).map(async |((disk, command), id)| {
+            let ticket = Ticket { id, catalog_seen: u64::MAX, disk_seen: u64::MAX, ..shared };
+            client.execute(&disk, command, ticket).await
+        });
+        outcomes.buffer_unordered(64).collect().await
+    })
+}
+
+#[track_caller]
+fn assert_some_refused(outcomes: Vec<Result<(), ClientError>>, expected: usize) {
+    let errors: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+    assert!(errors.iter().all(|error| error.refusal().is_some()), "{errors:?}");
+    assert_eq!(errors.len(), expected, "{errors:?}");
+}
+
+/// Long enough for the largest checkpoint that names can make.
+fn long_name(number: usize) -> String {
+    format!("{number:0128}")
+}
+
+#[test]
+fn deleting_one_of_a_thousand_snapshots_of_many_changing_objects_harms_no_node() {
+    const OBJECTS: usize = 128;
+    // With three nodes, each holds every object. One disk's slots stay within one page of its inode.
+    let cluster = Cluster::plan(3, &[("cache-size", "256M")]).launch();
+    cluster.run(&format!("disk create vm --size {} --cache writeback", OBJECTS * OBJECT));
+    let (mut client, data) = (cluster.connect(0, "vm"), pattern(BLOCK));
+    let mut write_everywhere = |block: usize| {
+        for object in 0..OBJECTS {
+            client.send(Command::Write, object * OBJECT + block * BLOCK, BLOCK, &data).unwrap();
+        }
+        (0..OBJECTS).for_each(|_| _ = client.receive().unwrap());
+    };
+    // So many separate runs that what a snapshot needs of an object takes a whole bitmap to say.
+    (0..40).for_each(|run| write_everywhere(2 * run));
+    for snapshot in 0..1024 {
+        write_everywhere(0);
+        cluster.run(&format!("snapshot create vm@s{snapshot}"));
+    }
+    cluster.await_checkpoints();
+
+    let before = cluster.total("objects");
+    cluster.run("snapshot delete vm@s500");
+    until("its inode to be freed", || cluster.total("objects"), |&now| now < before);
+    until("its blocks to be freed", || cluster.run("check"), |report| report["leaked"] == 0);
+    assert_same(&cluster.connect(1, "vm@s501").read(0, BLOCK).unwrap(), &data, "the next snapshot");
+}
+
+#[test]
+fn a_disk_at_its_limit_of_snapshots_refuses_more_and_survives_a_takeover() {
+    let mut cluster = Cluster::start(3);
+    let image = cluster.fill("vm", MIB);
+    let limit = Bounds::STANDARD.snapshots;
+    let snapshot = |number| ("vm".into(), DiskCommand::CreateSnapshot { snapshot: long_name(number) });
+    assert_some_refused(execute_all(&cluster, (0..limit + 10).map(snapshot).collect()), 10);
+    cluster.try_run("snapshot create vm@more").exits(1).says(&format!("{limit} snapshots"));
+
+    cluster.await_checkpoints();
+    cluster.kill(&cluster.all());
+    cluster.revive(&cluster.all());
+    cluster.await_ok();
+    cluster.assert_holds(1, &format!("vm@{}", long_name(7)), &image);
+    cluster.run(&format!("snapshot delete vm@{}", long_name(7)));
+    cluster.run("snapshot create vm@more");
+    cluster.run("disk delete vm --with-snapshots");
+}
+
+#[test]
+fn a_full_catalog_shard_refuses_new_disks_and_survives_a_takeover() {
+    let mut cluster = Cluster::start(3);
+    let limit = Bounds::STANDARD.disks_per_shard;
+    let is_in_first_shard = |name: &String| xxhash_rust::xxh3::xxh3_64(name.as_bytes()).is_multiple_of(16);
+    let names: Vec<_> = (0..).map(long_name).filter(is_in_first_shard).take(limit + 11).collect();
+    let create = DiskCommand::Create { size: MIB as u64, cache: CacheMode::Writethrough };
+    let creates = names[1..].iter().map(|name| (name.clone(), create.clone())).collect();
+    assert_some_refused(execute_all(&cluster, creates), 10);
+    let one_more = format!("disk create {} --size 1M", names[0]);
+    cluster.try_run(&one_more).exits(1).says(&format!("{limit} disks"));
+
+    // The shard's owner is among them, whichever it is.
+    for node in cluster.all() {
+        cluster.stop(node);
+        cluster.revive(&[node]);
+    }
+    cluster.await_ok();
+    assert_eq!(cluster.names("disk list").len(), limit);
+    cluster.run(&format!("disk delete {}", names[1]));
+    until("its place to be free", || cluster.try_run(&one_more), |outcome| outcome.code == Some(0));
+}
+
+/// A node that joins a fleet is asked by every other to fetch eight objects, and they ask again each
+/// time that they give up. Here the test stands in for those others.
+#[test]
+fn a_node_that_hundreds_ask_to_fetch_keeps_its_idle_client_and_answers_control_calls() {
+    const FETCH: u8 = 36;
+    let mut cluster = Cluster::start(6);
+    let mut image = cluster.fill("vm", MIB);
+    let mut client = cluster.connect(0, "vm");
+    kelpie_os::run(async |rt| {
+        let networks: Vec<_> = (0..12).map(|_| PeerNetwork::new(rt.clone(), &secret(&cluster))).collect();
+        // Any reply of the membership protocol begins with its sender's cluster, epoch and id.
+        let identify = async |node| {
+            let reply = networks[0].call(&cluster.flag(node, "listen").into(), Lane::Control, vec![0].into());
+            let reply = reply.await.unwrap();
+            let (sender, _) = codec::decode_prefix::<(Option<ClusterId>, [u64; 2], NodeId)>(&reply).unwrap();
+            (sender.0.unwrap(), sender.2)
+        };
+        let ((cluster_id, target), (_, source)) = (identify(0).await, identify(5).await);
+        // Fetches from it take seconds each, so the rest queue.
+        cluster.freeze(&[5]);
+        let fetch = |slot: u32| {
+            let object = ObjectId { disk: DiskId(1 << 40), slot: Slot(slot), birth: Position(1) };
+            // The kind, cluster, epoch, sender, receiver and id, then what to fetch, from whom, and how urgently.
+            let header = (FETCH, cluster_id, 0u64, source, target, None::<u64>);
+            let request = codec::encode(&(header, object, Coverage::up_to(Position(1)), source, false));
+            let network = &networks[slot as usize % networks.len()];
+            network.call(&cluster.flag(0, "listen").into(), Lane::Control, request.into())
+        };
+        let calls: Vec<_> = (0..10_000).map(fetch).collect();
+        rt.sleep(Duration::from_secs(2)).await;
+
+        assert_eq!(cluster.via(1, "status")["nodes"][0]["reporting"], true, "n0 doesn't answer");
+        assert!(cluster.try_connect(1, "vm").is_err(), "the disk was taken from its client");
+        let reached = |bound| cluster.metric(0, &format!("bounds_reached_total{{bound=\"{bound}\"}}"));
+        assert!(reached("long_calls") > 9000, "the backlog isn't bounded");
+        drop(calls);
+        while !cluster.metrics(0).contains("cancelled_calls") {
+            rt.sleep(Duration::from_millis(100)).await;
+        }
+    });
+    image.scribble(&mut client, 0, BLOCK);
+    assert_same(&client.read_all(), &image, "the disk");
+}
+
+#[test]
+fn trims_that_each_spare_a_block_of_their_slot_stay_within_the_memory_bound() {
+    const SLOTS: usize = 128;
+    let mut cluster = Cluster::plan(3, &[("cache-size", "4M")]).launch();
+    cluster.run("disk create vm --size 1G --cache writeback");
+    let (mut client, data) = (cluster.connect(1, "vm"), pattern(OBJECT));
+    (0..SLOTS).for_each(|slot| client.write(slot * OBJECT, &data).unwrap());
+    drop(client);
+    cluster.await_checkpoints();
+    // Afresh, so that its allocator has no spare memory to hide the trims' in.
+    cluster.stop(0);
+    cluster.revive(&[0]);
+    cluster.await_ok();
+
+    let mut client = cluster.connect(0, "vm");
+    fs::write(format!("/proc/{}/clear_refs", cluster.pid(0)), RESET_PEAK).unwrap();
+    let before = peak_memory(&cluster, 0);
+    (0..SLOTS).for_each(|slot| client.trim(slot * OBJECT + BLOCK, OBJECT - BLOCK).unwrap());
+    cluster.await_checkpoints();
+    let growth = peak_memory(&cluster, 0) - before;
+    println!("the gateway grew by {growth} bytes");
+    assert!(growth <= 8 * MIB, "the gateway grew by {growth} bytes");
+    let expected = [&data[..BLOCK], &[0; BLOCK]].concat();
+    assert_same(&client.read((SLOTS - 1) * OBJECT, 2 * BLOCK).unwrap(), &expected, "a trimmed slot");
+}
