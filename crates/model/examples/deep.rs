@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use kelpie_model::Search;
-use kelpie_model::suite::{LOG, OBJECTS, STAGING, Suite};
+use kelpie_model::suite::{LOG, OBJECTS, READS, STAGING, Suite};
 
 /// Runs what the arguments select from this suite, and says of each run whether it held.
 fn run<S: Copy, R: Copy + Debug>(suite: &Suite<S, R>, arguments: &[String]) -> Vec<bool> {
@@ -39,7 +39,13 @@ fn run_one<S: Copy, R: Copy>(suite: &Suite<S, R>, scenario: S, without: Option<R
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let held = [run(&LOG, &arguments), run(&OBJECTS, &arguments), run(&STAGING, &arguments)].concat();
+    let held = [
+        run(&LOG, &arguments),
+        run(&OBJECTS, &arguments),
+        run(&READS, &arguments),
+        run(&STAGING, &arguments),
+    ]
+    .concat();
     if held.is_empty() {
         eprintln!("no such scenario or rule: {}", arguments.join(" "));
     }

@@ -7,6 +7,7 @@
 mod check;
 pub mod log;
 pub mod objects;
+pub mod reads;
 pub mod staging;
 pub mod suite;
 

@@ -1,7 +1,7 @@
 //! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
 
 use crate::check::{Report, Search};
-use crate::{log, objects, staging};
+use crate::{log, objects, reads, staging};
 
 pub struct Suite<S: 'static, R: 'static> {
     /// Checked by the tests.
@@ -37,6 +37,16 @@ pub const OBJECTS: Suite<objects::scenarios::Scenario, objects::Rule> = Suite {
     hunt: Search::DepthFirst,
     name: |scenario| scenario.name,
     explore: objects::explore,
+};
+
+pub const READS: Suite<reads::scenarios::Scenario, reads::Rule> = Suite {
+    quick: reads::scenarios::QUICK,
+    deep: reads::scenarios::DEEP,
+    needed: reads::scenarios::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |scenario| scenario.name,
+    explore: reads::explore,
 };
 
 pub const STAGING: Suite<staging::scenarios::Scenario, staging::Rule> = Suite {
