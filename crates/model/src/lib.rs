@@ -1,10 +1,11 @@
-//! Exhaustive models of the protocols in `docs/log.md` and `docs/objects.md`.
+//! Exhaustive models of the protocols in `docs/log.md`, `docs/objects.md` and `docs/epochs.md`.
 //!
 //! They share no code with the implementation: they check the documents, and the simulator checks the
 //! code. Every rule has a switch, so that tests can show the checker to find the harm in leaving it out.
 //! `journal/models.md` has the bounds, the results and what is left unchecked.
 
 mod check;
+pub mod epochs;
 pub mod log;
 pub mod objects;
 pub mod reads;

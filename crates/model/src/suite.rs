@@ -1,7 +1,7 @@
 //! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
 
 use crate::check::{Report, Search};
-use crate::{log, objects, reads, staging};
+use crate::{epochs, log, objects, reads, staging};
 
 pub struct Suite<S: 'static, R: 'static> {
     /// Checked by the tests.
@@ -57,4 +57,14 @@ pub const STAGING: Suite<staging::scenarios::Scenario, staging::Rule> = Suite {
     hunt: Search::BreadthFirst,
     name: |scenario| scenario.name,
     explore: staging::explore,
+};
+
+pub const EPOCHS: Suite<epochs::scenarios::Scenario, epochs::Rule> = Suite {
+    quick: epochs::scenarios::QUICK,
+    deep: epochs::scenarios::DEEP,
+    needed: epochs::scenarios::NEEDED,
+    harmless: &[],
+    hunt: Search::DepthFirst,
+    name: |scenario| scenario.name,
+    explore: epochs::explore,
 };

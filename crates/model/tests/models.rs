@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use kelpie_model::Search;
-use kelpie_model::suite::{LOG, OBJECTS, READS, STAGING, Suite};
+use kelpie_model::suite::{EPOCHS, LOG, OBJECTS, READS, STAGING, Suite};
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
 fn holds<S: Copy, R: Copy + Debug>(suite: Suite<S, R>) {
@@ -64,4 +64,14 @@ fn staged_writes_are_safe() {
 #[test]
 fn staged_writes_need_their_rules() {
     needs_its_rules(STAGING);
+}
+
+#[test]
+fn epochs_are_safe() {
+    holds(EPOCHS);
+}
+
+#[test]
+fn epochs_need_their_rules() {
+    needs_its_rules(EPOCHS);
 }

@@ -1,0 +1,21 @@
+//! The rules of agreement on epochs that can be switched off. Each comment says what happens instead.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A proposer stops waiting for one silent voter, as it would after a timeout.
+    SilenceExcusesNobody,
+    /// Any three voters are a quorum, in whatever incarnation.
+    OnlySeatedIncarnations,
+    /// A process that finds a marker keeps the incarnation, without comparing the data directory with it.
+    RollbackEndsIncarnation,
+    /// Two of three voters are a quorum.
+    ThreeEvenOfThree,
+    /// Any number of voters may be excused for being emptied or removed.
+    AtMostTwoGone,
+    /// Answers count from incarnations, and empty data directories, that began after the round did.
+    OnlyProbedIncarnations,
+    /// A voter that has a newer epoch still votes in an older one.
+    VoteOnlyInOwnEpoch,
+    /// A proposer offers its own value, whatever the promises report.
+    ProposeHighestAccepted,
+}

@@ -1,0 +1,71 @@
+//! The bounds within which agreement on epochs is explored.
+
+use super::Rule;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    /// The voters of epochs 0 and 1, as a bit for each host.
+    pub voters: [u8; 2],
+    /// The epoch in which each round is run. Ballots rise in this order, but rounds interleave freely.
+    pub rounds: &'static [u8],
+    /// How many hosts may be lost at once. One that has been repaired no longer counts.
+    pub losses: usize,
+    pub reboots: bool,
+    pub rollbacks: bool,
+    /// Whether data directories may be emptied, and nodes removed.
+    pub departures: bool,
+}
+
+const THREE: Scenario = Scenario {
+    name: "three_voters",
+    voters: [0b111, 0],
+    rounds: &[0, 0],
+    losses: 2,
+    reboots: true,
+    rollbacks: true,
+    departures: true,
+};
+const FOUR: Scenario = Scenario { name: "four_voters", voters: [0b1111, 0], ..THREE };
+const FIVE: Scenario = Scenario { name: "five_voters", voters: [0b11111, 0], ..THREE };
+const FOUR_EMPTIED: Scenario =
+    Scenario { name: "four_voters_emptied", reboots: false, rollbacks: false, ..FOUR };
+const FIVE_ROLLED_BACK: Scenario = Scenario { name: "five_voters_rolled_back", departures: false, ..FIVE };
+/// Beyond the promise, but every loss can be seen.
+const THREE_GONE: Scenario =
+    Scenario { name: "three_of_five_gone", losses: 3, reboots: false, rollbacks: false, ..FIVE };
+const THREE_ROUNDS: Scenario = Scenario {
+    name: "three_voters_three_rounds",
+    rounds: &[0, 0, 0],
+    reboots: false,
+    departures: false,
+    ..THREE
+};
+/// The new voters compete, while one of them may be rolled back to before it was seated.
+const NEW_VOTERS: Scenario =
+    Scenario { name: "new_voters", voters: [0b0111, 0b1110], rounds: &[0, 1, 1], reboots: false, ..THREE };
+const NEW_VOTERS_ROLLED_BACK: Scenario =
+    Scenario { name: "new_voters_rolled_back", departures: false, ..NEW_VOTERS };
+/// A round among the old voters is still under way when the new ones decide.
+const OLD_VOTERS: Scenario = Scenario { name: "old_voters", rounds: &[0, 0, 1], ..NEW_VOTERS };
+const GROWTH: Scenario =
+    Scenario { name: "three_voters_become_five", voters: [0b111, 0b11111], ..NEW_VOTERS_ROLLED_BACK };
+const SHRINKAGE: Scenario =
+    Scenario { name: "five_voters_become_three", voters: [0b11111, 0b111], departures: false, ..OLD_VOTERS };
+
+/// Checked by the tests.
+pub const QUICK: &[Scenario] = &[THREE, FOUR_EMPTIED, FIVE_ROLLED_BACK, THREE_GONE, NEW_VOTERS_ROLLED_BACK];
+
+pub const DEEP: &[Scenario] = &[FOUR, FIVE, THREE_ROUNDS, NEW_VOTERS, OLD_VOTERS, GROWTH, SHRINKAGE];
+
+/// Each rule, with a scenario that is safe with it and unsafe without.
+pub const NEEDED: &[(Rule, Scenario)] = &[
+    (Rule::SilenceExcusesNobody, FIVE_ROLLED_BACK),
+    (Rule::OnlySeatedIncarnations, FIVE_ROLLED_BACK),
+    (Rule::RollbackEndsIncarnation, FIVE_ROLLED_BACK),
+    (Rule::ThreeEvenOfThree, THREE),
+    (Rule::AtMostTwoGone, THREE_GONE),
+    (Rule::OnlyProbedIncarnations, THREE),
+    (Rule::VoteOnlyInOwnEpoch, THREE),
+    (Rule::ProposeHighestAccepted, THREE),
+];

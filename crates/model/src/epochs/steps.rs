@@ -1,0 +1,161 @@
+//! What each action does. `None` means that it can't happen in this state.
+
+use super::{Action, Answer, Ballot, Directory, Epochs, Host, Round, Rule, State, Tally};
+
+/// One more than the losses that are borne, and a majority of the most voters that there are.
+const QUORUM: u8 = 3;
+
+impl Host {
+    fn end_incarnation(&mut self) {
+        (self.is_seated, self.was_met) = Default::default();
+    }
+
+    fn learn(&mut self, epoch: u8) {
+        if epoch > self.epoch {
+            (self.epoch, self.promised, self.accepted) = (epoch, None, None);
+        }
+    }
+
+    /// The first epoch in which it has said nothing.
+    fn next_epoch(&self) -> u8 {
+        self.epoch + u8::from(self.promised.is_some())
+    }
+
+    fn lose(&mut self, how: Directory, repaired_in: u8) {
+        self.directory = self.directory.max(how);
+        self.repaired_in = self.repaired_in.max(repaired_in);
+    }
+}
+
+impl Epochs {
+    pub(super) fn apply(&self, state: &mut State, action: Action) -> Option<()> {
+        let newest = state.newest_epoch();
+        match action {
+            Action::Probe { round } => {
+                state.rounds[round] = Round::Preparing { highest_accepted: None };
+                for voter in state.hosts.iter_mut().filter(|host| host.is_voter[self.epoch_of(round)]) {
+                    (voter.was_met[round], voter.was_gone[round]) =
+                        (true, voter.directory == Directory::Gone);
+                }
+            }
+            Action::Vote { host, round } => self.vote(state, host, round)?,
+            Action::Excuse { host, round } => {
+                (state.hosts[host].directory == Directory::Gone).then_some(())?;
+                // An epoch in which it is excused doesn't list the empty data directory. Only a later one can.
+                state.hosts[host].lose(Directory::Gone, self.scenario.rounds[round] + 1);
+                self.count(state, host, round, Answer::Gone);
+            }
+            Action::Reboot { host } => state.hosts[host].end_incarnation(),
+            Action::RollBack { host, epoch, accepted } => {
+                let host = &mut state.hosts[host];
+                host.lose(Directory::RolledBack, host.next_epoch());
+                (host.epoch, host.promised, host.accepted) = (epoch, accepted, accepted);
+                if self.keeps(Rule::RollbackEndsIncarnation) {
+                    host.end_incarnation();
+                }
+            }
+            Action::Depart { host } => state.hosts[host].lose(Directory::Gone, newest + 1),
+            Action::Repair { host } => Self::repair(&mut state.hosts[host], newest)?,
+        }
+        let lost = state.hosts.iter().filter(|host| host.directory != Directory::Intact).count();
+        (lost <= self.scenario.losses).then_some(())
+    }
+
+    /// A host that has caught up with all that it may have forgotten is no longer a loss.
+    fn repair(host: &mut Host, newest: u8) -> Option<()> {
+        (host.directory != Directory::Intact && newest >= host.repaired_in).then_some(())?;
+        host.learn(newest);
+        if host.directory == Directory::Gone {
+            // The empty data directory takes over, so the old one mustn't have voted in this epoch.
+            host.promised.is_none().then_some(())?;
+            host.end_incarnation();
+            host.was_gone = Default::default();
+        }
+        (host.directory, host.repaired_in) = (Directory::Intact, 0);
+        Some(())
+    }
+
+    /// The acceptor of Paxos.
+    fn vote(&self, state: &mut State, host: usize, round: usize) -> Option<()> {
+        let (voter, epoch, ballot) =
+            (&mut state.hosts[host], self.scenario.rounds[round], Some(round as Ballot));
+        voter.learn(epoch);
+        let is_in_epoch = voter.epoch == epoch || !self.keeps(Rule::VoteOnlyInOwnEpoch);
+        (is_in_epoch && ballot >= voter.promised).then_some(())?;
+        voter.promised = ballot;
+        if let Round::Preparing { highest_accepted } = &mut state.rounds[round] {
+            *highest_accepted = voter.accepted.max(*highest_accepted);
+        } else {
+            voter.accepted = ballot;
+        }
+        let is_seated = voter.is_seated[usize::from(epoch)] || !self.keeps(Rule::OnlySeatedIncarnations);
+        self.count(state, host, round, if is_seated { Answer::Seated } else { Answer::Unproven });
+        Some(())
+    }
+
+    /// The proposer takes one answer from each voter in each phase, and goes on at the first quorum.
+    fn count(&self, state: &mut State, host: usize, round: usize, answer: Answer) {
+        let voter = &mut state.hosts[host];
+        let was_probed = match answer {
+            Answer::Seated => true,
+            Answer::Unproven => voter.was_met[round],
+            Answer::Gone => voter.was_gone[round],
+        };
+        let is_over = matches!(state.rounds[round], Round::Decided { .. });
+        if is_over || (!was_probed && self.keeps(Rule::OnlyProbedIncarnations)) {
+            return;
+        }
+        voter.is_counted[round] = true;
+        state.tallies[round].seated += u8::from(answer == Answer::Seated);
+        state.tallies[round].gone += u8::from(answer == Answer::Gone);
+        if self.is_quorum(state, round) {
+            self.end_phase(state, round);
+        }
+    }
+
+    pub(super) fn silent(&self, state: &State, round: usize) -> usize {
+        let epoch = self.epoch_of(round);
+        state.hosts.iter().filter(|host| host.is_voter[epoch] && !host.is_counted[round]).count()
+    }
+
+    /// The one rule for both phases: three seated incarnations, or everybody who isn't gone.
+    fn is_quorum(&self, state: &State, round: usize) -> bool {
+        let Tally { seated, gone } = state.tallies[round];
+        let majority = self.scenario.voters[self.epoch_of(round)].count_ones() as u8 / 2 + 1;
+        let needed = if self.keeps(Rule::ThreeEvenOfThree) { QUORUM } else { majority };
+        let everybody_answered =
+            self.silent(state, round) <= usize::from(!self.keeps(Rule::SilenceExcusesNobody));
+        let few_are_gone = gone < QUORUM || !self.keeps(Rule::AtMostTwoGone);
+        seated >= needed || (everybody_answered && few_are_gone)
+    }
+
+    fn end_phase(&self, state: &mut State, round: usize) {
+        state.hosts.iter_mut().for_each(|host| host.is_counted[round] = false);
+        state.tallies[round] = Tally::default();
+        state.rounds[round] = match state.rounds[round] {
+            Round::Preparing { highest_accepted } => {
+                let inherited = highest_accepted.filter(|_| self.keeps(Rule::ProposeHighestAccepted));
+                let inherited = inherited.and_then(|ballot| state.rounds[usize::from(ballot)].value());
+                Round::Accepting { value: inherited.unwrap_or(round as Ballot) }
+            }
+            Round::Accepting { value } => {
+                self.decide(state, round, value);
+                Round::Decided { value }
+            }
+            Round::Unstarted | Round::Decided { .. } => unreachable!("it counts no answers"),
+        };
+    }
+
+    fn decide(&self, state: &mut State, round: usize, value: Ballot) {
+        let epoch = self.epoch_of(round);
+        let is_news = state.decided[epoch].is_none();
+        state.decided[epoch].get_or_insert(value);
+        for host in &mut state.hosts {
+            (host.was_met[round], host.was_gone[round]) = (false, false);
+            // A real epoch names incarnations that are no newer than these, which can only trust fewer.
+            if is_news && epoch == 0 {
+                host.is_seated[1] = host.is_voter[1];
+            }
+        }
+    }
+}
