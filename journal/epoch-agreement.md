@@ -1,5 +1,7 @@
 # Epoch agreement
 
+This is the first design, which [paxos-for-epochs](paxos-for-epochs.md) has replaced. Some of the files and tests that it names are gone.
+
 **The problem.** Five voters agree on each epoch through an existing Raft library. They replace themselves, they may come back
 rolled back without knowing it, and a power cut must end without an operator. Raft assumes that nobody ever forgets.
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kelpie_env::Address;
-use kelpie_types::{COPIES, ClusterId, Life, NodeId};
+use kelpie_types::{COPIES, ClusterId, Incarnation, Life, NodeId};
 pub use placement::Nodes;
 pub use racks::RackLoss;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ pub struct Member {
     pub id: NodeId,
     /// Its latest known start. A change tells the others that it may have forgotten things.
     pub life: Life,
+    /// As a voter. Only this incarnation is known to remember every vote since the epoch was made.
+    pub voter_incarnation: Incarnation,
     /// Unique, and what placement hashes: an empty folder under an old name takes the old place.
     pub name: String,
     pub address: Address,

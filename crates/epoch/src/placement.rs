@@ -221,6 +221,7 @@ mod tests {
                 host: host.to_string(),
                 rack: (rack % racks).to_string(),
                 weight: 1 + weight % weights,
+                voter_incarnation: Default::default(),
                 state: if up { State::Up } else { State::Down },
                 draining: false,
                 maintenance: false,

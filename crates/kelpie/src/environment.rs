@@ -32,7 +32,7 @@ pub fn state_dir() -> Option<PathBuf> {
 }
 
 pub fn log_filter() -> Result<Targets> {
-    let usual = || Targets::new().with_default(LevelFilter::INFO).with_target("raft", LevelFilter::WARN);
+    let usual = || Targets::new().with_default(LevelFilter::INFO);
     Ok(parsed("KELPIE_LOG")?.unwrap_or_else(usual))
 }
 

@@ -61,6 +61,7 @@ impl Rig {
             host: format!("h{index}"),
             rack: "r".into(),
             weight: 1,
+            voter_incarnation: Default::default(),
             state: State::Up,
             draining: false,
             maintenance: false,

@@ -5,14 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kelpie_env::Instant;
+use kelpie_env::{Address, Instant};
 use kelpie_epoch::{Member, State};
-use kelpie_types::{Life, NodeId};
+use kelpie_types::{Incarnation, Life, NodeId};
 
+use crate::Request;
 use crate::downtime::Downtime;
 use crate::draft::Draft;
 use crate::ledger::{Delta, Ledger};
-use crate::quorum::majority;
+use crate::quorum::QUORUM;
 use crate::verdict::{self, Accusations};
 use crate::wire::{Sender, Wish};
 
@@ -40,7 +41,7 @@ struct Petition {
     at: Instant,
 }
 
-pub struct Proposal {
+pub struct NextEpoch {
     pub delta: Delta,
     /// There is reason to propose it now.
     pub is_due: bool,
@@ -161,23 +162,53 @@ impl Agenda {
         draft.admit(Member { state, ..entry.clone() });
     }
 
-    /// The next epoch.
+    /// Where another folder has asked for this member's name.
+    pub fn claimant(&self, member: &Member) -> Option<Address> {
+        self.petitions.values().find_map(|petition| match &petition.wish {
+            Wish::Announce(it) if it.name == member.name && it.id != member.id => Some(it.address.clone()),
+            _ => None,
+        })
+    }
+
+    /// The order to carry out next. One that gives nodes up goes first, since the voters may need it to decide.
     ///
-    /// Nobody goes out unless a majority of the voters is `trusted`. Going out can shrink the set of
-    /// voters, and the ones that are left might be those that lost their folders.
-    pub fn propose(&mut self, ledger: &Ledger, now: Instant, trusted: bool) -> Proposal {
+    /// There is one order to an epoch, and none made before the last: a late repeat must not undo it.
+    fn next_order(&self, ledger: &Ledger) -> Option<(u64, &Request)> {
+        let orders = self.petitions.values().filter_map(|Petition { seen, wish, .. }| match wish {
+            Wish::Order { id, request } if *seen >= ledger.last_order() => Some((*id, request)),
+            _ => None,
+        });
+        let is_valid = |&(id, request): &(u64, &Request)| {
+            !ledger.has_receipt(id) && Draft::new(ledger).order(id, request).is_ok()
+        };
+        orders.filter(is_valid).min_by_key(|(_, request)| request.given_up().is_empty())
+    }
+
+    /// The nodes that an operator has told this voter to go on without.
+    pub fn given_up(&self, ledger: &Ledger) -> Vec<NodeId> {
+        self.next_order(ledger).map_or_else(Vec::new, |(_, request)| request.given_up().to_vec())
+    }
+
+    /// The next epoch. It seats the incarnations in which voters were `met`, so that it won't need everybody too.
+    pub fn propose(&mut self, ledger: &Ledger, now: Instant, met: &[(NodeId, Incarnation)]) -> NextEpoch {
         self.expire(now);
         let (mut draft, accusations) = (Draft::new(ledger), self.accusations(ledger));
         let mut is_due = self.grant_wishes(&mut draft, ledger, now);
         is_due |= self.mark_down(&mut draft, ledger, &accusations, now);
-        if trusted && !ledger.mass_failure {
+        if !ledger.mass_failure {
             is_due |= self.mark_out(&mut draft, ledger, &accusations, now);
         }
-        Proposal { delta: draft.finish(|node| accusations.contains_key(&node)), is_due }
+        for &(voter, incarnation) in met {
+            if !draft.has_touched(voter) {
+                draft.set_voter_incarnation(voter, incarnation);
+            }
+        }
+        NextEpoch { delta: draft.finish(|node| accusations.contains_key(&node)), is_due }
     }
 
     /// Like the two below, it says whether what it found calls for an epoch now.
     fn grant_wishes(&self, draft: &mut Draft, ledger: &Ledger, now: Instant) -> bool {
+        let ordered = self.next_order(ledger).is_some_and(|(id, request)| draft.order(id, request).is_ok());
         let mut advance = false;
         for Petition { seen, wish, .. } in self.petitions.values() {
             match wish {
@@ -186,11 +217,6 @@ impl Agenda {
                 Wish::Order { .. } => {}
             }
         }
-        // One order to an epoch, and none made before the last: a late repeat must not undo it.
-        let ordered = self.petitions.values().any(|Petition { seen, wish, .. }| {
-            let Wish::Order { id, request } = wish else { return false };
-            *seen >= ledger.last_order() && !ledger.has_receipt(*id) && draft.order(*id, request).is_ok()
-        });
         let gathered = now - self.epoch_since >= GATHER_PER_MEMBER * ledger.members.len() as u32;
         ordered || advance || (gathered && !draft.is_empty())
     }
@@ -220,11 +246,11 @@ impl Agenda {
     }
 
     fn mark_out(&self, draft: &mut Draft, ledger: &Ledger, accusations: &Accusations, now: Instant) -> bool {
-        // A voter that is down may be back, and be all that keeps a majority answering.
+        // A voter that is down may be back, and be all that keeps a quorum answering.
         let is_needed = |node: NodeId| {
             let others = || ledger.voters.iter().filter(|&&voter| voter != node);
             let sound = others().filter(|&voter| !accusations.contains_key(voter)).count();
-            ledger.voters.contains(&node) && sound < majority(others().count())
+            ledger.voters.contains(&node) && sound < QUORUM.min(others().count())
         };
         let mut any = false;
         for node in self.downtime.overdue(now) {

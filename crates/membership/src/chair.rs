@@ -11,11 +11,11 @@ use kelpie_env::race;
 use kelpie_epoch::State;
 use kelpie_types::NodeId;
 
+use crate::acceptor::Ballot;
 use crate::draft::Draft;
 use crate::ledger::{Delta, Ledger};
 use crate::node::Node;
-use crate::quorum::{Patience, majority};
-use crate::round::{Round, Setback};
+use crate::round::{Round, RoundError};
 use crate::wire::{Answer, Sender, Wish};
 
 /// How long a voter holds a wish's call, so that the reply can bring news of the epoch that grants it.
@@ -23,11 +23,9 @@ pub const WISH_HELD: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const LOOK_EVERY_WHEN_QUIET: Duration = Duration::from_millis(500);
 const TURN: Duration = Duration::from_millis(300);
-/// Long enough for every other voter to have its turn.
-const PAUSE_AFTER_IDLE: Duration = TURN.saturating_mul(6);
-/// Grows with the term, so that duels end however slow the drives are.
-const BACK_OFF_PER_TERM: Duration = Duration::from_millis(500);
-const BACK_OFF_TERMS_MAX: u64 = 8;
+/// Grows with the ballot, so that duels end however slow the drives are.
+const BACK_OFF_PER_ROUND: Duration = Duration::from_millis(500);
+const BACK_OFF_ROUNDS_MAX: u64 = 8;
 
 impl Node {
     fn is_voter(&self, ledger: &Ledger) -> bool {
@@ -52,15 +50,15 @@ impl Node {
     }
 
     /// Leaves the floor to others for a while.
-    pub fn stand_back(&self, term: u64) {
-        let pause = self.env.rt.jitter(BACK_OFF_PER_TERM * term.clamp(1, BACK_OFF_TERMS_MAX) as u32);
+    pub fn stand_back(&self, round: u64) {
+        let pause = self.env.rt.jitter(BACK_OFF_PER_ROUND * round.clamp(1, BACK_OFF_ROUNDS_MAX) as u32);
         self.agenda.borrow_mut().quiet_until = self.now() + pause;
     }
 
     /// Runs a round whenever there is something to decide, and it is this voter's turn.
     pub async fn chair(self: Rc<Self>) {
         let rt = &self.env.rt;
-        let (mut epoch, mut patience) = (0, Patience::default());
+        let (mut epoch, mut outbid) = (0, Ballot::default());
         loop {
             let ledger = self.ledger();
             if !self.is_voter(&ledger) {
@@ -72,40 +70,32 @@ impl Node {
                 continue;
             }
             if epoch != ledger.number {
-                (epoch, patience) = (ledger.number, Patience::default());
+                (epoch, outbid) = (ledger.number, Ballot::default());
             }
-            let proposal = |strong| self.agenda.borrow_mut().propose(&ledger, rt.now(), strong).delta;
+            let given_up = self.agenda.borrow().given_up(&ledger);
+            let draft = |met: &[_]| self.agenda.borrow_mut().propose(&ledger, rt.now(), met).delta;
             // A round may wait seconds for calls that were lost, while the next epoch's wishes come here.
             let overtaken = async {
                 self.changed.until(|| (self.ledger().number > ledger.number).then_some(())).await;
-                Err(Setback::Beaten)
+                Err(RoundError::Overtaken)
             };
-            match race(Round::new(&self).run(&mut patience, proposal), overtaken).await {
-                Ok(delta) => self.enact(&ledger, delta),
+            match race(Round::new(&self, &given_up).run(outbid, draft), overtaken).await {
+                Ok(delta) => {
+                    log_decision(&ledger, &delta);
+                    self.advance([delta]);
+                }
                 Err(_) if self.ledger().number > ledger.number => {}
-                Err(setback) => self.give_way(setback),
+                Err(RoundError::Outbid(ballot)) => {
+                    outbid = ballot;
+                    self.stand_back(ballot.round);
+                }
+                Err(error) => {
+                    tracing::debug!(epoch, ?error, "no decision");
+                    self.agenda.borrow_mut().doubt_reports();
+                    self.stand_back(0);
+                }
             }
         }
-    }
-
-    fn enact(&self, before: &Ledger, delta: Delta) {
-        log_decision(before, &delta);
-        let is_idle = delta.members.is_empty() && delta.gone.is_empty() && delta.receipt.is_none();
-        self.advance([Rc::new(delta)]);
-        // What was due needs a trusted majority, and still is due. Another round at once would only
-        // make another empty epoch.
-        if is_idle {
-            self.agenda.borrow_mut().quiet_until = self.now() + PAUSE_AFTER_IDLE;
-        }
-    }
-
-    fn give_way(&self, setback: Setback) {
-        tracing::debug!(epoch = self.ledger().number, ?setback, "no decision");
-        if setback == Setback::CutOff {
-            self.agenda.borrow_mut().doubt_reports();
-        }
-        let term = self.ballot.borrow().term;
-        self.stand_back(if setback == Setback::Beaten { term } else { 0 });
     }
 
     fn is_my_turn(self: &Rc<Self>, ledger: &Rc<Ledger>) -> bool {
@@ -114,7 +104,7 @@ impl Node {
             self.env.rt.spawn(self.clone().call_watchers(ledger.clone(), watchers));
         }
         // A proposal that this voter accepted may have been decided, and nobody else may know of it.
-        if !agenda.propose(ledger, now, true).is_due && self.ballot.borrow().proposal().is_none() {
+        if !agenda.propose(ledger, now, &[]).is_due && self.acceptor.borrow().accepted.is_none() {
             agenda.pending_since = None;
             return false;
         }
@@ -140,7 +130,7 @@ impl Node {
             self.roll_call(watchers.iter().chain(&ledger.voters).copied().collect::<BTreeSet<_>>()).await;
         // On the small side of a partition, the healthy would be the ones who seem absent.
         let voters = ledger.voters.iter().filter(|voter| present.contains(voter)).count();
-        if voters >= majority(ledger.voters.len()) && self.ledger().number == ledger.number {
+        if voters > ledger.voters.len() / 2 && self.ledger().number == ledger.number {
             watchers.retain(|watcher| !present.contains(watcher));
             self.agenda.borrow_mut().note_absent(watchers, self.now());
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kelpie_epoch::{Losses, Member, Settings, State};
-use kelpie_types::{COPIES, NodeId};
+use kelpie_types::{COPIES, Incarnation, NodeId};
 
 use crate::ledger::{Delta, Ledger};
 use crate::{Request, seats};
@@ -25,8 +25,8 @@ pub enum Objection {
     NoSuchMember(NodeId),
     #[error("without {name}, fewer than three hosts could hold data")]
     Needed { name: String },
-    #[error("{name} is up and holds data; drain it first")]
-    HoldsData { name: String },
+    #[error("that would leave no member")]
+    NobodyLeft,
     #[error("there have been further losses meanwhile")]
     FurtherLosses,
 }
@@ -85,6 +85,10 @@ impl<'a> Draft<'a> {
         self.edit(node, |member| member.state = state);
     }
 
+    pub fn set_voter_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.edit(node, |member| member.voter_incarnation = incarnation);
+    }
+
     /// Lists `entry`, in place of any member with its id or name, whose operator's marks it inherits.
     pub fn admit(&mut self, mut entry: Member) {
         if let Some(old) = self.named(&entry.name).or(self.member(entry.id)) {
@@ -127,17 +131,11 @@ impl<'a> Draft<'a> {
     /// Carries out an operator's request, or says why not and changes nothing.
     pub fn order(&mut self, id: u64, request: &Request) -> Result<(), Objection> {
         let listed = |node| self.member(node).ok_or(Objection::NoSuchMember(node));
-        let needed = |member: &Member| {
-            if takes_data(member) && !self.can_replace(member.id) {
-                return Err(Objection::Needed { name: member.name.clone() });
-            }
-            Ok(())
-        };
         match *request {
             Request::Drain { node, on } => {
                 let member = listed(node)?;
-                if on {
-                    needed(member)?;
+                if on && takes_data(member) && !self.can_replace(node) {
+                    return Err(Objection::Needed { name: member.name.clone() });
                 }
                 self.edit(node, |member| member.draining = on);
             }
@@ -148,12 +146,9 @@ impl<'a> Draft<'a> {
             Request::Remove { ref nodes } => {
                 let nodes: Vec<_> =
                     nodes.iter().copied().filter(|&node| !self.base.is_removed(node)).collect();
-                for &node in &nodes {
-                    let member = listed(node)?;
-                    if member.state == State::Up && !member.draining {
-                        return Err(Objection::HoldsData { name: member.name.clone() });
-                    }
-                    needed(member)?;
+                nodes.iter().try_for_each(|&node| listed(node).map(drop))?;
+                if self.members().all(|member| nodes.contains(&member.id)) {
+                    return Err(Objection::NobodyLeft);
                 }
                 self.edits.extend(nodes.iter().map(|&node| (node, None)));
                 self.removed.extend(nodes);
@@ -269,10 +264,8 @@ mod tests {
     fn orders_keep_three_hosts_for_data() {
         let ledger = Ledger::sample(4, 1);
         let mut draft = Draft::new(&ledger);
-        assert!(matches!(
-            draft.order(1, &Request::Remove { nodes: vec![NodeId(0)] }),
-            Err(Objection::HoldsData { .. })
-        ));
+        let everybody = Request::Remove { nodes: (0..4).map(NodeId).collect() };
+        assert_eq!(draft.order(1, &everybody), Err(Objection::NobodyLeft));
         let drain = |node| Request::Drain { node: NodeId(node), on: true };
         assert_eq!(draft.order(1, &drain(9)), Err(Objection::NoSuchMember(NodeId(9))));
         assert!(draft.is_empty());

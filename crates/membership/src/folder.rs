@@ -1,4 +1,4 @@
-//! The one record that membership keeps in the data folder: identity, epoch and ballot.
+//! The one record that membership keeps in the data folder: identity, epoch and votes.
 //!
 //! It is written whole to two files, one after the other. So a torn write spares one copy, and so
 //! does a flipped bit. Each file is: magic, checksum of the rest, format version, length, record.
@@ -8,12 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Signal, Witness};
-use kelpie_types::{Life, NodeId, codec, crc32c};
+use kelpie_env::{ALIGNMENT, Env, File, FileError, Folder, Rt, Signal, Witness};
+use kelpie_types::{ClusterId, Incarnation, Life, NodeId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::StartError;
-use crate::ballot::Ballot;
+use crate::acceptor::Acceptor;
+use crate::incarnation::{Digest, VoterMarker};
 use crate::ledger::{COUNT_MAX, Ledger};
 
 /// The version of everything in the data folder, not only of this record.
@@ -32,7 +33,15 @@ pub struct Record {
     /// The lives that this folder went through, newest first.
     pub lives: Vec<Life>,
     pub ledger: Rc<Ledger>,
-    pub ballot: Ballot,
+    pub acceptor: Acceptor,
+}
+
+impl Record {
+    /// Of an empty folder.
+    fn blank(rt: &Rt) -> Self {
+        let ledger = Rc::new(Ledger::blank(ClusterId::default()));
+        Self { node: NodeId(rt.random()), lives: Vec::new(), ledger, acceptor: Acceptor::default() }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +53,7 @@ struct Stored {
 
 impl Stored {
     fn is_possible(&self) -> bool {
-        self.serial < COUNT_MAX && self.record.ballot.is_possible(self.record.ledger.stamp())
+        self.serial < COUNT_MAX && self.record.acceptor.is_possible(self.record.ledger.stamp())
     }
 }
 
@@ -85,6 +94,7 @@ pub struct Saver {
     files: [Rc<dyn File>; 2],
     /// The file to write first: never the only one with the newest record.
     first: usize,
+    marker: VoterMarker,
     requested: Cell<u64>,
     saved: Cell<u64>,
     /// The number of the epoch that was saved last.
@@ -93,8 +103,9 @@ pub struct Saver {
 }
 
 impl Saver {
-    /// Also gives the newest record, unless the folder is new. A copied folder's lives are left out.
-    pub async fn open(rt: &Rt, folder: &dyn Folder) -> Result<(Self, Option<Record>), StartError> {
+    /// Also gives the newest record, or a blank one. A copied folder's lives are left out.
+    pub async fn open(env: &Env) -> Result<(Self, Record), StartError> {
+        let (rt, folder) = (&env.rt, &*env.folder);
         let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
         folder.sync().await?;
         let mut copies = Vec::new();
@@ -108,28 +119,30 @@ impl Saver {
                 }
                 Some((_, payload)) => {
                     let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
-                    copies.extend(stored.map(|it| (index, it)));
+                    copies.extend(stored.map(|it| (index, Digest::of(payload), it)));
                 }
                 None => {}
             }
         }
-        let (first, serial, record) = match copies.into_iter().max_by_key(|(_, stored)| stored.serial) {
-            Some((index, Stored { serial, fingerprints, mut record })) => {
+        let (first, serial, found, record) = match copies.into_iter().max_by_key(|(.., stored)| stored.serial)
+        {
+            Some((index, digest, Stored { serial, fingerprints, mut record })) => {
                 // After a kill the newest copy may exist only in the page cache.
                 files[index].sync().await?;
                 if fingerprints[index] != files[index].fingerprint() {
                     tracing::warn!("the data folder is a copy, so it may be out of date");
                     record.lives.clear();
                 }
-                (1 - index, serial, Some(record))
+                (1 - index, serial, Some(digest), record)
             }
             // The second file is touched only once the first is durable.
-            None if files[1].size() == 0 => (0, 0, None),
+            None if files[1].size() == 0 => (0, 0, None, Record::blank(rt)),
             None => return Err(StartError::Damaged),
         };
         let (requested, saved) = (Cell::new(serial), Cell::new(serial));
+        let marker = VoterMarker::open(env, record.node, found);
         Ok((
-            Self { files, first, requested, saved, epoch: Cell::new(0), progress: Signal::default() },
+            Self { files, first, marker, requested, saved, epoch: Cell::new(0), progress: Signal::default() },
             record,
         ))
     }
@@ -138,18 +151,27 @@ impl Saver {
         [&*self.files[self.first], &*self.files[1 - self.first]]
     }
 
-    fn encode(&self, record: Record) -> Bytes {
+    /// Gives the bytes to write, once the marker expects them.
+    fn begin_write(&self, record: Record) -> Bytes {
         let fingerprints = [self.files[0].fingerprint(), self.files[1].fingerprint()];
-        frame(FORMAT, &codec::encode(&Stored { serial: self.requested.get(), fingerprints, record }))
+        let payload = codec::encode(&Stored { serial: self.requested.get(), fingerprints, record });
+        self.marker.begin_write(Digest::of(&payload));
+        frame(FORMAT, &payload)
+    }
+
+    /// It lasts from process to process, for as long as the folder is seen to have lost no record.
+    pub fn incarnation(&self) -> Incarnation {
+        self.marker.incarnation()
     }
 
     /// Writes both copies. Only for use before [`run`](Self::run).
     pub async fn write(&self, record: Record) -> Result<(), FileError> {
         self.request();
-        let (epoch, bytes) = (record.ledger.number, self.encode(record));
+        let (epoch, bytes) = (record.ledger.number, self.begin_write(record));
         for file in self.in_order() {
             file.write_synced(0, vec![bytes.clone()]).await?;
         }
+        self.marker.end_write();
         self.saved.set(self.requested.get());
         self.epoch.set(epoch);
         Ok(())
@@ -176,7 +198,8 @@ impl Saver {
         loop {
             self.progress.until(|| (self.requested.get() > self.saved.get()).then_some(())).await;
             let record = current();
-            let (serial, epoch, bytes) = (self.requested.get(), record.ledger.number, self.encode(record));
+            let (serial, epoch, bytes) =
+                (self.requested.get(), record.ledger.number, self.begin_write(record));
             for file in self.in_order() {
                 while let Err(error) = file.write_synced(0, vec![bytes.clone()]).await {
                     match error {
@@ -184,6 +207,7 @@ impl Saver {
                         FileError::Failed(_) => rt.halt(&format!("can't store the epoch: {error}")).await,
                     }
                 }
+                self.marker.end_write();
                 self.saved.set(serial);
                 self.epoch.set(epoch);
                 self.progress.notify();
@@ -205,8 +229,7 @@ mod tests {
             let world = kelpie_fake::World::new(1);
             let machine = world.machine("a:1");
             machine.drive().write_file(NAMES[0], frame(format, b"anything").to_vec());
-            let folder = machine.boot().env().folder;
-            assert_eq!(world.run(Saver::open(&world.rt(), &*folder)).err(), Some(refusal));
+            assert_eq!(world.run(Saver::open(&machine.boot().env())).err(), Some(refusal));
             assert_eq!(machine.drive().counters().bytes_written, 0);
         }
     }

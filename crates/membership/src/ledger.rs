@@ -62,6 +62,7 @@ fn load_view<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<View>, D::
     let is_possible = epoch.number < COUNT_MAX
         && epoch.members.is_sorted_by(|one, next| one.id < next.id)
         && epoch.voters.iter().all(|&voter| epoch.member(voter).is_some())
+        && epoch.voters.len() <= crate::seats::SEATS
         && (epoch.number == 0) == epoch.voters.is_empty();
     if is_possible { Ok(View::new(epoch)) } else { Err(serde::de::Error::custom("an impossible epoch")) }
 }
@@ -157,6 +158,7 @@ impl Ledger {
             draft.admit(Member {
                 id: NodeId(index),
                 life: kelpie_types::Life(index + 1),
+                voter_incarnation: kelpie_types::Incarnation(index),
                 name: format!("n{index}"),
                 address: format!("n{index}:1").as_str().into(),
                 host: format!("h{index}"),

@@ -2,16 +2,17 @@
 //!
 //! `docs/epochs.md` gives the rules. Every node runs `heartbeats`, tells the voters what it sees
 //! (`petition`) and fetches new epochs (`spread`). A voter also keeps an `agenda`, turns it into a
-//! `draft` of the next epoch, and has that agreed in a `round` of Raft.
+//! `draft` of the next epoch, and has that agreed in a `round` of Paxos.
 
+mod acceptor;
 mod agenda;
-mod ballot;
 mod chair;
 mod downtime;
 mod draft;
 mod folder;
 mod health;
 mod heartbeats;
+mod incarnation;
 mod ledger;
 mod node;
 mod operator;
@@ -34,6 +35,7 @@ use kelpie_epoch::{Identity, Views};
 use kelpie_types::NodeId;
 use node::Node;
 pub use operator::{Request, RequestError};
+pub use round::Awaited;
 pub use start::StartError;
 
 /// The first byte of every request that this crate sends.
@@ -112,6 +114,11 @@ impl Membership {
     /// Returns once this node has the resulting epoch, or after 15 s at most.
     pub async fn request(&self, change: Request) -> Result<(), RequestError> {
         self.0.request(change).await
+    }
+
+    /// Asks the voters whether they could decide an epoch now, and gives those that they lack if not.
+    pub async fn awaited_voters(&self) -> Option<Awaited> {
+        self.0.awaited_voters(&[]).await
     }
 
     /// Where the node was last met, if that isn't its address in the epoch. It may have left again.

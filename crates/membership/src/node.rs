@@ -11,8 +11,8 @@ use kelpie_epoch::{Identity, Member, State, View};
 use kelpie_types::{Life, NodeId, codec};
 use tokio::sync::watch;
 
+use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
-use crate::ballot::Ballot;
 use crate::folder::{Record, Saver};
 use crate::heartbeats::{Findings, Inbox, Plan};
 use crate::ledger::{Delta, Ledger};
@@ -52,8 +52,7 @@ pub struct Node {
     /// The lineage of the next start.
     pub remembered: RefCell<Vec<Life>>,
     pub ledger: RefCell<Rc<Ledger>>,
-    /// This node's Raft state in the present epoch's group.
-    pub ballot: RefCell<Ballot>,
+    pub acceptor: RefCell<Acceptor>,
 
     // For spreading epochs.
     pub views: watch::Sender<Rc<View>>,
@@ -90,7 +89,7 @@ impl Node {
             node: self.identity.node,
             lives: self.remembered.borrow().clone(),
             ledger: self.ledger(),
-            ballot: self.ballot.borrow().clone(),
+            acceptor: self.acceptor.borrow().clone(),
         }
     }
 
@@ -99,6 +98,7 @@ impl Node {
         Member {
             id: self.identity.node,
             life: self.identity.life,
+            voter_incarnation: self.saver.incarnation(),
             name: self.config.name.clone(),
             address: self.config.address.clone(),
             host: self.config.host.clone(),
@@ -118,7 +118,7 @@ impl Node {
         self.moved.borrow().get(&member.id).unwrap_or(&member.address).clone()
     }
 
-    fn sender(&self) -> Sender {
+    pub fn sender(&self) -> Sender {
         let ledger = self.ledger();
         let visible = ledger.number > 0 && self.phase.get() != Phase::Founding;
         Sender {
@@ -219,7 +219,7 @@ impl Node {
                 self.agenda_grew.notify();
                 Answer::Noted
             }
-            Ask::Raft { epoch, seat, message } => self.take_raft(&from.address, epoch, seat, &message).await,
+            Ask::Vote { epoch, voter, step } => self.take_step(&from.address, epoch, voter, step).await,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! An operator's requests, including the one that needs no majority of voters.
+//! An operator's requests, including those that the voters can take while they wait for silent ones.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,13 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::draft::Draft;
 use crate::ledger::Ledger;
 use crate::node::{Node, Phase};
-use crate::quorum::majority;
+use crate::round::{Awaited, Round, RoundError};
 use crate::seats;
 use crate::wire::Wish;
 
 const LIMIT: Duration = Duration::from_secs(13);
-/// How long the voters get to accept a loss in the ordinary way.
-const LIMIT_BEFORE_FORCE: Duration = Duration::from_secs(5);
 /// A forced epoch skips this many numbers, to outrank any that the lost voters decided unheard.
 const FORCED_LEAP: u64 = 1000;
 const CENSUS_LIMIT: Duration = Duration::from_secs(4);
@@ -34,13 +32,15 @@ pub enum Request {
         node: NodeId,
         on: bool,
     },
-    /// For good: those folders are never admitted again. Each node must be draining, down or out.
+    /// For good: those folders are never admitted again. Each node must be silent, draining, down or out.
+    ///
+    /// The voters don't wait for the nodes that it names, if those and the emptied ones are two at most.
     Remove {
         nodes: Vec<NodeId>,
     },
     RecoveryRate(Option<u64>),
     ScrubRate(Option<u64>),
-    /// Marks `lost` out. It works without a majority of voters, by seating new ones.
+    /// Marks `lost` out. It works without a quorum of voters, by seating new ones.
     AcceptLoss {
         lost: Vec<NodeId>,
     },
@@ -60,6 +60,16 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// The nodes that it says are gone.
+    pub(crate) fn given_up(&self) -> &[NodeId] {
+        match self {
+            Self::Remove { nodes } | Self::AcceptLoss { lost: nodes } => nodes,
+            _ => &[],
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
     #[error("too few voters answer, so nothing was changed")]
@@ -70,31 +80,53 @@ pub enum RequestError {
     Refused(String),
 }
 
+fn names(ledger: &Ledger, nodes: &[NodeId]) -> String {
+    nodes.iter().map(|&node| ledger.name_of(node)).collect::<Vec<_>>().join(", ")
+}
+
 impl Node {
     pub async fn request(self: &Rc<Self>, request: Request) -> Result<(), RequestError> {
         if self.phase.get() != Phase::Running {
             return Err(RequestError::Unavailable);
         }
         let id = self.env.rt.random();
-        if let Request::AcceptLoss { lost } = &request {
-            return self.accept_loss(id, lost).await;
+        match &request {
+            Request::AcceptLoss { lost } => return self.accept_loss(id, lost).await,
+            Request::Remove { nodes } => self.check_removal(nodes).await?,
+            // Asked before an order is sent, since afterwards nobody could say that it had no effect.
+            _ if self.awaited_voters(&[]).await.is_some() => return Err(RequestError::Unavailable),
+            _ => {}
         }
-        if !self.voters_answer().await {
-            return Err(RequestError::Unavailable);
-        }
-        self.order(id, &request, LIMIT).await
+        self.order(id, &request).await
     }
 
-    /// Asked before an order is sent, since afterwards nobody could say that it had no effect.
-    async fn voters_answer(self: &Rc<Self>) -> bool {
+    pub async fn awaited_voters(self: &Rc<Self>, given_up: &[NodeId]) -> Option<Awaited> {
+        let number = self.ledger().number;
+        match Round::new(self, given_up).probe().await {
+            Err(RoundError::NoQuorum(awaited)) if self.ledger().number == number => Some(awaited),
+            _ => None,
+        }
+    }
+
+    async fn check_removal(self: &Rc<Self>, nodes: &[NodeId]) -> Result<(), RequestError> {
+        let (present, awaited) = futures::join!(self.roll_call(nodes.to_vec()), self.awaited_voters(nodes));
         let ledger = self.ledger();
-        let calls = ledger.voters.iter().map(|&voter| self.roll_call([voter]));
-        let answers = calls.collect::<futures::stream::FuturesUnordered<_>>().flat_map(futures::stream::iter);
-        let needed = majority(ledger.voters.len());
-        answers.take(needed).count().await == needed || self.ledger().number > ledger.number
+        let mut present = present.iter().filter_map(|&node| ledger.member(node));
+        let reason = match (present.find(|member| member.state == State::Up && !member.draining), awaited) {
+            (Some(member), _) => format!("{} is up and holds data; drain it first", member.name),
+            (None, Some(Awaited { voters, can_be_removed: true })) => format!(
+                "the voters also wait for {}; bring them back, or remove them in the same command",
+                names(&ledger, &voters)
+            ),
+            (None, Some(_)) => {
+                "too few voters would be left; bring nodes back, or see `kelpie cluster accept-loss`".into()
+            }
+            (None, None) => return Ok(()),
+        };
+        Err(RequestError::Refused(reason))
     }
 
-    async fn order(self: &Rc<Self>, id: u64, request: &Request, limit: Duration) -> Result<(), RequestError> {
+    async fn order(self: &Rc<Self>, id: u64, request: &Request) -> Result<(), RequestError> {
         let asking = async {
             let mut turn = 0;
             while !self.ledger().has_receipt(id) {
@@ -107,7 +139,7 @@ impl Node {
             }
             Ok(())
         };
-        self.env.rt.timeout(limit, asking).await.unwrap_or(Err(RequestError::Unknown))
+        self.env.rt.timeout(LIMIT, asking).await.unwrap_or(Err(RequestError::Unknown))
     }
 
     /// The members that answer, voters and `lost` first. This node catches up with the newest of them.
@@ -139,28 +171,19 @@ impl Node {
                 ledger.name_of(alive)
             )));
         }
-        let needed = majority(ledger.voters.len());
-        let remaining: Vec<_> = ledger.voters.iter().copied().filter(|voter| !lost.contains(voter)).collect();
-        let silent: Vec<_> = remaining.iter().copied().filter(|voter| !present.contains(voter)).collect();
-        let request = Request::AcceptLoss { lost: lost.to_vec() };
-        if remaining.len() - silent.len() >= needed {
-            let limit = if silent.is_empty() { LIMIT_BEFORE_FORCE } else { LIMIT };
-            let outcome = self.order(id, &request, limit).await;
-            // Voters that answer may still be unable to decide, if their folders are copies.
-            if outcome != Err(RequestError::Unknown)
-                || !silent.is_empty()
-                || self.ledger().number > ledger.number
-            {
-                return outcome;
+        let (request, mut round) = (Request::AcceptLoss { lost: lost.to_vec() }, Round::new(self, lost));
+        match round.probe().await {
+            Err(RoundError::NoQuorum(Awaited { voters, .. })) if round.could_reach_quorum() => {
+                Err(RequestError::Refused(format!(
+                    "the voters {} don't answer either; bring them back, or name them as lost",
+                    names(&ledger, &voters)
+                )))
             }
-        } else if remaining.len() >= needed {
-            let names: Vec<_> = silent.iter().map(|&voter| ledger.name_of(voter)).collect();
-            let names = names.join(", ");
-            let reason =
-                format!("the voters {names} don't answer either; bring them back, or name them as lost");
-            return Err(RequestError::Refused(reason));
+            Err(RoundError::NoQuorum(_)) if self.ledger().stamp() == ledger.stamp() => {
+                self.force(&ledger, id, &request, &present).await
+            }
+            _ => self.order(id, &request).await,
         }
-        self.force(&ledger, id, &request, &present).await
     }
 
     /// Makes the next epoch without any agreement, and seats voters from among the `present`.

@@ -73,7 +73,9 @@ impl Node {
             _ if self.fit.get() && self.findings.borrow().well_heard => State::Up,
             state => state,
         };
-        (listed.life != self.identity.life || listed.state != state).then(|| self.entry(state))
+        let has_restarted =
+            listed.life != self.identity.life || listed.voter_incarnation != self.saver.incarnation();
+        (has_restarted || listed.state != state).then(|| self.entry(state))
     }
 
     fn must_outrun_rival(&self, ledger: &Ledger) -> bool {

@@ -3,7 +3,10 @@
 use kelpie_epoch::{Member, State};
 use kelpie_types::NodeId;
 
-const SEATS: usize = 5;
+use crate::quorum::QUORUM;
+
+/// With more, two quorums could miss each other.
+pub const SEATS: usize = 2 * QUORUM - 1;
 /// Two voters would halt agreement if either failed, so there is one until there can be three.
 const SEATS_LEAST: usize = 3;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kelpie_env::Address;
 
-use crate::ballot::Ballot;
+use crate::acceptor::Acceptor;
 use crate::heartbeats::Plan;
 use crate::ledger::{Delta, Ledger, Stamp};
 use crate::node::{Node, Phase};
@@ -82,7 +82,7 @@ impl Node {
     pub fn adopt(&self, ledger: Rc<Ledger>) {
         tracing::debug!(epoch = ledger.number, members = ledger.members.len(), "new epoch");
         let before = self.ledger.replace(ledger.clone());
-        self.ballot.replace(Ballot::default());
+        self.acceptor.replace(Acceptor::default());
         self.saver.request();
         self.rival.set(None);
         self.moved.borrow_mut().retain(|&node, _| ledger.changed(node) == before.changed(node));

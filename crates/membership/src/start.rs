@@ -8,12 +8,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Env, FileError, NetError, Signal};
 use kelpie_epoch::{Identity, State};
-use kelpie_types::{ClusterId, Life, NodeId};
+use kelpie_types::{ClusterId, Life};
 use tokio::sync::watch;
 
 use crate::Config;
 use crate::agenda::Agenda;
-use crate::ballot::Ballot;
 use crate::draft::Draft;
 use crate::folder::{Record, Saver};
 use crate::heartbeats::Heartbeats;
@@ -73,16 +72,8 @@ struct Survey {
 
 impl Node {
     pub async fn open(env: Env, config: Config) -> Result<(Rc<Self>, Heartbeats), StartError> {
-        let (saver, record) = Saver::open(&env.rt, &*env.folder).await?;
-        let blank = Rc::new(Ledger::blank(ClusterId::default()));
-        let Record { node, lives, ledger, ballot } = record.unwrap_or_else(|| Record {
-            node: NodeId(env.rt.random()),
-            lives: Vec::new(),
-            ledger: blank.clone(),
-            ballot: Ballot::default(),
-        });
-        // Lives serve as Raft ids, which can't be zero.
-        let life = Life(env.rt.random().max(1));
+        let (saver, Record { node, lives, ledger, acceptor }) = Saver::open(&env).await?;
+        let life = Life(env.rt.random());
         let remembered = [life].into_iter().chain(lives.iter().copied()).take(LINEAGE_KEPT).collect();
         let identity = Identity { node, life, lineage: lives };
         let (heartbeats, plan, inbox) = Heartbeats::new(&identity, config.address.clone());
@@ -98,8 +89,8 @@ impl Node {
             saver,
             remembered: RefCell::new(remembered),
             ledger: RefCell::new(ledger),
-            ballot: RefCell::new(ballot),
-            views: watch::Sender::new(blank.view()),
+            acceptor: RefCell::new(acceptor),
+            views: watch::Sender::new(Ledger::blank(ClusterId::default()).view()),
             history: RefCell::default(),
             next_fetch: Cell::default(),
             moved: RefCell::default(),

@@ -2,15 +2,14 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
 use kelpie_env::Address;
 use kelpie_epoch::Member;
-use kelpie_types::{ClusterId, Life, NodeId};
+use kelpie_types::{ClusterId, Incarnation, Life, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
+use crate::acceptor::{Ballot, Proposal, Step};
 use crate::ledger::{Delta, Ledger, Stamp};
-use crate::quorum::Standing;
 
 /// Heads every request and every reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,11 +42,11 @@ pub enum Ask {
         serial: u64,
         suspects: Vec<NodeId>,
     },
-    /// A Raft message in the group of `epoch`.
-    Raft {
+    /// A step of the Paxos instance that decides what follows `epoch`.
+    Vote {
         epoch: Stamp,
-        seat: NodeId,
-        message: Bytes,
+        voter: NodeId,
+        step: Step,
     },
 }
 
@@ -74,9 +73,12 @@ pub enum Answer {
     Whole(Rc<Ledger>),
     Noted,
     Refused(String),
-    Raft {
-        standing: Standing,
-        messages: Vec<Bytes>,
+    Vote {
+        incarnation: Incarnation,
+        /// After the step, which was refused if this is above its ballot.
+        promised: Ballot,
+        /// Only in answer to a prepare.
+        accepted: Option<Proposal>,
     },
     /// The request was malformed, or meant for another node, epoch or cluster. The header tells which.
     Misdirected,

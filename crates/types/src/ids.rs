@@ -38,6 +38,10 @@ id!(
     Life(u64), "{:016x}"
 );
 id!(
+    /// A keeper or voter, for as long as it can prove that it has forgotten nothing. Drawn at random.
+    Incarnation(u64), "{:016x}"
+);
+id!(
     /// A disk. Its catalog shard hands out each id once, and never one below [`DiskId::FIRST`].
     DiskId(u64), "d{:x}"
 );

@@ -11,7 +11,7 @@ pub use block::{
     BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, OBJECT_SIZE, Pin, crc32c, readdress,
 };
 pub use coverage::Coverage;
-pub use ids::{ClusterId, DiskId, Life, LogId, NodeId, ObjectId, Partition, Position, Slot};
+pub use ids::{ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Partition, Position, Slot};
 pub use mask::BlockMask;
 pub use recent::{Novelty, Recent};
 

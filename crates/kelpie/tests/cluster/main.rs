@@ -21,3 +21,4 @@ mod reservations;
 mod returning;
 mod slips;
 mod snapshots;
+mod voters;

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use kelpie_fake::{Conditions, DriveImage};
 use kelpie_membership::Request;
-use kelpie_types::NodeId;
 
 use crate::cluster::{Cluster, secs};
-use crate::witness::{Cuts, Witness, check_seats};
+use crate::seats::check_seats;
 
 fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("MEMBERSHIP_SEEDS") else { return 0..100 };
@@ -20,7 +19,7 @@ fn seeds() -> Range<u64> {
 enum Weather {
     /// Anybody may be silent, by any kind of partition. The victims are wiped, but not rolled back.
     Silence,
-    /// Only the victims stay silent, and they are wiped and rolled back too. The rest restart promptly.
+    /// The victims are rolled back too.
     Forgetting,
     /// Anybody may be silent or rolled back, which is more than agreement promises to withstand.
     BeyondBudget,
@@ -31,8 +30,6 @@ struct Storm {
     weather: Weather,
     victims: Vec<usize>,
     copies: Vec<DriveImage>,
-    cuts: Cuts,
-    witness: Witness,
 }
 
 impl Storm {
@@ -48,8 +45,8 @@ impl Storm {
         self.victims[self.below(self.victims.len())]
     }
 
-    fn may_fall_silent(&self) -> usize {
-        if self.weather == Weather::Forgetting { self.victim() } else { self.anybody() }
+    fn may_forget(&self) -> usize {
+        if self.weather == Weather::BeyondBudget { self.anybody() } else { self.victim() }
     }
 
     /// Keeps epochs coming, so that faults land in the middle of rounds.
@@ -63,12 +60,12 @@ impl Storm {
         }
     }
 
-    fn partition(&mut self) {
+    fn partition(&self) {
         let (cluster, count) = (&self.cluster, self.cluster.hosts.len());
         // Nodes on side 2 are bridges, which reach both of the others.
         let (kinds, one_way) = (2 + self.below(2), self.below(3) == 0);
         let mut sides: Vec<_> = (0..count).map(|_| self.below(kinds)).collect();
-        if self.weather == Weather::Forgetting {
+        if self.weather == Weather::Forgetting && self.below(2) == 0 {
             let victims = self.below(2);
             sides =
                 (0..count).map(|it| if self.victims.contains(&it) { victims } else { 1 - victims }).collect();
@@ -76,21 +73,15 @@ impl Storm {
         for (from, to) in (0..count).flat_map(|from| (0..count).map(move |to| (from, to))) {
             if (sides[from], sides[to]) == (0, 1) || (!one_way && (sides[from], sides[to]) == (1, 0)) {
                 cluster.world.cut_one_way(cluster.machine(from), cluster.machine(to));
-                self.cuts.insert((from, to));
             }
         }
     }
 
-    fn heal(&mut self) {
-        self.cluster.world.heal();
-        self.cuts.clear();
-    }
-
     fn strike(&mut self) {
-        let (anybody, victim, silent) = (self.anybody(), self.victim(), self.may_fall_silent());
+        let (anybody, victim, forgetful) = (self.anybody(), self.victim(), self.may_forget());
         match self.below(13) {
-            0 => self.cluster.machine(silent).power_cut(),
-            1 => self.cluster.machine(silent).process().iter().for_each(|process| process.pause()),
+            0 => self.cluster.machine(anybody).power_cut(),
+            1 => self.cluster.machine(anybody).process().iter().for_each(|process| process.pause()),
             2 => self.revive(),
             3 | 4 => self.cluster.start(anybody),
             5 => {
@@ -103,13 +94,13 @@ impl Storm {
                 self.cluster.start(victim);
             }
             6..=8 if self.weather != Weather::Silence => {
-                self.cluster.machine(silent).kill();
-                self.cluster.machine(silent).drive().restore(&self.copies[silent], self.below(4) > 0);
-                self.cluster.start(silent);
+                self.cluster.machine(forgetful).kill();
+                self.cluster.machine(forgetful).drive().restore(&self.copies[forgetful], self.below(4) > 0);
+                self.cluster.start(forgetful);
             }
-            9 => self.copies[silent] = self.cluster.machine(silent).drive().copy(),
+            9 => self.copies[forgetful] = self.cluster.machine(forgetful).drive().copy(),
             10 => self.partition(),
-            11 => self.heal(),
+            11 => self.cluster.world.heal(),
             _ => self.cluster.machine(anybody).set_drift(self.below(100_000) as i64 - 50_000),
         }
     }
@@ -121,24 +112,6 @@ impl Storm {
                 None => self.cluster.start(index),
             }
         }
-    }
-
-    /// The one halt that is by design: two of three voters have lost their folders, and there were
-    /// only three because no other host was to be had. Gives the time that has gone by.
-    fn call_the_operator_if_due(&self, seed: u64, limit: Duration) -> Duration {
-        let (cluster, began) = (&self.cluster, self.cluster.world.elapsed());
-        cluster.until(limit + secs(1), |it| it.is_settled() || it.world.elapsed() - began >= limit);
-        let joined = cluster.running().into_iter().filter(|&index| cluster.outcome(index) == Some(Ok(())));
-        let newest = joined.max_by_key(|&index| cluster.view(index).number).expect("some node has a folder");
-        let voters = cluster.view(newest).voters.clone();
-        let is_lost = |voter: &NodeId| cluster.running().iter().all(|&index| cluster.id(index) != *voter);
-        let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
-        if (voters.len(), lost.len()) == (3, 2) {
-            let excuse = self.witness.excuse_empty_seats(cluster, &cluster.view(newest));
-            assert_eq!(excuse, Ok(()), "seed {seed}: there should have been more than three voters");
-            assert_eq!(cluster.request(newest, Request::AcceptLoss { lost }), Ok(()));
-        }
-        cluster.world.elapsed() - began
     }
 }
 
@@ -154,25 +127,22 @@ fn weather_out(seed: u64, weather: Weather) {
             .drive()
             .set_latency(Duration::ZERO..=Duration::from_millis([1, 20, 200][seed as usize % 3]));
     }
-    let (cuts, witness) = Default::default();
-    let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new(), cuts, witness };
+    let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new() };
     for _ in 0..3 {
         storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
-        let victims = if count < 4 && weather != Weather::Silence { 1 } else { 2 };
-        storm.victims = storm.cluster.voters()[..victims].to_vec();
+        storm.victims = storm.cluster.voters()[..2].to_vec();
         storm.cluster.world.set_conditions(Conditions::faulty([0.0, 0.01, 0.05][storm.below(3)]));
         for _ in 0..40 {
             storm.give_an_order();
-            let longest = [20, 200, 2000, 6000][storm.below(4)];
+            let longest = [20, 20, 200, 200, 2000, 2000, 6000, 6000, 30_000][storm.below(9)];
             let spell = Duration::from_millis(storm.below(longest) as u64);
-            storm.witness.watch(&storm.cluster, &storm.cuts, spell);
+            storm.cluster.run_for(spell);
             storm.strike();
         }
-        storm.heal();
+        storm.cluster.world.heal();
         storm.cluster.world.set_conditions(Conditions::default());
         storm.revive();
-        let waited = storm.call_the_operator_if_due(seed, secs(20));
-        storm.cluster.settle(secs(45) - waited);
+        storm.cluster.settle(secs(45));
         storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());
         assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");
         assert_eq!(check_seats(&storm.cluster), Ok(()), "seed {seed}");
@@ -207,28 +177,4 @@ fn seeds_that_once_halted_agreement() {
 #[test]
 fn a_seed_that_once_was_slow_to_mark_a_node_up() {
     weather_out(14660, Weather::Silence);
-}
-
-/// Three voters decide an epoch, two of them forget it, and the third is slow to be heard.
-#[test]
-fn rolled_back_voters_wait_for_the_one_that_remembers() {
-    for seed in 0..20 {
-        let mut cluster = Cluster::formed(seed, 5);
-        cluster.run_for(secs(1));
-        let [a, b, c, d, e] = cluster.voters()[..] else { panic!("there are five voters") };
-        let copies = [a, b].map(|index| cluster.machine(index).drive().copy());
-        [d, e].iter().for_each(|&index| cluster.machine(index).set_isolated(true));
-        assert_eq!(cluster.request(a, Request::ScrubRate(Some(7))), Ok(()));
-        cluster.machine(c).set_isolated(true);
-        for (index, copy) in [a, b].into_iter().zip(copies) {
-            cluster.machine(index).kill();
-            cluster.machine(index).drive().restore(&copy, true);
-            cluster.start(index);
-        }
-        [d, e].iter().for_each(|&index| cluster.machine(index).set_isolated(false));
-        cluster.run_for(secs(7));
-        cluster.world.heal();
-        cluster.settle(secs(10));
-        assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
-    }
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use kelpie_env::{Local, Service};
 use kelpie_epoch::{State, View};
 use kelpie_fake::{Machine, World};
-use kelpie_membership::{Config, Membership, Request, RequestError, StartError};
-use kelpie_types::{ClusterId, Life, NodeId, codec};
+use kelpie_membership::{Awaited, Config, Membership, Request, RequestError, StartError};
+use kelpie_types::{ClusterId, NodeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const fn secs(seconds: u64) -> Duration {
@@ -152,12 +152,6 @@ impl Cluster {
         self.membership(index).identity().node
     }
 
-    /// Who the node's latest start is, once that has opened its folder.
-    pub fn incarnation(&self, index: usize) -> Option<(NodeId, Life)> {
-        let start = self.hosts[index].start.borrow();
-        start.membership.as_ref().map(|it| (it.identity().node, it.identity().life))
-    }
-
     /// The highest epoch that any node has had.
     pub fn newest(&self) -> Rc<View> {
         let history = self.history.borrow();
@@ -183,6 +177,11 @@ impl Cluster {
     pub fn request(&self, index: usize, request: Request) -> Result<(), RequestError> {
         let (membership, process) = (self.membership(index), self.machine(index).process().expect("it runs"));
         self.world.run(process.spawn(async move { membership.request(request).await })).expect("it lives")
+    }
+
+    pub fn awaited_voters(&self, index: usize) -> Option<Awaited> {
+        let (membership, process) = (self.membership(index), self.machine(index).process().expect("it runs"));
+        self.world.run(process.spawn(async move { membership.awaited_voters().await })).expect("it lives")
     }
 
     pub fn run_for(&self, duration: Duration) {

@@ -44,7 +44,11 @@ fn a_node_goes_out_after_the_wait_and_comes_back_up() {
 
 #[test]
 fn a_node_that_nobody_could_replace_stays_down() {
-    let cluster = Cluster::formed(1, 3);
+    // Two nodes to a host, so that there are voters enough to mark one down.
+    let mut cluster = Cluster::new(1, 5, 1);
+    (3..5).for_each(|index| cluster.hosts[index].config.host = format!("h{}", index - 2));
+    cluster.start_all();
+    cluster.settle(secs(10));
     cluster.machine(0).kill();
     cluster.run_for(secs(200));
     assert_eq!(cluster.state(0), Some(State::Down));
@@ -67,7 +71,7 @@ fn one_broken_link_or_some_loss_marks_nobody_down() {
 #[test]
 fn a_node_that_is_deaf_or_mute_goes_down_alone_and_stays_down() {
     for seed in 0..20 {
-        let cluster = Cluster::formed(seed, 3 + seed as usize / 2);
+        let cluster = Cluster::formed(seed, 4 + seed as usize / 2);
         let number = cluster.newest().number;
         for other in &cluster.hosts[1..] {
             let (from, to) = (cluster.machine(0), &other.machine);

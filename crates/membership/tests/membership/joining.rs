@@ -1,6 +1,5 @@
 //! Founding, joining, and coming back in every condition.
 
-use kelpie_epoch::State;
 use kelpie_membership::StartError;
 
 use crate::cluster::{Cluster, secs};
@@ -120,27 +119,6 @@ fn the_lineage_lasts_through_restarts_but_not_through_copying_or_damage() {
     cluster.start(1);
     cluster.run_for(secs(1));
     assert_eq!(cluster.outcome(1), Some(Err(StartError::Damaged)));
-}
-
-#[test]
-fn a_power_cut_ends_by_itself_and_waits_only_for_missing_voters() {
-    for seed in 0..20 {
-        let mut cluster = Cluster::formed(seed, 3 + seed as usize % 5);
-        cluster.hosts.iter().for_each(|host| host.machine.power_cut());
-        cluster.start_all();
-        cluster.settle(secs(4));
-
-        let (number, missing) = (cluster.newest().number, cluster.voters()[seed as usize % 3]);
-        cluster.hosts.iter().for_each(|host| host.machine.power_cut());
-        cluster.start_all();
-        cluster.machine(missing).kill();
-        cluster.run_for(secs(7));
-        assert_eq!(cluster.newest().number, number);
-        assert!(cluster.running().iter().all(|&index| cluster.view(index).number > 0));
-        assert!(!cluster.problems().is_empty());
-        cluster.settle(secs(10));
-        assert_eq!(cluster.state(missing), Some(State::Down));
-    }
 }
 
 #[test]

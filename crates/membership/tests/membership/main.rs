@@ -3,8 +3,9 @@
 mod chaos;
 mod cluster;
 mod detection;
+mod incarnations;
 mod joining;
 mod operator;
 mod scale;
+mod seats;
 mod voters;
-mod witness;

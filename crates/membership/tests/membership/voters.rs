@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_epoch::State;
-use kelpie_membership::Request;
+use kelpie_membership::{Awaited, Request, RequestError};
 
 use crate::cluster::{Cluster, secs};
 
@@ -70,84 +70,77 @@ fn two_of_four_voters_may_come_back_empty() {
 }
 
 #[test]
-fn one_of_four_voters_may_come_back_empty_while_another_stays_away() {
+fn two_of_three_voters_may_come_back_empty_and_nothing_decided_is_lost() {
+    for seed in 0..20 {
+        let mut cluster = if seed % 2 == 0 { shrunk(seed) } else { Cluster::formed(seed, 3) };
+        assert_eq!(cluster.request(1, Request::ScrubRate(Some(7))), Ok(()));
+        // The last voter has accepted that epoch, but may never have heard that it was decided.
+        cluster.machine(0).power_cut_losing_all();
+        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+        cluster.start_all();
+        cluster.settle(secs(10));
+        assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
+    }
+}
+
+#[test]
+fn empty_folders_may_replace_voters_from_other_addresses() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::formed(seed, 3 + seed as usize % 2);
+        for index in [1, 2] {
+            wipe(&cluster, index);
+            cluster.machine(index).set_address(format!("moved{index}:1").as_str());
+            cluster.start(index);
+        }
+        cluster.settle(secs(20));
+    }
+}
+
+/// The two that answer can't tell whether the silent one is deciding epochs with the emptied one's old folder.
+#[test]
+fn two_of_four_voters_wait_for_a_silent_one_when_the_other_is_emptied() {
     for seed in 0..10 {
         let mut cluster = Cluster::formed(seed, 4);
+        let (number, silent) = (cluster.newest().number, vec![cluster.id(3)]);
         cluster.machine(3).kill();
         wipe(&cluster, 2);
         cluster.start(2);
-        assert!(cluster.settle(secs(25)) > secs(8));
-    }
-}
-
-#[test]
-fn the_last_of_three_voters_waits_for_an_operator() {
-    for seed in 0..10 {
-        let mut cluster = shrunk(seed);
-        let (number, lost) = (cluster.newest().number, vec![cluster.id(1), cluster.id(2)]);
-        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
-        (1..5).for_each(|index| cluster.start(index));
-        cluster.run_for(secs(30));
+        cluster.run_for(secs(60));
         assert_eq!(cluster.newest().number, number);
-        assert_eq!(cluster.request(0, Request::AcceptLoss { lost }), Ok(()));
-        cluster.settle(secs(10));
-        assert_eq!(cluster.voters().len(), 5);
-    }
-}
-
-/// Two voters decide an epoch without the third, and are wiped. Its number isn't used again, and its
-/// order stands if any member has heard of it.
-#[test]
-fn what_two_wiped_voters_decided_is_kept_or_outranked() {
-    for seed in 0..20 {
-        let (mut cluster, witnessed) = (shrunk(seed), seed % 2 == 0);
-        let lost = vec![cluster.id(1), cluster.id(2)];
-        cluster.machine(0).set_isolated(true);
-        assert_eq!(cluster.request(1, Request::ScrubRate(Some(7))), Ok(()));
-        if witnessed {
-            // It fetches the epoch as it starts, but with one voter left it gets no seat.
-            let number = cluster.newest().number;
-            cluster.machine(2).kill();
-            cluster.start(4);
-            cluster.run_for(secs(1));
-            assert_eq!((cluster.view(4).number, cluster.newest().number), (number, number));
-            cluster.machine(4).kill();
+        assert_eq!(cluster.awaited_voters(0), Some(Awaited { voters: silent.clone(), can_be_removed: true }));
+        if seed % 2 == 0 {
+            cluster.start(3);
+        } else {
+            assert_eq!(cluster.request(0, Request::Remove { nodes: silent }), Ok(()));
         }
-        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
-        cluster.world.heal();
-        (1..4).for_each(|index| cluster.start(index));
-        cluster.run_for(secs(seed));
-        cluster.start(4);
-        cluster.run_for(secs(1));
-        assert_eq!(cluster.request(0, Request::AcceptLoss { lost }), Ok(()));
         cluster.settle(secs(10));
-        assert_eq!(cluster.newest().settings.scrub_rate, witnessed.then_some(7));
     }
 }
 
-/// The last of three voters hears from every member that it knows of, and still mustn't go on.
+/// If two could, and were then emptied, the third would go on without the nodes that they had seated.
 #[test]
-fn nodes_that_joined_behind_a_voters_back_are_not_split_from_it() {
+fn two_of_three_voters_decide_nothing_behind_the_back_of_the_third() {
     for seed in 0..10 {
         let mut cluster = Cluster::formed(seed, 3);
-        let number = cluster.newest().number;
+        let (number, silent) = (cluster.newest().number, vec![cluster.id(0)]);
         cluster.machine(0).set_isolated(true);
-        let newcomers = [(); 3].map(|()| cluster.add());
-        newcomers.into_iter().for_each(|index| cluster.start(index));
-        cluster.until(secs(20), |cluster| cluster.voters().len() == 5 && !cluster.voters().contains(&0));
-        cluster.run_for(secs(2));
-        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
-        cluster.world.heal();
-        for (old, new) in (0..3).flat_map(|old| newcomers.map(|new| (old, new))) {
-            cluster.world.cut(cluster.machine(old), cluster.machine(new));
+        for _ in 0..3 {
+            let newcomer = cluster.add();
+            cluster.start(newcomer);
         }
-        [1, 2].into_iter().for_each(|index| cluster.start(index));
-        cluster.run_for(secs(20));
-        assert_eq!(cluster.request(newcomers[0], Request::ScrubRate(Some(7))), Ok(()));
-        assert_eq!(cluster.view(0).number, number, "seed {seed}: both sides make epochs");
-        cluster.world.heal();
-        cluster.settle(secs(30));
-        assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
+        cluster.run_for(secs(60));
+        assert_eq!(cluster.request(1, Request::ScrubRate(Some(7))), Err(RequestError::Unavailable));
+        assert_eq!(cluster.newest().number, number);
+        if seed % 2 == 0 {
+            [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+            cluster.world.heal();
+            [1, 2].into_iter().for_each(|index| cluster.start(index));
+        } else {
+            assert_eq!(cluster.request(1, Request::Remove { nodes: silent }), Ok(()));
+            cluster.machine(0).kill();
+        }
+        cluster.settle(secs(15));
+        assert_eq!(cluster.voters().len(), 5);
     }
 }
 
@@ -177,7 +170,7 @@ fn a_voter_gives_up_its_round_once_another_has_decided_the_epoch() {
         machine.drive().set_latency(Duration::from_millis(300)..=Duration::from_millis(300));
         let process = cluster.machine(second).process().expect("it runs");
         let order = process.spawn(async move { membership.request(Request::ScrubRate(Some(1))).await });
-        // It has had its pre-votes by now, and is storing its own vote.
+        // It has had answers to its probe by now, and is storing its own promise.
         cluster.run_for(Duration::from_millis(200));
         machine.set_isolated(true);
         machine.drive().mend();

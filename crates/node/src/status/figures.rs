@@ -11,7 +11,8 @@ use crate::report::{BUSIEST, NodeReport};
 impl RollCall<'_> {
     /// Sorted so that `node9` comes before `node10`.
     pub fn nodes(&self) -> Vec<NodeStatus> {
-        let mut nodes: Vec<_> = self.all().map(|(member, report)| node_status(member, report)).collect();
+        let mut nodes: Vec<_> =
+            self.all().map(|(member, report)| node_status(member, self.state(member), report)).collect();
         nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
         nodes
     }
@@ -55,11 +56,11 @@ impl RollCall<'_> {
     }
 }
 
-fn node_status(member: &Member, report: Option<&NodeReport>) -> NodeStatus {
+fn node_status(member: &Member, state: State, report: Option<&NodeReport>) -> NodeStatus {
     let figure = |get: fn(&NodeReport) -> u64| report.map_or(0, get);
     NodeStatus {
         name: member.name.clone(),
-        state: match member.state {
+        state: match state {
             State::Up => NodeState::Up,
             State::Down => NodeState::Down,
             State::Out => NodeState::Out,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{Health, Status};
+use kelpie_membership::Awaited;
 use kelpie_types::{LogId, NodeId};
 
 use crate::Node;
@@ -30,6 +31,10 @@ struct RollCall<'a> {
     view: &'a View,
     /// One for each member, in order.
     reports: Vec<Option<NodeReport>>,
+    /// The voters without whom no epoch can be agreed.
+    awaited: Option<Awaited>,
+    /// The neighbours that don't answer this node's heartbeats.
+    suspects: Vec<NodeId>,
 }
 
 impl RollCall<'_> {
@@ -51,6 +56,20 @@ impl RollCall<'_> {
         silent.map(|(member, _)| member)
     }
 
+    /// The awaited voters that have sent no report either, so that one lost message alarms nobody.
+    fn missing_voters(&self) -> impl Iterator<Item = &Member> {
+        let is_awaited =
+            |member: &Member| self.awaited.as_ref().is_some_and(|it| it.voters.contains(&member.id));
+        self.all().filter(move |(member, report)| report.is_none() && is_awaited(member)).map(|(it, _)| it)
+    }
+
+    /// A voter that agreement waits for can't be marked down, so the heartbeats' verdict is shown instead.
+    fn state(&self, member: &Member) -> State {
+        let is_missing =
+            self.suspects.contains(&member.id) && self.missing_voters().any(|it| it.id == member.id);
+        if is_missing { State::Down } else { member.state }
+    }
+
     fn sum(&self, figure: impl Fn(&NodeReport) -> u64) -> u64 {
         self.answers().map(figure).sum()
     }
@@ -60,8 +79,9 @@ impl Node {
     pub(crate) async fn assess(&self, view: &View, scope: Scope) -> Status {
         let deadline = self.rt().now() + PATIENCE;
         // While agreement is halted, a node that is down may well be back. The operator must see that.
-        let reports = self.reports(view, |member| member.state != State::Out, &[]).await;
-        let roll = RollCall { view, reports };
+        let reports = self.reports(view, |member| member.state != State::Out, &[]);
+        let (reports, awaited) = futures::join!(reports, self.membership.awaited_voters());
+        let roll = RollCall { view, reports, awaited, suspects: self.membership.suspects() };
         let stranded = self.stranded_logs(&roll).await;
 
         let mut problems = roll.outages(stranded.len());

@@ -72,9 +72,23 @@ impl RollCall<'_> {
             name_some(down())
                 .map(|names| format!("down: {names}; new writes still get three copies, but {risk}")),
             name_some(self.silent()).map(|names| format!("not answering: {names}")),
+            self.wait_for_voters(),
             view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
         ];
         problems.into_iter().flatten().collect()
+    }
+
+    fn wait_for_voters(&self) -> Option<String> {
+        let mut names: Vec<_> = self.missing_voters().map(|member| member.name.as_str()).collect();
+        names.sort_unstable();
+        let remedy = match self.awaited.as_ref().filter(|_| !names.is_empty())?.can_be_removed {
+            true => format!("run `kelpie member remove {}`", names.join(" ")),
+            false => "see `kelpie cluster accept-loss`".into(),
+        };
+        let names = names.join(", ");
+        Some(format!(
+            "agreement on epochs waits for {names}; bring them back or, if they are gone for good, {remedy}"
+        ))
     }
 
     /// Work that is outstanding, or held up, on the nodes that answered.

@@ -18,6 +18,8 @@ const LOG_LINES_SHOWN: usize = 25;
 
 pub struct Cluster {
     folder: TempDir,
+    /// In memory. It has each node's run directory.
+    run_dirs: TempDir,
     nodes: Vec<Node>,
     /// What new nodes are given.
     flags: BTreeMap<&'static str, String>,
@@ -58,6 +60,7 @@ impl Cluster {
         let defaults = [("cache-size", "16M"), ("repair-after", "1h")];
         let mut cluster = Self {
             folder: folder.unwrap(),
+            run_dirs: tempfile::Builder::new().prefix("kelpie-").tempdir_in("/dev/shm").unwrap(),
             nodes: Vec::new(),
             flags: defaults.iter().chain(flags).map(|&(flag, value)| (flag, value.into())).collect(),
             environment: Vec::new(),
@@ -86,6 +89,7 @@ impl Cluster {
         let (node, mut flags) = (self.nodes.len(), self.flags.clone());
         let name = format!("n{node}");
         flags.insert("data", self.path(&name).display().to_string());
+        flags.insert("run-dir", self.run_dirs.path().join(&name).display().to_string());
         flags.extend([("name", name.clone()), ("host", name)]);
         self.nodes.push(Node { flags, process: None, frozen: false });
         self.readdress(node);
@@ -210,6 +214,13 @@ impl Cluster {
     pub fn kill(&mut self, nodes: &[usize]) {
         self.signal(nodes, Signal::KILL);
         nodes.iter().for_each(|&node| _ = self.await_exit(node));
+    }
+
+    /// Kills nodes, and erases what their machines' memory held.
+    #[track_caller]
+    pub fn cut_power(&mut self, nodes: &[usize]) {
+        self.kill(nodes);
+        nodes.iter().for_each(|&node| fs::remove_dir_all(self.flag(node, "run-dir")).unwrap());
     }
 
     /// With SIGTERM, which the node must take well.

@@ -156,6 +156,9 @@ impl Nemesis {
             for second in 1.. {
                 cluster.sleep(Duration::from_secs(1)).await;
                 self.restart_the_dead();
+                if second % OPERATOR_SECONDS == 0 && self.remove_awaited_nodes().await {
+                    continue;
+                }
                 if second % OPERATOR_SECONDS == 0 && self.budget.is_spent() {
                     accept_loss_if_stranded(&cluster).await;
                 }
@@ -171,6 +174,28 @@ impl Nemesis {
     fn begin_calm(&self) {
         self.cluster.world.set_conditions(self.stage.plan.weather.clone());
         self.stage.calm_since.set(self.stage.tick());
+    }
+
+    /// Gives up the nodes that were destroyed for good, if the status says that something waits for them.
+    async fn remove_awaited_nodes(&self) -> bool {
+        let cluster = &self.cluster;
+        let server = cluster.any_server().await;
+        let Some(status) = server.status().await else { return false };
+        let advice = status
+            .problems
+            .iter()
+            .filter_map(|it| it.split_once("`kelpie member remove ")?.1.split_once('`'));
+        let named: BTreeSet<_> = advice.flat_map(|(names, _)| names.split(' ')).collect();
+        let is_gone = |name: &&str| !name.starts_with('-') && self.budget.is_gone(cluster.index_of(name));
+        let nodes: Vec<_> = named.into_iter().filter(is_gone).map(String::from).collect();
+        if nodes.is_empty() {
+            return false;
+        }
+        tracing::info!("removing {nodes:?}");
+        let command = ClusterCommand::Remove { nodes, yes: true };
+        let outcome = server.call(async |node| node.administer(command).await).await;
+        tracing::info!("the removal ended with {outcome:?}");
+        true
     }
 
     fn any_node(&self) -> usize {

@@ -1,0 +1,146 @@
+//! What a voter can prove after a restart, and what the others do when it can't.
+
+use std::time::Duration;
+
+use kelpie_membership::{Awaited, Request, RequestError};
+use kelpie_types::Incarnation;
+
+use crate::cluster::{Cluster, secs};
+
+fn restart(cluster: &mut Cluster, index: usize) -> Incarnation {
+    cluster.start(index);
+    cluster.settle(secs(5));
+    cluster.run_for(secs(1));
+    cluster.newest().member(cluster.id(index)).expect("it is listed").voter_incarnation
+}
+
+#[test]
+fn an_incarnation_ends_with_a_reboot_or_a_lost_record_and_not_with_the_process() {
+    let mut cluster = Cluster::formed(1, 5);
+    let first = restart(&mut cluster, 1);
+    let copy = cluster.machine(1).drive().copy();
+    assert_eq!(restart(&mut cluster, 1), first);
+    cluster.machine(1).kill();
+    cluster.machine(1).drive().flip_bit_at("member-a", 25);
+    assert_eq!(restart(&mut cluster, 1), first, "the other file had the record");
+
+    cluster.machine(1).kill();
+    cluster.machine(1).drive().restore(&copy, true);
+    let second = restart(&mut cluster, 1);
+    cluster.machine(1).reboot();
+    let third = restart(&mut cluster, 1);
+    assert!(first != second && second != third && third != first);
+}
+
+/// The starts are cut short at every point of writing the record, and two voters stay away throughout.
+#[test]
+fn a_hundred_failed_starts_cost_a_voter_nothing() {
+    let mut cluster = Cluster::formed(1, 5);
+    [3, 4].into_iter().for_each(|index| cluster.machine(index).kill());
+    for start in 0..100 {
+        for index in 0..3 {
+            cluster.machine(index).drive().set_latency(Duration::from_millis(1)..=Duration::from_millis(2));
+            cluster.start(index);
+        }
+        cluster.run_for(Duration::from_micros(300) * start);
+    }
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.settle(secs(5));
+}
+
+/// Three voters decide an epoch, two of them forget it, and the third is slow to be heard.
+#[test]
+fn rolled_back_voters_wait_for_the_one_that_remembers() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::formed(seed, 5);
+        cluster.run_for(secs(1));
+        let [a, b, c, d, e] = cluster.voters()[..] else { panic!("there are five voters") };
+        let copies = [a, b].map(|index| cluster.machine(index).drive().copy());
+        [d, e].iter().for_each(|&index| cluster.machine(index).set_isolated(true));
+        assert_eq!(cluster.request(a, Request::ScrubRate(Some(7))), Ok(()));
+        cluster.machine(c).set_isolated(true);
+        for (index, copy) in [a, b].into_iter().zip(copies) {
+            if seed % 2 == 0 {
+                cluster.machine(index).kill()
+            } else {
+                cluster.machine(index).reboot()
+            }
+            cluster.machine(index).drive().restore(&copy, true);
+            cluster.start(index);
+        }
+        [d, e].iter().for_each(|&index| cluster.machine(index).set_isolated(false));
+        cluster.run_for(secs(300));
+        cluster.world.heal();
+        cluster.settle(secs(10));
+        assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
+    }
+}
+
+/// A cluster that has lost power, and is back but for these of its voters.
+fn after_power_cut(seed: u64, count: usize, missing: usize) -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::formed(seed, count);
+    cluster.run_for(secs(1));
+    let (number, mut voters) = (cluster.newest().number, cluster.voters());
+    voters.rotate_left(seed as usize % 3);
+    voters.truncate(missing);
+    cluster.hosts.iter().for_each(|host| host.machine.power_cut());
+    (0..count).filter(|index| !voters.contains(index)).for_each(|index| cluster.start(index));
+    cluster.run_for(secs(120));
+    assert!(cluster.running().iter().all(|&index| cluster.view(index).number == number));
+    assert!(!cluster.problems().is_empty());
+    (cluster, voters)
+}
+
+#[test]
+fn a_power_cut_ends_by_itself_when_the_last_voter_is_back() {
+    for seed in 0..20 {
+        let (mut cluster, missing) = after_power_cut(seed, 3 + seed as usize % 5, 1);
+        cluster.start(missing[0]);
+        cluster.settle(secs(4));
+
+        cluster.hosts.iter().for_each(|host| host.machine.power_cut());
+        cluster.start_all();
+        cluster.settle(secs(4));
+    }
+}
+
+#[test]
+fn after_a_power_cut_one_order_removes_the_voters_that_never_return() {
+    for seed in 0..30 {
+        let count = 3 + seed as usize % 6;
+        let (cluster, missing) = after_power_cut(seed, count, if count < 5 { 1 } else { 2 });
+        let mut nodes: Vec<_> = missing.iter().map(|&index| cluster.id(index)).collect();
+        let via = *cluster.running().last().expect("some are back");
+        let mut awaited = cluster.awaited_voters(via).expect("agreement waits");
+        [&mut nodes, &mut awaited.voters].into_iter().for_each(|ids| ids.sort());
+        assert_eq!(awaited, Awaited { voters: nodes.clone(), can_be_removed: true });
+        if let [one, other] = nodes[..] {
+            let refusal = cluster.request(via, Request::Remove { nodes: vec![one] });
+            let name = cluster.newest().name_of(other);
+            assert!(
+                matches!(&refusal, Err(RequestError::Refused(why)) if why.contains(&name)),
+                "{refusal:?}"
+            );
+        }
+
+        assert_eq!(cluster.request(via, Request::Remove { nodes: nodes.clone() }), Ok(()));
+        cluster.settle(secs(5));
+        assert!(nodes.iter().all(|&node| cluster.newest().is_removed(node)));
+        assert_eq!(cluster.awaited_voters(via), None);
+    }
+}
+
+#[test]
+fn three_voters_are_too_many_to_remove() {
+    let (cluster, missing) = after_power_cut(1, 8, 3);
+    let (via, number) = (cluster.running()[0], cluster.newest().number);
+    assert!(cluster.awaited_voters(via).is_some_and(|awaited| !awaited.can_be_removed));
+    let nodes = missing.iter().map(|&index| cluster.id(index)).collect();
+    let refusal = cluster.request(via, Request::Remove { nodes });
+    assert!(
+        matches!(&refusal, Err(RequestError::Refused(why)) if why.contains("accept-loss")),
+        "{refusal:?}"
+    );
+    cluster.run_for(secs(10));
+    assert_eq!(cluster.newest().number, number);
+}

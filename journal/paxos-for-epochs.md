@@ -1,0 +1,30 @@
+# Paxos for epochs, with no timer
+
+**The problem.** After a restart of most voters, [the first design](epoch-agreement.md) waited 8 s for silent ones and then went on. Two rolled-back voters
+and one slow one were enough for two epochs with one number. Its own test stayed just inside the limit: it healed the partition after 7 s. A voter was
+trusted if its folder remembered the seated run among its last 32, so 33 failed starts made an intact node count as rolled back. And since the code filtered the votes
+that raft-rs saw and overrode its commit rule, Raft's proof covered none of it.
+
+**Chosen: single-decree Paxos, written to match a model.** Each epoch decides one value, so Raft's log, leader and commit index were only in the way. Keeping raft-rs
+and modelling the filters was only thought about: the model would have had to guess at the library's insides. `acceptor.rs`, `quorum.rs` and `round.rs` replace
+about as many lines, and raft-rs, protobuf and slog are gone. A round is still three round trips.
+
+**Three voters** were the hard choice. Two emptied drives of three can be borne without an operator only if the third has stored every decision.
+
+- *A majority of two*, as before, must halt after two are emptied. The model's `ThreeEvenOfThree` shows the fork if it doesn't.
+- *Two may decide epochs that keep the voters, and the third leaps over them later* was only worked out on paper. It needs votes that outlive their epoch, proposals that
+  carry the whole state, and a weaker promise, since what two decided can be undone. All that it buys is a `down` mark and a newcomer's admission while the disks wait anyway.
+- *Chosen: always three, or everybody who is left.* It is the log's rule too. `status` shows the silent voter as `down` from the heartbeats instead.
+
+**The model** (`crates/model/src/epochs`) came first, and changed the design. I had thought that "everybody answered" was enough, if the same incarnations answered the prepare and the accept.
+With four voters it found this: A is rolled back and promises, B is excused as emptied, A catches up elsewhere and stops being a loss, C is excused, and then the old folders
+of B and C accept. Never more than two were lost at once, but one slow round had collected three. So the probe, which had only been there to avoid needless syncs, now names the
+incarnations that may count (`OnlyProbedIncarnations`). One other counterexample was the model's own fault: it let an emptied node count as repaired in an epoch that didn't list it.
+
+The first version let any fault strike at any time, and took 5.3 million states for three voters. Faults now strike only while some round has yet to probe, and a phase ends at its first quorum.
+
+`cargo test -p kelpie-model epochs` finds every quick scenario safe, and two epochs with one number without each of the eight rules.
+
+**Not modelled:** the marker's two digests (`a_hundred_failed_starts_cost_a_voter_nothing` cuts starts short at every point instead), a set of one voter, which bears no loss,
+`accept-loss`, and progress. The random tests cover progress, and are harder than they were: two voters are wiped and rolled back even among three, anybody may be silent meanwhile and
+for 30 s at a time, and no operator is ever called. So the witness that excused the operator is gone.
