@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Bound, Rt, Signal, race};
+use kelpie_epoch::{State, View};
 use kelpie_log::{Deposed, Payload, Replay, Writer};
 use kelpie_types::{LogId, NodeId, Position, codec};
 
@@ -96,6 +97,9 @@ impl Catalog {
         if log.0 >= SHARDS || current().is_some() {
             return current();
         }
+        if !self.may_own(&self.peers.view()) {
+            return None;
+        }
         let turn = self.turns.borrow_mut().entry(log).or_default().clone();
         // Those who arrive during a takeover share its outcome instead of queueing up for their own.
         let Ok(_turn) = turn.try_lock() else {
@@ -124,10 +128,24 @@ impl Catalog {
         self.owned.borrow_mut().insert(log, owned.clone());
         let (this, kept) = (self.clone(), owned.clone());
         self.peers.rt().spawn(async move {
-            race(kept.writer.deposed(), this.keep_trimmed(&kept)).await;
+            race(race(kept.writer.deposed(), this.keep_trimmed(&kept)), this.until_unfit_to_own()).await;
             this.owned.borrow_mut().retain(|_, owned| !Rc::ptr_eq(owned, &kept));
+            if !kept.writer.is_deposed() {
+                kept.writer.close().await;
+            }
         });
         Some(owned)
+    }
+
+    /// Others may be unable to call a node that is sick, and nobody asks one that is out what it owns.
+    fn may_own(&self, view: &View) -> bool {
+        view.member(self.peers.me()).is_none_or(|me| me.state != State::Out && me.sickness.is_none())
+    }
+
+    async fn until_unfit_to_own(&self) {
+        if self.peers.views().wait_for(|view| !self.may_own(view)).await.is_ok() {
+            tracing::info!("giving up a shard of the catalog, since this node is sick or out");
+        }
     }
 
     async fn keep_trimmed(&self, owned: &Owned) {

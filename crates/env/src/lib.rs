@@ -18,7 +18,9 @@ use std::rc::Rc;
 
 pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
 pub use files::{ALIGNMENT, File, FileError, Folder};
-pub use network::{Address, Datagrams, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service};
+pub use network::{
+    Address, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,
+};
 pub use pace::Pacer;
 pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};

@@ -12,6 +12,9 @@ use crate::Local;
 /// The largest request or reply.
 pub const MESSAGE_SIZE_MAX: usize = 16 << 20;
 
+/// Padding that fills a packet, even on a network with jumbo frames.
+pub static FULL_PACKET: [u8; 9000] = [0; 9000];
+
 /// `HOST:PORT`, where a node takes calls and datagrams.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address(pub Arc<str>);
@@ -39,13 +42,15 @@ pub enum Lane {
     Bulk,
     /// Recovery and scrubbing.
     Repair,
+    /// Tests of the path itself, which must not wait behind anything, nor hold anything up if they fail.
+    Probe,
 }
 
 impl Lane {
     /// See [`Bounds::work_bytes`](crate::Bounds::work_bytes).
     pub(crate) fn work_limit(self) -> usize {
         match self {
-            Self::Control | Self::Repair => 16 << 20,
+            Self::Control | Self::Repair | Self::Probe => 16 << 20,
             Self::Guest | Self::Bulk => 32 << 20,
         }
     }
@@ -56,7 +61,7 @@ impl Lane {
             Self::Control => 4 << 20,
             Self::Guest => 32 << 20,
             Self::Bulk => 16 << 20,
-            Self::Repair => 8 << 20,
+            Self::Repair | Self::Probe => 8 << 20,
         }
     }
 }

@@ -5,6 +5,7 @@ mod placement;
 mod racks;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::rc::Rc;
 
 use kelpie_env::Address;
@@ -20,6 +21,23 @@ pub enum State {
     Down,
     /// Gone for too long. Its data is re-copied.
     Out,
+}
+
+/// Why a node that answers heartbeats can't hold data. It displays as a clause about the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sickness {
+    /// Its connections are blocked, or its large packets are lost.
+    Network,
+    Drive,
+}
+
+impl fmt::Display for Sickness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Network => "data doesn't get through, though its heartbeats do; check its firewall and MTU",
+            Self::Drive => "its drive has stalled",
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +58,8 @@ pub struct Member {
     pub draining: bool,
     /// A planned absence: it may go down, but never out.
     pub maintenance: bool,
+    /// Why it isn't up, unless that is silence.
+    pub sickness: Option<Sickness>,
 }
 
 /// Cluster-wide choices of the operator.
@@ -134,6 +154,10 @@ impl Epoch {
     /// Whether another data directory, usually an emptied one, has taken the node's name.
     pub fn is_replaced(&self, id: NodeId) -> bool {
         self.replaced.contains(&id)
+    }
+
+    pub fn sickness(&self, id: NodeId) -> Option<Sickness> {
+        self.member(id)?.sickness
     }
 
     /// The member's name, or its id if it is no longer listed.

@@ -224,7 +224,7 @@ mod tests {
                 voter_incarnation: Default::default(),
                 state: if up { State::Up } else { State::Down },
                 draining: false,
-                maintenance: false,
+                maintenance: false, sickness: None,
             });
             let table = Table::new(&Epoch { members: members.collect(), ..Epoch::default() });
             let among = if only_up { Among::Up } else { Among::All };

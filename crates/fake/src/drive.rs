@@ -50,6 +50,8 @@ pub(crate) struct Device {
     latency: RefCell<RangeInclusive<Duration>>,
     bytes_per_second: Cell<u64>,
     busy_until: Cell<u64>,
+    /// While it is frozen, the operations that would have ended.
+    frozen: RefCell<Option<Vec<u64>>>,
     under_way: RefCell<BTreeMap<u64, Operation>>,
 }
 
@@ -71,10 +73,15 @@ impl Device {
         let queueing = Duration::from_nanos(self.busy_until.get() - executor.now());
         let id = executor.serial();
         self.under_way.borrow_mut().insert(id, Box::new(operation));
-        executor.after(queueing + executor.random.duration(&self.latency.borrow()), move || {
-            let Some(operation) = device.under_way.borrow_mut().remove(&id) else { return };
-            operation(Ending::Completed);
-        });
+        executor.after(queueing + executor.random.duration(&self.latency.borrow()), move || device.end(id));
+    }
+
+    fn end(&self, id: u64) {
+        if let Some(held) = &mut *self.frozen.borrow_mut() {
+            return held.push(id);
+        }
+        let Some(operation) = self.under_way.borrow_mut().remove(&id) else { return };
+        operation(Ending::Completed);
     }
 }
 
@@ -102,6 +109,7 @@ impl Drive {
             latency: RefCell::new(LATENCY),
             bytes_per_second: Cell::new(BYTES_PER_SECOND),
             busy_until: Cell::default(),
+            frozen: RefCell::default(),
             under_way: RefCell::default(),
         }))
     }
@@ -262,11 +270,17 @@ impl Drive {
 
     /// Gives back the room and the latency that it started with, and ends all failures but bad sectors.
     pub fn mend(&self) {
+        self.0.frozen.take().into_iter().flatten().for_each(|id| self.0.end(id));
         self.set_latency(LATENCY);
         self.set_capacity(CAPACITY);
         self.fail_syncs(0.0);
         self.fail_writes(0.0);
         self.mend_reads();
+    }
+
+    /// No operation ends until the drive is [mended](Self::mend).
+    pub fn freeze(&self) {
+        self.0.frozen.borrow_mut().get_or_insert_default();
     }
 
     pub fn counters(&self) -> DriveCounters {

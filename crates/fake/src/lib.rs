@@ -19,6 +19,7 @@ mod contents;
 mod directory;
 mod drive;
 mod executor;
+mod filter;
 mod folder;
 mod inode;
 mod link;
@@ -32,6 +33,7 @@ mod server;
 mod world;
 
 pub use drive::{Drive, DriveCounters, DriveImage};
+pub use filter::Filter;
 pub use machine::Machine;
 pub use network::{Conditions, Traffic};
 pub use process::{Join, Process};

@@ -10,7 +10,7 @@ use kelpie_env::Address;
 use crate::clock::Clock;
 use crate::link::Link;
 use crate::network::Fabric;
-use crate::{Drive, Process, Traffic};
+use crate::{Drive, Filter, Process, Traffic};
 
 pub(crate) struct Host {
     pub id: u64,
@@ -23,6 +23,7 @@ pub(crate) struct Host {
     /// The process that is alive, if any.
     pub process: RefCell<Option<Process>>,
     pub isolated: Cell<bool>,
+    pub filter: Cell<Option<Filter>>,
     pub extra_latency: Cell<Duration>,
     pub outbound: Rc<Link>,
     pub inbound: Rc<Link>,
@@ -61,6 +62,7 @@ impl Machine {
             markers: RefCell::default(),
             process: RefCell::default(),
             isolated: Cell::default(),
+            filter: Cell::default(),
             extra_latency: Cell::default(),
             outbound: Link::new(executor.clone()),
             inbound: Link::new(executor.clone()),
@@ -137,6 +139,11 @@ impl Machine {
     /// Cuts it off from every other machine, or ends that.
     pub fn set_isolated(&self, isolated: bool) {
         self.0.isolated.set(isolated);
+    }
+
+    /// Silently loses some of its calls, or ends that.
+    pub fn set_filter(&self, filter: Option<Filter>) {
+        self.0.filter.set(filter);
     }
 
     /// Delays all that it sends and all that it receives.

@@ -17,6 +17,7 @@ use kelpie_env::{
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::executor::Executor;
+use crate::filter::{Passage, is_large};
 use crate::link::Connection;
 use crate::machine::Host;
 use crate::process::Running;
@@ -65,7 +66,7 @@ impl Conditions {
 /// Totals for one machine in one direction. A reply counts on its request's lane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
-    lane_bytes: [u64; 4],
+    lane_bytes: [u64; 5],
     pub datagram_bytes: u64,
     /// Requests, replies and datagrams.
     pub messages: u64,
@@ -94,12 +95,22 @@ pub(crate) struct Fabric {
     pub addresses: RefCell<FxHashMap<Address, Rc<Host>>>,
     /// The ids of sender and receiver.
     pub cuts: RefCell<FxHashSet<(u64, u64)>>,
+    /// The same, of links that lose only large messages.
+    pub large_cuts: RefCell<FxHashSet<(u64, u64)>>,
 }
 
 impl Fabric {
     pub fn new(executor: Rc<Executor>) -> Self {
-        let (conditions, bounds_reached, addresses, cuts) = Default::default();
-        Self { executor, conditions, bounds: Cell::new(Bounds::STANDARD), bounds_reached, addresses, cuts }
+        let (conditions, bounds_reached, addresses, cuts, large_cuts) = Default::default();
+        Self {
+            executor,
+            conditions,
+            bounds: Cell::new(Bounds::STANDARD),
+            bounds_reached,
+            addresses,
+            cuts,
+            large_cuts,
+        }
     }
 
     fn find(&self, address: &Address) -> Option<Rc<Host>> {
@@ -131,17 +142,28 @@ struct Route {
     from: Rc<Host>,
     to: Rc<Host>,
     lane: Option<Lane>,
+    is_request: bool,
 }
 
 impl Route {
     fn reversed(&self) -> Self {
-        Self { from: self.to.clone(), to: self.from.clone(), lane: self.lane }
+        Self { from: self.to.clone(), to: self.from.clone(), lane: self.lane, is_request: false }
     }
 
     fn is_cut(&self) -> bool {
         self.from.isolated.get()
             || self.to.isolated.get()
             || self.from.fabric.cuts.borrow().contains(&(self.from.id, self.to.id))
+    }
+
+    fn is_filtered(&self, bytes: usize) -> bool {
+        let drops = |host: &Host, is_incoming| {
+            let passage = Passage { is_incoming, is_request: self.is_request, bytes };
+            host.filter.get().is_some_and(|filter| filter.drops(passage))
+        };
+        let is_too_large =
+            is_large(bytes) && self.from.fabric.large_cuts.borrow().contains(&(self.from.id, self.to.id));
+        self.lane.is_some() && (is_too_large || drops(&self.from, false) || drops(&self.to, true))
     }
 
     /// The queue that it waits in, on a link that is limited.
@@ -162,7 +184,7 @@ impl Route {
         }
         self.from.sent.borrow_mut().count(self.lane, bytes);
         self.from.outbound.clone().carry(self.connection(&self.to), bytes, move || {
-            if self.is_cut() {
+            if self.is_cut() || self.is_filtered(bytes) {
                 return;
             }
             let extra = self.from.extra_latency.get() + self.to.extra_latency.get();
@@ -254,7 +276,7 @@ impl Network for Running {
             fabric.executor.after(fabric.delay(), move || promise.keep(Err(NetError::Unreachable)));
         }
         let Some(target) = target else { return outcome };
-        let route = Route { from: self.host.clone(), to: target, lane: Some(lane) };
+        let route = Route { from: self.host.clone(), to: target, lane: Some(lane), is_request: true };
         if let Some((bound, error)) = self.refusal(&route, lane, request.len()) {
             self.reached(bound);
             // Not at once, or a caller that tries again in a loop would stop time.
@@ -283,13 +305,16 @@ impl Datagrams for Running {
         assert!(datagram.len() <= DATAGRAM_SIZE_MAX, "a datagram of {} bytes is too large", datagram.len());
         let Some(target) = self.host.fabric.find(to).filter(|_| self.group.is_alive()) else { return };
         let copy = Bytes::copy_from_slice(datagram);
-        Route { from: self.host.clone(), to: target.clone(), lane: None }.send(datagram, move || {
-            let Some(receiver) = target.process() else { return };
-            if receiver.0.inbox.borrow().len() < INBOX_DATAGRAMS_MAX {
-                receiver.0.inbox.borrow_mut().push_back(copy);
-                receiver.0.inbox_filled.notify();
-            }
-        });
+        Route { from: self.host.clone(), to: target.clone(), lane: None, is_request: false }.send(
+            datagram,
+            move || {
+                let Some(receiver) = target.process() else { return };
+                if receiver.0.inbox.borrow().len() < INBOX_DATAGRAMS_MAX {
+                    receiver.0.inbox.borrow_mut().push_back(copy);
+                    receiver.0.inbox_filled.notify();
+                }
+            },
+        );
     }
 
     fn receive(&self) -> Local<'_, Bytes> {

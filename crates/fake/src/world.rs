@@ -94,17 +94,27 @@ impl World {
         self.fabric.cuts.borrow_mut().insert((from.0.id, to.0.id));
     }
 
-    /// Ends the cuts between the two.
-    pub fn mend(&self, one: &Machine, other: &Machine) {
-        let mut cuts = self.fabric.cuts.borrow_mut();
-        cuts.remove(&(one.0.id, other.0.id));
-        cuts.remove(&(other.0.id, one.0.id));
+    /// Loses only the requests and replies that are too large for one packet.
+    pub fn cut_large_messages(&self, from: &Machine, to: &Machine) {
+        self.fabric.large_cuts.borrow_mut().insert((from.0.id, to.0.id));
     }
 
-    /// Ends every cut and every isolation.
+    /// Ends the cuts between the two.
+    pub fn mend(&self, one: &Machine, other: &Machine) {
+        for cuts in [&self.fabric.cuts, &self.fabric.large_cuts] {
+            cuts.borrow_mut().remove(&(one.0.id, other.0.id));
+            cuts.borrow_mut().remove(&(other.0.id, one.0.id));
+        }
+    }
+
+    /// Ends every cut, isolation and filter.
     pub fn heal(&self) {
         self.fabric.cuts.take();
-        self.machines.borrow().iter().for_each(|machine| machine.set_isolated(false));
+        self.fabric.large_cuts.take();
+        for machine in self.machines.borrow().iter() {
+            machine.set_isolated(false);
+            machine.set_filter(None);
+        }
     }
 }
 

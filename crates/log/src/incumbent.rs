@@ -6,6 +6,7 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use kelpie_epoch::Sickness;
 use kelpie_types::{LogId, Map, NodeId, Set};
 
 use crate::answers::{Answers, Verdict};
@@ -87,7 +88,13 @@ impl Logs {
             // Whether the writer is cut off matters only to a node that could take its place.
             let could_take_over = self.verdict(&answers) != Verdict::TooFew;
             let question = IsWriting { log, check_keepers: could_take_over };
-            let cause = match self.peers().call_unless_dead(node, question, IS_WRITING_TIMEOUT).await {
+            // Its small messages may reach the keepers, and so it may think that it can write.
+            let answer = if self.peers().view().sickness(node) == Some(Sickness::Network) {
+                Ok(Writing::CutOff)
+            } else {
+                self.peers().call_unless_dead(node, question, IS_WRITING_TIMEOUT).await
+            };
+            let cause = match answer {
                 Ok(Writing::Yes) => {
                     return Err(TakeoverError::HasWriter { node, cut_off: self.is_cut_off(&answers) });
                 }

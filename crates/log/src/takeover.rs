@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::Nodes;
+use kelpie_epoch::{Nodes, Sickness};
 use kelpie_peers::Kind;
 use kelpie_types::{LogId, NodeId, Position};
 
@@ -88,6 +88,10 @@ impl Logs {
     }
 
     async fn attempt(&self, log: LogId, mode: Mode) -> Result<(Writer, Replay), TakeoverError> {
+        // It could only keep the log from a node that is able to write it.
+        if self.peers().view().sickness(self.peers().me()) == Some(Sickness::Network) {
+            return Err(TakeoverError::Unavailable);
+        }
         self.judge(log, &self.probe(log).await?, mode)?;
 
         let generation = self.next_generation();

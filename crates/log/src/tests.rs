@@ -65,6 +65,7 @@ impl Rig {
             state: State::Up,
             draining: false,
             maintenance: false,
+            sickness: None,
         };
         let members: Vec<_> = (0..5).map(member).collect();
         let views = watch::Sender::new(View::new(Epoch { members: members.clone(), ..Epoch::default() }));

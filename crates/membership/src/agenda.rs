@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kelpie_env::{Address, Instant};
-use kelpie_epoch::{Member, State};
+use kelpie_epoch::{Member, Sickness, State};
 use kelpie_types::{Incarnation, Life, NodeId};
 
 use crate::Request;
@@ -15,7 +15,7 @@ use crate::draft::Draft;
 use crate::ledger::{Delta, Ledger};
 use crate::quorum::QUORUM;
 use crate::verdict::{self, Accusations};
-use crate::wire::{Sender, Wish};
+use crate::wire::{Sender, Suspects, Wish};
 
 const REPORT_KEPT: Duration = Duration::from_millis(1500);
 const WISH_KEPT: Duration = Duration::from_secs(4);
@@ -31,7 +31,7 @@ struct Report {
     life: Life,
     serial: u64,
     seen: u64,
-    suspects: Vec<NodeId>,
+    suspects: Suspects,
     at: Instant,
 }
 
@@ -81,7 +81,7 @@ impl Agenda {
         (self.pending_since, self.inconclusive_since) = (None, None);
     }
 
-    pub fn report(&mut self, from: &Sender, seen: u64, serial: u64, suspects: Vec<NodeId>, at: Instant) {
+    pub fn report(&mut self, from: &Sender, seen: u64, serial: u64, suspects: Suspects, at: Instant) {
         if self.reports.get(&from.node).is_none_or(|last| last.life != from.life || last.serial < serial) {
             self.reports.insert(from.node, Report { life: from.life, serial, seen, suspects, at });
         }
@@ -106,9 +106,13 @@ impl Agenda {
     }
 
     fn accusations(&self, ledger: &Ledger) -> Accusations {
+        self.accusations_of(ledger, |suspects| [&suspects.silent[..], &suspects.blocked].concat())
+    }
+
+    fn accusations_of(&self, ledger: &Ledger, accused: fn(&Suspects) -> Vec<NodeId>) -> Accusations {
         let mut accusations = Accusations::new();
         for (&accuser, report) in self.reports.iter().filter(|(id, _)| ledger.member(**id).is_some()) {
-            for &suspect in &report.suspects {
+            for suspect in accused(&report.suspects) {
                 if ledger.is_up(suspect) && report.seen >= ledger.changed(suspect) {
                     accusations.entry(suspect).or_default().insert(accuser);
                 }
@@ -159,7 +163,8 @@ impl Agenda {
             (Some(State::Down), State::Up) if self.downtime.is_penalised(entry.id, now) => State::Down,
             (_, wanted) => wanted,
         };
-        draft.admit(Member { state, ..entry.clone() });
+        let sickness = if state == entry.state { entry.sickness } else { ledger.sickness(entry.id) };
+        draft.admit(Member { state, sickness, ..entry.clone() });
     }
 
     /// Where another folder has asked for this member's name.
@@ -228,7 +233,11 @@ impl Agenda {
         accusations: &Accusations,
         now: Instant,
     ) -> bool {
-        let condemned = verdict::judge(ledger, accusations, &self.absent).condemned;
+        let judge = |accusations| verdict::judge(ledger, accusations, &self.absent).condemned;
+        let of_silence = self.accusations_of(ledger, |suspects| suspects.silent.clone());
+        let (silent, mut condemned) = (judge(&of_silence), judge(accusations));
+        // A node that answers heartbeats may be of some use, which beats having too few hosts to write.
+        condemned.retain(|node| silent.contains(node) || draft.can_spare(*node));
         if condemned.is_empty() {
             self.condemned_since = None;
             return false;
@@ -236,10 +245,17 @@ impl Agenda {
         if now - *self.condemned_since.get_or_insert(now) < SETTLE {
             return false;
         }
-        for node in condemned {
-            // A node that has just announced itself is alive, whatever was true of its last life.
+        let (silent, blocked): (Vec<_>, Vec<_>) =
+            condemned.into_iter().partition(|node| silent.contains(node));
+        // A node that has just announced itself is alive, whatever was true of its last life.
+        for node in silent {
             if !draft.has_touched(node) {
                 draft.set_state(node, State::Down);
+            }
+        }
+        for node in blocked {
+            if !draft.has_touched(node) && draft.can_spare(node) {
+                draft.mark_sick(node, Sickness::Network);
             }
         }
         true

@@ -144,6 +144,9 @@ fn log_decision(before: &Ledger, delta: &Delta) {
     };
     let [up, down, out] = [State::Up, State::Down, State::Out].map(names);
     tracing::info!(epoch = delta.number, up, down, out, "the voters agreed on an epoch");
+    for member in delta.members.iter().filter(|member| before.is_up(member.id)) {
+        member.sickness.inspect(|sickness| tracing::warn!("{} is marked down: {sickness}", member.name));
+    }
     if delta.mass_failure && !before.mass_failure {
         tracing::warn!("so many hosts are down that re-copying is suspended");
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_epoch::{Losses, Member, Settings, State};
+use kelpie_epoch::{Losses, Member, Settings, Sickness, State};
 use kelpie_types::{COPIES, Incarnation, NodeId};
 
 use crate::ledger::{Delta, Ledger};
@@ -87,6 +87,10 @@ impl<'a> Draft<'a> {
 
     pub fn set_voter_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
         self.edit(node, |member| member.voter_incarnation = incarnation);
+    }
+
+    pub fn mark_sick(&mut self, node: NodeId, sickness: Sickness) {
+        self.edit(node, |member| (member.state, member.sickness) = (State::Down, Some(sickness)));
     }
 
     /// Lists `entry`, in place of any member with its id or name, whose operator's marks it inherits.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kelpie_epoch::Sickness;
 use kelpie_types::NodeId;
 
 use crate::node::{Node, Phase};
@@ -34,6 +35,9 @@ impl Node {
         }
         if !self.fit.get() {
             problems.push(format!("{me} has a failing or very slow drive"));
+        }
+        if self.links.borrow().are_mostly_blocked() {
+            problems.push(format!("{me} can't reach most of its neighbours: {}", Sickness::Network));
         }
         if findings.deaf {
             problems.push(format!("{me} hears no heartbeats; check that UDP gets through"));

@@ -167,6 +167,7 @@ impl Ledger {
                 state: kelpie_epoch::State::Up,
                 draining: false,
                 maintenance: false,
+                sickness: None,
             });
         }
         blank.apply(&draft.finish(|_| false))

@@ -1,6 +1,6 @@
 //! Who is in the cluster: agreement on epochs, their spread, and failure detection.
 //!
-//! `docs/epochs.md` gives the rules. Every node runs `heartbeats`, tells the voters what it sees
+//! `docs/epochs.md` gives the rules. Every node runs `heartbeats` and `probes`, tells the voters what it sees
 //! (`petition`) and fetches new epochs (`spread`). A voter also keeps an `agenda`, turns it into a
 //! `draft` of the next epoch, and has that agreed in a `round` of Paxos.
 
@@ -17,6 +17,7 @@ mod ledger;
 mod node;
 mod operator;
 mod petition;
+mod probes;
 mod quorum;
 mod round;
 mod seats;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Env, Instant, Lane, NetError, Signal};
+use kelpie_env::{Address, Env, Instant, NetError, Signal};
 use kelpie_epoch::{Identity, Member, State, View};
 use kelpie_types::{Life, NodeId, codec};
 use tokio::sync::watch;
@@ -16,6 +16,7 @@ use crate::agenda::Agenda;
 use crate::folder::{Record, Saver};
 use crate::heartbeats::{Findings, Inbox, Plan};
 use crate::ledger::{Delta, Ledger};
+use crate::probes::Links;
 use crate::wire::{Answer, Ask, Envelope, Sender};
 use crate::{Config, SERVICE};
 
@@ -67,6 +68,7 @@ pub struct Node {
     pub plan: watch::Sender<Option<Plan>>,
     pub inbox: Cell<Option<Inbox>>,
     pub findings: RefCell<Findings>,
+    pub links: RefCell<Links>,
     pub rival: Cell<Option<Rival>>,
 
     // For when this node is a voter.
@@ -107,6 +109,7 @@ impl Node {
             state,
             draining: false,
             maintenance: false,
+            sickness: None,
         }
     }
 
@@ -143,8 +146,9 @@ impl Node {
         body: Ask,
         limit: Duration,
     ) -> Result<Envelope<Answer>, NetError> {
+        let lane = body.lane();
         let request = codec::encode(&(SERVICE, Envelope { from: self.sender(), body }));
-        let call = self.env.network.call(to, Lane::Control, request.into());
+        let call = self.env.network.call(to, lane, request.into());
         let reply = self.env.rt.timeout(limit, call).await.unwrap_or(Err(NetError::Unreachable))?;
         let reply: Envelope<Answer> = codec::decode(&reply).map_err(|_| NetError::Unreachable)?;
         self.met(&reply.from);
@@ -218,6 +222,9 @@ impl Node {
                 self.agenda.borrow_mut().report(&from, seen, serial, suspects, self.now());
                 self.agenda_grew.notify();
                 Answer::Noted
+            }
+            Ask::Probe { call_back, .. } => {
+                Answer::Probed(!call_back || self.send_probe(from.node, &from.address, false).await)
             }
             Ask::Vote { epoch, voter, step } => self.take_step(&from.address, epoch, voter, step).await,
         }

@@ -6,14 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::{Member, State};
+use kelpie_epoch::{Member, Sickness, State};
 use tokio::sync::mpsc;
 
 use crate::chair::WISH_HELD;
 use crate::heartbeats::{Findings, Hint};
 use crate::ledger::Ledger;
 use crate::node::{CALL_LIMIT, Node, Rival};
-use crate::wire::{Answer, Ask, Wish};
+use crate::wire::{Answer, Ask, Suspects, Wish};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// Of two epochs with one number, the one with the lower hash gives the other this long to move on.
@@ -68,14 +68,18 @@ impl Node {
             let barred = taken || ledger.is_removed(self.identity.node);
             return (!barred).then(|| self.entry(State::Up));
         };
-        let state = match listed.state {
-            State::Up if !self.fit.get() => State::Down,
-            _ if self.fit.get() && self.findings.borrow().well_heard => State::Up,
-            state => state,
+        let is_still_blocked =
+            listed.sickness == Some(Sickness::Network) && !self.links.borrow().are_mended();
+        let (state, sickness) = match listed.state {
+            State::Up if !self.fit.get() => (State::Down, Some(Sickness::Drive)),
+            state if !self.fit.get() => (state, Some(Sickness::Drive)),
+            _ if self.findings.borrow().well_heard && !is_still_blocked => (State::Up, None),
+            state => (state, listed.sickness),
         };
         let has_restarted =
             listed.life != self.identity.life || listed.voter_incarnation != self.saver.incarnation();
-        (has_restarted || listed.state != state).then(|| self.entry(state))
+        let has_changed = (listed.state, listed.sickness) != (state, sickness);
+        (has_restarted || has_changed).then(|| Member { sickness, ..self.entry(state) })
     }
 
     fn must_outrun_rival(&self, ledger: &Ledger) -> bool {
@@ -134,7 +138,7 @@ impl Node {
 
     /// Acts on what the heartbeats saw at each beat.
     pub async fn report_findings(self: Rc<Self>, mut inbox: mpsc::Receiver<Findings>) {
-        let mut serial = 0;
+        let (mut serial, mut reported) = (0, Suspects::default());
         while let Some(findings) = inbox.recv().await {
             serial += 1;
             let (ledger, before) = (self.ledger(), self.findings.replace(findings.clone()));
@@ -153,13 +157,14 @@ impl Node {
             if findings.deaf && serial % SEARCH_EVERY == 0 {
                 self.search();
             }
-            if findings.suspects.is_empty() && before.suspects.is_empty() {
+            let suspects = Suspects { silent: findings.suspects, blocked: self.links.borrow().suspects() };
+            if suspects == Suspects::default() && reported == suspects {
                 continue;
             }
+            reported = suspects;
             // Every voter is told, so that losing one of them doesn't delay the verdict.
             for voter in ledger.voters.iter().filter_map(|&id| ledger.member(id)) {
-                let report =
-                    Ask::Report { seen: findings.epoch, serial, suspects: findings.suspects.clone() };
+                let report = Ask::Report { seen: findings.epoch, serial, suspects: reported.clone() };
                 let (node, address) = (self.clone(), self.address_of(voter));
                 self.env.rt.spawn(async move { drop(node.ask(&address, report, CALL_LIMIT).await) });
             }

@@ -97,6 +97,7 @@ impl Node {
             plan,
             inbox: Cell::new(Some(inbox)),
             findings: RefCell::default(),
+            links: RefCell::default(),
             rival: Cell::new(None),
             agenda: RefCell::new(agenda),
             agenda_grew: Signal::default(),
@@ -120,6 +121,7 @@ impl Node {
         let inbox = self.inbox.take().expect("a node joins only once");
         self.env.rt.spawn(self.clone().follow_hints(inbox.hints));
         self.env.rt.spawn(self.clone().report_findings(inbox.findings));
+        self.env.rt.spawn(self.clone().probe_neighbours());
         self.env.rt.spawn(self.clone().petition());
         self.env.rt.spawn(self.clone().announce_address());
         self.env.rt.spawn(self.clone().chair());

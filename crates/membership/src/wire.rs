@@ -2,7 +2,8 @@
 
 use std::rc::Rc;
 
-use kelpie_env::Address;
+use bytes::Bytes;
+use kelpie_env::{Address, Lane};
 use kelpie_epoch::Member;
 use kelpie_types::{ClusterId, Incarnation, Life, NodeId};
 use serde::{Deserialize, Serialize};
@@ -40,7 +41,12 @@ pub enum Ask {
     Report {
         seen: u64,
         serial: u64,
-        suspects: Vec<NodeId>,
+        suspects: Suspects,
+    },
+    /// To a neighbour, to try whether data gets through.
+    Probe {
+        call_back: bool,
+        padding: Bytes,
     },
     /// A step of the Paxos instance that decides what follows `epoch`.
     Vote {
@@ -48,6 +54,21 @@ pub enum Ask {
         voter: NodeId,
         step: Step,
     },
+}
+
+impl Ask {
+    pub fn lane(&self) -> Lane {
+        if matches!(self, Self::Probe { .. }) { Lane::Probe } else { Lane::Control }
+    }
+}
+
+/// The neighbours that a node finds fault with.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspects {
+    /// They miss its heartbeats.
+    pub silent: Vec<NodeId>,
+    /// They answer those, but not its probes.
+    pub blocked: Vec<NodeId>,
 }
 
 /// Something to put in the next epoch. It is void if its subject has changed since the sender's epoch.
@@ -72,6 +93,8 @@ pub enum Answer {
     Deltas(Vec<Rc<Delta>>),
     Whole(Rc<Ledger>),
     Noted,
+    /// Whether the call back got through, if one was asked for.
+    Probed(bool),
     Refused(String),
     Vote {
         incarnation: Incarnation,

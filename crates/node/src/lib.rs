@@ -8,6 +8,7 @@ mod check;
 mod cluster;
 mod control;
 mod create;
+mod drive_watch;
 mod inventory;
 mod leaks;
 mod nameless;
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_catalog::Catalog;
-use kelpie_env::{Address, Env, Instant, Local, Rt, Service};
+use kelpie_env::{Address, Env, Folder, Instant, Local, Rt, Service};
 use kelpie_front::PATIENCE;
 use kelpie_gateway::Gateway;
 pub use kelpie_gateway::{Handle, StagingPolicy};
@@ -65,6 +66,7 @@ pub struct ShutdownError;
 pub struct Node {
     membership: Membership,
     peers: Peers,
+    folder: Rc<dyn Folder>,
     wal: Wal,
     keeper: Rc<Keeper>,
     logs: Logs,
@@ -102,6 +104,7 @@ impl Node {
         let catalog = Catalog::start(peers.clone(), logs.clone());
         let node = Rc::new(Self {
             keeper: Keeper::start(peers.clone(), identity, wal.clone(), recovered),
+            folder: env.folder.clone(),
             wal,
             holder: Holder::start(peers.clone(), store),
             gateway: Gateway::start(

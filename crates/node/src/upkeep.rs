@@ -1,4 +1,4 @@
-//! Starting a node's background work, and the small rounds among it: the drive, recovery's speed, and
+//! Starting a node's background work, and the small rounds among it: recovery's speed, and
 //! what the catalog has left undone.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,6 @@ const CHORES_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a reservation may stand. Burying one early only makes its maker fail, so a timer will do.
 const RESERVATION_LIFE: Duration = Duration::from_secs(30);
-const DRIVE_STALL: Duration = Duration::from_secs(4);
 
 impl Node {
     pub(crate) fn start_upkeep(self: &Rc<Self>) {
@@ -33,23 +32,6 @@ impl Node {
         loop {
             self.recovery_speed.borrow_mut().sample(self.rt().now(), self.holder.bytes_copied());
             self.rt().sleep(TICK).await;
-        }
-    }
-
-    /// Gateways route around a slow drive by themselves. One that has all but stopped is better
-    /// marked down, so that they stop trying it and, in time, its data is copied elsewhere.
-    async fn watch_drive(self: Rc<Self>) {
-        let mut stalled_looks = 0;
-        loop {
-            self.rt().sleep(DRIVE_STALL).await;
-            // Both, because gateways send no write-back to a node that has left an append unanswered.
-            let stall = self.wal.stall().max(self.holder.store().stall());
-            // Twice in a row, because a node that was paused finds a stall that isn't the drive's.
-            stalled_looks = if stall >= DRIVE_STALL { stalled_looks + 1 } else { 0 };
-            if stalled_looks == 2 {
-                tracing::warn!("the drive has stalled; asking to be marked down until it answers");
-            }
-            self.membership.set_fit(stalled_looks < 2);
         }
     }
 

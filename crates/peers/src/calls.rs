@@ -90,10 +90,10 @@ impl Peers {
         if to == self.me() {
             return self.wait(to, patience, self.call_myself(request)).await;
         }
-        self.wait(to, patience, self.send_until_answered(self.way_for(to, &request), to, &request)).await
+        self.wait(to, patience, self.send_until_answered(to, &request)).await
     }
 
-    fn way_for(&self, to: NodeId, request: &impl Call) -> Way {
+    pub(crate) fn way_for(&self, to: NodeId, request: &impl Call) -> Way {
         match self.way_to(to) {
             Way::Relay(_) if !request.may_be_relayed() => Way::Listed,
             way => way,

@@ -7,12 +7,13 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use kelpie_env::{Address, Signal, race};
+use bytes::Bytes;
+use kelpie_env::{Address, FULL_PACKET, Signal, race};
 use kelpie_epoch::State;
 use kelpie_types::{Map, NodeId};
 use tokio::sync::Semaphore;
 
-use crate::envelope::Ping;
+use crate::envelope::{Echo, Ping};
 use crate::{Kind, Peers};
 
 /// How long the direct way is given before another is tried. A busy node must not be taken for a broken link.
@@ -20,6 +21,8 @@ const DIRECT_PATIENCE: Duration = Duration::from_secs(2);
 /// A node that was stalled or starting may have come round just as the detour was tried.
 const LAST_CHANCE: Duration = Duration::from_millis(500);
 const DETOUR_PATIENCE: Duration = Duration::from_secs(1);
+/// A ping that takes longer shows a slow node or network, and not one that loses only large packets.
+const PROMPT: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(8);
 /// When everybody is late, this is all the probing that a node adds.
@@ -150,9 +153,12 @@ impl Peers {
 
     /// The best way by which the node answers.
     async fn probe(&self, node: NodeId, present: &Way) -> Option<Way> {
-        let listed = self.ping_by(Way::Listed, node, DIRECT_PATIENCE + 3 * DETOUR_PATIENCE);
         let listed = async {
-            match listed.await {
+            let (began, limit) = (self.rt().now(), DIRECT_PATIENCE + 3 * DETOUR_PATIENCE);
+            let answers = self.ping_by(Way::Listed, node, limit).await;
+            // That explains the calls that failed, and an echo would only add to the load.
+            let is_slow = *present == Way::Listed && self.rt().now() - began > PROMPT;
+            match answers && (is_slow || self.echoes(Way::Listed, node, DIRECT_PATIENCE).await) {
                 true => Some(Way::Listed),
                 false => std::future::pending().await,
             }
@@ -162,7 +168,7 @@ impl Peers {
                 self.rt().sleep(DIRECT_PATIENCE).await;
             }
             let way = self.find_detour(node, present).await?;
-            Some(if self.ping_by(Way::Listed, node, LAST_CHANCE).await { Way::Listed } else { way })
+            Some(if self.carries_data(Way::Listed, node, LAST_CHANCE).await { Way::Listed } else { way })
         };
         let found = race(listed, detour).await;
         if found.is_some() {
@@ -176,7 +182,7 @@ impl Peers {
         let kept = matches!(present, Way::Relay(_)).then(|| present.clone());
         let drawn = std::iter::once_with(|| self.draw_relay(node, present).map(Way::Relay)).flatten();
         for way in moved.into_iter().chain(kept).chain(drawn) {
-            if self.ping_by(way.clone(), node, DETOUR_PATIENCE).await {
+            if self.carries_data(way.clone(), node, DETOUR_PATIENCE).await {
                 return Some(way);
             }
         }
@@ -196,6 +202,16 @@ impl Peers {
         let draw = || possible.get(self.rt().random() as usize % possible.len().max(1)).copied();
         // Not only those that answered lately, since they may all be cut off from the node too.
         draw().filter(|&other| self.0.promptness.answered_within(other, RECENT)).or_else(draw)
+    }
+
+    /// No echo is wasted on a node that is dead.
+    async fn carries_data(&self, way: Way, node: NodeId, limit: Duration) -> bool {
+        self.ping_by(way.clone(), node, limit).await && self.echoes(way, node, limit).await
+    }
+
+    /// Whether large messages get to the node and back.
+    async fn echoes(&self, way: Way, node: NodeId, limit: Duration) -> bool {
+        self.send_repeatedly(way, node, &Echo(Bytes::from_static(&FULL_PACKET)), limit).await.is_ok()
     }
 
     pub(crate) async fn ping_by(&self, way: Way, node: NodeId, patience: Duration) -> bool {

@@ -15,6 +15,7 @@ pub enum Kind {
     Relay = 1,
     Ping = 2,
     IsRunning = 5,
+    Echo = 6,
 
     Ask = 10,
     Install = 11,
@@ -100,6 +101,15 @@ pub(crate) struct Ping;
 impl Call for Ping {
     const KIND: Kind = Kind::Ping;
     type Reply = ();
+}
+
+/// A ping that is large both ways. The reply is the same bytes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Echo(pub Bytes);
+
+impl Call for Echo {
+    const KIND: Kind = Kind::Echo;
+    type Reply = Bytes;
 }
 
 #[derive(Serialize, Deserialize)]

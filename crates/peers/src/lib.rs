@@ -86,6 +86,7 @@ impl Peers {
             traffic: Traffic::default(),
         }));
         peers.serve(&peers.0, |_, _, envelope::Ping| async {});
+        peers.serve(&peers.0, |_, _, envelope::Echo(bytes)| async { bytes });
         peers.serve(&peers.0.long_calls, LongCalls::is_running);
         peers
     }

@@ -118,7 +118,8 @@ impl Peers {
     }
 
     /// Sends a long call, and again whenever it turns out to have been lost. The wait has no limit.
-    pub(crate) async fn send_until_answered<C: Call>(&self, way: Way, to: NodeId, request: &C) -> Outcome<C> {
+    pub(crate) async fn send_until_answered<C: Call>(&self, to: NodeId, request: &C) -> Outcome<C> {
+        let mut way = self.way_for(to, request);
         let call = self.0.long_calls.next_id();
         let question = IsRunning { call, lane: request.lane() };
         let (mut interval, mut resets) = (INQUIRY_INTERVAL_MIN, 0);
@@ -137,10 +138,16 @@ impl Peers {
                     }
                 }
             };
-            match race(answered, Box::pin(lost)).await {
+            let outcome = race(answered, Box::pin(lost)).await;
+            match outcome {
                 Some(Err(CallError::Net(NetError::Unreachable))) if resets < RESETS_MAX => resets += 1,
                 Some(outcome) => return outcome,
-                None => tracing::debug!(node = self.view().name_of(to), kind = ?C::KIND, "a call was lost"),
+                None => {
+                    tracing::debug!(node = self.view().name_of(to), kind = ?C::KIND, "a call was lost");
+                    // Perhaps every message of its size is.
+                    self.miss(to);
+                    way = self.way_for(to, request);
+                }
             }
         }
     }

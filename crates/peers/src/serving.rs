@@ -131,7 +131,7 @@ impl Peers {
         Box::pin(async move {
             let _permit = permit;
             // A ping that goes unanswered is no reason to send more of them.
-            let is_ping = header.kind == Kind::Ping as u8;
+            let is_ping = [Kind::Ping as u8, Kind::Echo as u8].contains(&header.kind);
             let given_up = async {
                 this.rt().sleep(RELAY_SILENCE).await;
                 if !is_ping {

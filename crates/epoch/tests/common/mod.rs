@@ -17,6 +17,7 @@ pub fn epoch(hosts: u64, racks: u64) -> Epoch {
         state: State::Up,
         draining: false,
         maintenance: false,
+        sickness: None,
     };
     Epoch { members: (0..hosts).map(member).collect(), ..Epoch::default() }
 }

@@ -35,6 +35,7 @@ pub(crate) struct Intake {
     turns: Semaphore,
     /// A guest that is waiting doesn't queue behind paced fetches.
     urgent_turns: Semaphore,
+    sick_source_turns: Semaphore,
     inflow: Pacer,
     gauge: RefCell<Gauge>,
     ceiling: RefCell<Ceiling>,
@@ -61,6 +62,7 @@ impl Intake {
             freed: Signal::default(),
             turns: Semaphore::new(1),
             urgent_turns: Semaphore::new(FETCHES_AT_ONCE as usize),
+            sick_source_turns: Semaphore::new(1),
             inflow: Pacer::new(rt.clone(), BURST),
             gauge: RefCell::default(),
             ceiling: RefCell::default(),
@@ -154,6 +156,10 @@ impl Holder {
 
     /// Waits until the fetch may begin, or has nothing left to do.
     async fn await_turn(&self, fetch: &Fetch) -> (Option<Claim<'_>>, Option<SemaphorePermit<'_>>) {
+        // It may have the last copy, but most likely won't deliver, and must not hold up those that can.
+        if self.peers.view().sickness(fetch.source).is_some() {
+            return (None, self.intake.sick_source_turns.acquire().await.ok());
+        }
         // An urgent fetch doesn't wait for another of the same object. Fetching twice does no harm.
         let claim = if fetch.urgent { None } else { Some(self.intake.claim(fetch.object).await) };
         if self.matches(fetch.object, &fetch.coverage) == Match::Covered {

@@ -19,6 +19,7 @@ mod operations;
 mod outages;
 mod reservations;
 mod returning;
+mod sickness;
 mod slips;
 mod snapshots;
 mod voters;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kelpie_epoch::View;
+use kelpie_epoch::{Sickness, View};
 use kelpie_types::{COPIES, DiskId, LogId};
 
 use super::Keeper;
@@ -78,7 +78,10 @@ impl Keeper {
     }
 
     fn heard_writer_within(&self, kept: &Kept, period: Duration) -> bool {
-        kept.duty.writer.is_some() && self.peers.rt().now() - kept.heard_at.max(self.started) < period
+        let view = self.peers.view();
+        let can_write = |writer| view.sickness(writer) != Some(Sickness::Network);
+        kept.duty.writer.is_some_and(can_write)
+            && self.peers.rt().now() - kept.heard_at.max(self.started) < period
     }
 
     pub(super) fn has_writer(&self, kept: &Kept, view: &View) -> bool {

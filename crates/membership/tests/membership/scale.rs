@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kelpie_env::Lane;
 use kelpie_epoch::State;
-use kelpie_fake::Conditions;
+use kelpie_fake::{Conditions, Traffic};
 use kelpie_membership::Request;
 
 use crate::cluster::{Cluster, secs};
@@ -31,7 +32,10 @@ fn idle_messages(cluster: &Cluster) -> u64 {
     let before = sent();
     cluster.run_for(secs(10));
     let idle = sent().into_iter().zip(before).map(|(after, before)| {
-        assert_eq!(after.total_bytes() - after.datagram_bytes, before.total_bytes() - before.datagram_bytes);
+        let probes = |traffic: Traffic| traffic.lane_bytes(Lane::Probe);
+        let other_calls = |traffic: Traffic| traffic.total_bytes() - traffic.datagram_bytes - probes(traffic);
+        assert_eq!(other_calls(after), other_calls(before));
+        assert!(probes(after) - probes(before) < 300_000);
         after.messages - before.messages
     });
     idle.max().expect("there are nodes")

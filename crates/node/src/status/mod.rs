@@ -102,7 +102,8 @@ impl Node {
             nodes: roll.nodes(),
             recovery: roll.recovery(),
             problems,
-            warnings: [roll.critical_racks(), roll.broken_links()].concat(),
+            warnings: [roll.sicknesses(State::Out, "out"), roll.critical_racks(), roll.broken_links()]
+                .concat(),
             stranded: self.name_logs(stranded, deadline).await,
             traffic: roll.traffic(),
             busiest_disks: roll.busiest_disks(),

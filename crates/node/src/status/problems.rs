@@ -75,7 +75,14 @@ impl RollCall<'_> {
             self.wait_for_voters(),
             view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
         ];
-        problems.into_iter().flatten().collect()
+        problems.into_iter().flatten().chain(self.sicknesses(State::Down, "down")).collect()
+    }
+
+    /// Why the nodes in `state` are there, of those that didn't simply fall silent.
+    pub fn sicknesses(&self, state: State, word: &str) -> Vec<String> {
+        let members = self.view.members.iter().filter(|member| member.state == state);
+        let describe = |member: &Member| Some(format!("{} is {word}: {}", member.name, member.sickness?));
+        members.filter_map(describe).take(SENTENCES_MAX).collect()
     }
 
     fn wait_for_voters(&self) -> Option<String> {

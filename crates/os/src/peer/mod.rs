@@ -21,7 +21,7 @@ pub use server::PeerListener;
 
 const TLS_PURPOSE: &str = "peer";
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
-const LANES: [Lane; 4] = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair];
+const LANES: [Lane; 5] = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair, Lane::Probe];
 
 /// The ALPN name, which tells the server the wire version and the lane.
 fn protocol_name(lane: Lane) -> &'static [u8] {
@@ -30,5 +30,6 @@ fn protocol_name(lane: Lane) -> &'static [u8] {
         Lane::Guest => b"kelpie/4/guest",
         Lane::Bulk => b"kelpie/4/bulk",
         Lane::Repair => b"kelpie/4/repair",
+        Lane::Probe => b"kelpie/4/probe",
     }
 }

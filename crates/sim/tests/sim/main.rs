@@ -17,6 +17,7 @@ mod rig;
 mod sabotage;
 mod seeds;
 mod sessions;
+mod sickness;
 mod snapshots;
 mod staging;
 mod stakes;

@@ -6,6 +6,7 @@ mod commands;
 mod data;
 mod load;
 pub mod nbd;
+pub mod network;
 
 use std::fmt::Debug;
 use std::time::{Duration, Instant};

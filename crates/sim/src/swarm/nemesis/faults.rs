@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_fake::Conditions;
+use kelpie_fake::{Conditions, Filter};
 use kelpie_front::{ClusterCommand, Control};
 
 use super::Nemesis;
@@ -51,6 +51,9 @@ pub enum Fault {
     /// Some or all drives fail or garble their reads, and lose nothing.
     BadReads,
     FullDrives,
+    /// Its heartbeats get through, but not its calls, or not the large ones.
+    Filtered,
+    FrozenDrive,
 }
 
 impl Nemesis {
@@ -102,6 +105,8 @@ impl Nemesis {
             Fault::FailingDrive => self.fail_drive(index),
             Fault::BadReads => self.spoil_reads(),
             Fault::FullDrives => self.fill_drives(),
+            Fault::Filtered => machine.set_filter(Some(*cluster.random().pick(&Filter::ALL))),
+            Fault::FrozenDrive => machine.drive().freeze(),
         }
     }
 

@@ -1,0 +1,137 @@
+//! Trying whether data gets through to each neighbour, which heartbeats can't show.
+//!
+//! A probe is a large call, which the neighbour answers only after a large call back. So it fails if either
+//! end can't connect to the other, or if large packets are lost in either direction, and both ends see the
+//! same. Probes have a lane of their own, and a late answer counts, so a busy node passes.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{Address, FULL_PACKET};
+use kelpie_epoch::Sickness;
+use kelpie_types::NodeId;
+
+use crate::node::Node;
+use crate::verdict::Ring;
+use crate::wire::{Answer, Ask};
+
+const ROUND: Duration = Duration::from_secs(1);
+/// A link that works is left alone for this many rounds.
+const ROUNDS_SKIPPED: u32 = 4;
+/// A link is blocked after this many probes with no answer: as long as a main thread may be stuck.
+const UNANSWERED_BLOCKED: u32 = 10;
+const PROBE_TIMEOUT: Duration = ROUND.saturating_mul(UNANSWERED_BLOCKED);
+/// With more than this unanswered, a link no longer counts as working, though it isn't blocked yet.
+const UNANSWERED_WORKING: u32 = 3;
+/// How many answers in a row show that a link which was blocked has been mended.
+const ANSWERS_MENDED: u32 = 3;
+
+/// Counts rounds and not seconds, so that a node which was paused has nothing to hold against anybody.
+#[derive(Default)]
+struct Link {
+    rounds_to_skip: u32,
+    /// Probes sent since the last answer.
+    unanswered: u32,
+    /// Answers since the link last stopped working.
+    answers: u32,
+}
+
+impl Link {
+    /// Counts a round, and says whether a probe is to be sent in it.
+    fn begin_round(&mut self) -> bool {
+        if let Some(left) = self.rounds_to_skip.checked_sub(1) {
+            self.rounds_to_skip = left;
+            return false;
+        }
+        self.unanswered = self.unanswered.saturating_add(1);
+        if self.unanswered > UNANSWERED_WORKING {
+            self.answers = 0;
+        }
+        true
+    }
+}
+
+/// The link to each neighbour.
+#[derive(Default)]
+pub struct Links {
+    /// The epoch whose neighbours these are. It is 0 until the first round.
+    epoch: u64,
+    by_node: BTreeMap<NodeId, Link>,
+}
+
+impl Links {
+    fn blocked(&self) -> impl Iterator<Item = NodeId> {
+        self.by_node.iter().filter(|(_, link)| link.unanswered > UNANSWERED_BLOCKED).map(|(&node, _)| node)
+    }
+
+    /// The neighbours to accuse. If no link works, the fault is probably here.
+    pub fn suspects(&self) -> Vec<NodeId> {
+        let some_link_works = self.by_node.values().any(|link| link.answers > 0);
+        self.blocked().filter(|_| some_link_works).collect()
+    }
+
+    pub fn are_mostly_blocked(&self) -> bool {
+        2 * self.blocked().count() > self.by_node.len()
+    }
+
+    /// Whether too few neighbours would accuse this node to have it marked down again.
+    pub fn are_mended(&self) -> bool {
+        let mended = self.by_node.values().filter(|link| link.answers >= ANSWERS_MENDED).count();
+        self.epoch > 0 && 2 * mended >= self.by_node.len()
+    }
+
+    fn follow(&mut self, neighbours: Vec<NodeId>, draw: impl Fn() -> u32) {
+        self.by_node.retain(|node, _| neighbours.contains(node));
+        for node in neighbours {
+            // Out of step with the other links.
+            self.by_node.entry(node).or_insert_with(|| Link { rounds_to_skip: draw(), ..Link::default() });
+        }
+    }
+}
+
+impl Node {
+    pub async fn probe_neighbours(self: Rc<Self>) {
+        let rt = &self.env.rt;
+        loop {
+            rt.sleep(ROUND).await;
+            let (ledger, findings, mut links) =
+                (self.ledger(), self.findings.borrow(), self.links.borrow_mut());
+            if std::mem::replace(&mut links.epoch, ledger.number) != ledger.number {
+                let draw = || rt.random() as u32 % (ROUNDS_SKIPPED + 1);
+                links.follow(Ring::new(&ledger).neighbours(self.identity.node), draw);
+            }
+            for (&node, link) in &mut links.by_node {
+                // That is for the heartbeats to judge. Once they are heard again, probes start afresh.
+                if findings.deaf || findings.suspects.contains(&node) {
+                    *link = Link::default();
+                } else if link.begin_round() {
+                    let address = self.address_of(ledger.member(node).expect("neighbours are members"));
+                    rt.spawn(self.clone().probe(node, address));
+                }
+            }
+        }
+    }
+
+    async fn probe(self: Rc<Self>, node: NodeId, address: Address) {
+        if !self.send_probe(node, &address, true).await {
+            return;
+        }
+        let is_sick = self.ledger().sickness(self.identity.node) == Some(Sickness::Network);
+        if let Some(link) = self.links.borrow_mut().by_node.get_mut(&node) {
+            let rounds_to_skip = if is_sick { 0 } else { ROUNDS_SKIPPED };
+            *link = Link { rounds_to_skip, unanswered: 0, answers: link.answers.saturating_add(1) };
+        }
+        if is_sick {
+            self.changed.notify();
+        }
+    }
+
+    /// Says whether `node` answered, after calling back if it was asked to.
+    pub async fn send_probe(self: &Rc<Self>, node: NodeId, address: &Address, call_back: bool) -> bool {
+        let probe = Ask::Probe { call_back, padding: Bytes::from_static(&FULL_PACKET) };
+        let reply = self.ask(address, probe, PROBE_TIMEOUT).await;
+        reply.is_ok_and(|reply| reply.from.node == node && matches!(reply.body, Answer::Probed(true)))
+    }
+}

@@ -1,0 +1,66 @@
+//! Noticing that this node's drive has all but stopped, and that it works again.
+//!
+//! Gateways route around a slow drive by themselves. One that has stalled is better marked down, so that
+//! they stop trying it and, in time, its data is copied elsewhere. A node that is idle or down has no
+//! write that could be overdue, so it makes one of its own.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{ALIGNMENT, FileError, Folder, Instant};
+
+use crate::Node;
+
+const PROBE_FILE: &str = "drive-probe";
+/// A write that takes this long has stalled. It is also the time between looks.
+const STALL: Duration = Duration::from_secs(4);
+/// More than one, because a node that was paused finds a stall that isn't the drive's.
+const STALLED_LOOKS: u32 = 2;
+const LOOKS_PER_PROBE: u64 = 6;
+
+async fn write_probe(folder: &dyn Folder) -> Result<(), FileError> {
+    folder.open(PROBE_FILE).await?.write_synced(0, vec![Bytes::from_static(&[0; ALIGNMENT])]).await
+}
+
+impl Node {
+    pub(crate) async fn watch_drive(self: Rc<Self>) {
+        let rt = self.rt();
+        let probing_since: Rc<Cell<Option<Instant>>> = Rc::default();
+        let mut stalled_looks = 0_u32;
+        for look in 1_u64.. {
+            let has_stalled = stalled_looks >= STALLED_LOOKS;
+            let begins_probe =
+                probing_since.get().is_none() && (has_stalled || look.is_multiple_of(LOOKS_PER_PROBE));
+            if begins_probe {
+                self.probe_drive(probing_since.clone());
+            }
+            rt.sleep(STALL).await;
+            let probe_stall = probing_since.get().map_or(Duration::ZERO, |since| rt.now() - since);
+            // Both files, because gateways send no write-back to a node that has left an append unanswered.
+            let stall = self.wal.stall().max(self.holder.store().stall()).max(probe_stall);
+            // A drive is fit again only by a probe that has ended before the next look.
+            let awaits_proof = has_stalled && !begins_probe;
+            stalled_looks = if stall >= STALL || awaits_proof { stalled_looks + 1 } else { 0 };
+            match (has_stalled, stalled_looks >= STALLED_LOOKS) {
+                (false, true) => tracing::warn!("the drive has stalled; asking to be marked down"),
+                (true, false) => tracing::info!("the drive answers again"),
+                _ => {}
+            }
+            self.membership.set_fit(stalled_looks < STALLED_LOOKS);
+        }
+    }
+
+    fn probe_drive(&self, since: Rc<Cell<Option<Instant>>>) {
+        since.set(Some(self.rt().now()));
+        let folder = self.folder.clone();
+        self.rt().spawn(async move {
+            // A refusal is no stall, and the keeper and the store deal with their own.
+            if let Err(error) = write_probe(&*folder).await {
+                tracing::debug!(%error, "the drive refused a probe");
+            }
+            since.set(None);
+        });
+    }
+}
