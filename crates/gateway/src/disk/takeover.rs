@@ -137,6 +137,9 @@ impl Disk {
                 return Err(if fate == Ok(Fate::Dead) { Setback::Deleted } else { Setback::Delay });
             }
         };
+        // Relays to some keepers may have got this node its answers before it has missed the rest.
+        let lost_it_that_way = self.session.borrow().as_ref().is_some_and(|it| it.writer.was_found_cut_off());
+        let cut_off = cut_off || lost_it_that_way;
         let (request, patience) = (Yield { disk: self.id, resuming, cut_off }, 2 * DEPARTURE_WAIT);
         // It answered a moment ago. If it has died since, the next try will find that out.
         let mut reply = peers.call_while_alive(writer, request.clone(), patience, RETRY_MAX).await;
