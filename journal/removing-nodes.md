@@ -20,3 +20,13 @@ It hasn't been timed on a large cluster. A disk that isn't examined within a min
 ## A removed node that still runs
 
 The drained node was still the writer of the catalog's shards. Once out of the epoch it had no address, so nobody could call it, yet it went on holding them. It now shuts down as it would on SIGTERM, and exits with 0, so that systemd leaves it stopped.
+
+## Bringing objects back
+
+Objects hold only committed writes and are read by version, so an old folder can't make a read stale. Logs and votes can, once the cluster has gone on without them. So `--rejoin` erases the keeper's files,
+draws a new node id, and keeps the store and the cluster's id. Recovery does the rest, as for any node that has copies.
+
+It takes a flag because systemd restarts a node that is refused, and a host that was removed for being faulty would otherwise let itself back in.
+
+Not handled: after a log has been salvaged, a returning folder may have blocks from the records that were given up. They replace the older blocks on the survivors, which then read as errors and are counted as lost.
+That takes a write-back which reached the lost holders and no survivor. Having such a copy give way to an older, whole one was only thought about.

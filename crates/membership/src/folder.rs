@@ -38,7 +38,7 @@ pub struct Record {
 
 impl Record {
     /// Of an empty folder.
-    fn blank(rt: &Rt) -> Self {
+    pub fn blank(rt: &Rt) -> Self {
         let ledger = Rc::new(Ledger::blank(ClusterId::default()));
         Self { node: NodeId(rt.random()), lives: Vec::new(), ledger, acceptor: Acceptor::default() }
     }
@@ -145,6 +145,14 @@ impl Saver {
             Self { files, first, marker, requested, saved, epoch: Cell::new(0), progress: Signal::default() },
             record,
         ))
+    }
+
+    /// Leaves the folder with no record.
+    pub async fn erase(folder: &dyn Folder) -> Result<(), FileError> {
+        for name in NAMES {
+            folder.remove(name).await?;
+        }
+        folder.sync().await
     }
 
     fn in_order(&self) -> [&dyn File; 2] {

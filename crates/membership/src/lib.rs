@@ -19,6 +19,7 @@ mod operator;
 mod petition;
 mod probes;
 mod quorum;
+mod rejoin;
 mod round;
 mod seats;
 mod spread;
@@ -36,6 +37,7 @@ use kelpie_epoch::{Identity, Views};
 use kelpie_types::NodeId;
 use node::Node;
 pub use operator::{Request, RequestError};
+pub use rejoin::renew_identity;
 pub use round::Awaited;
 pub use start::StartError;
 

@@ -33,7 +33,8 @@ pub enum StartError {
     #[error("the data folder can't be used: {0}")]
     File(#[from] FileError),
     #[error(
-        "both copies of the data folder's identity are damaged; empty the folder and the node will rejoin"
+        "both copies of the data folder's identity are damaged. Keep the folder, which may hold last copies: \
+         start once with --rejoin, and it joins as a new node with its objects"
     )]
     Damaged,
     #[error("the data folder has format {found}, newer than this program's {known}; upgrade kelpie")]
@@ -52,7 +53,10 @@ pub enum StartError {
     WrongSecret { address: Address },
     #[error("a node named {name} is already running at {address}; stop it, or choose another --name")]
     NameTaken { name: String, address: Address },
-    #[error("this node was removed from the cluster; empty its data folder to join again")]
+    #[error(
+        "this node was removed from the cluster. Keep its data folder, which may hold last copies: start once \
+         with --rejoin, and it joins as a new node with its objects"
+    )]
     Removed,
     #[error("the data folder holds no cluster; give --join, or --bootstrap to found one")]
     NowhereToJoin,
@@ -220,6 +224,8 @@ impl Node {
         loop {
             let ledger = self.ledger();
             if ledger.is_removed(self.identity.node) {
+                // Rejoining goes by the stored epoch.
+                self.saver.settled().await;
                 return Err(StartError::Removed);
             }
             if let Some(address) = self.namesake(&ledger).await {

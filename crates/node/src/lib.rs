@@ -86,7 +86,19 @@ pub struct Node {
 /// A node that has loaded its folder and is yet to find its cluster.
 pub struct Opening(Rc<Node>);
 
+impl StartError {
+    pub fn is_removal(&self) -> bool {
+        matches!(self, Self::Membership(kelpie_membership::StartError::Removed))
+    }
+}
+
 impl Node {
+    /// Before [`open`](Self::open): turns a node that knows that it was removed, or whose identity is damaged, into
+    /// a new one that has only its objects.
+    pub async fn prepare_to_rejoin(env: &Env) -> Result<(), StartError> {
+        Ok(kelpie_membership::renew_identity(env, async || Wal::erase(&*env.folder).await).await?)
+    }
+
     /// Touches only the folder. The caller runs the heartbeats, on a thread of their own if it has threads.
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
         let (membership, heartbeats) = Membership::open(env.clone(), config.membership).await?;

@@ -213,6 +213,16 @@ impl Cluster {
         self.boot(index, true);
     }
 
+    /// What `--rejoin` does before a start.
+    pub async fn prepare_to_rejoin(&self, index: usize) {
+        let process = self.machine(index).boot();
+        let env = process.env();
+        assert!(matches!(
+            process.spawn(async move { Node::prepare_to_rejoin(&env).await }).await,
+            Some(Ok(()))
+        ));
+    }
+
     fn boot(&self, index: usize, bootstrap: bool) {
         let member = self.member(index);
         let join = self.members.borrow().iter().take(JOIN_ADDRESSES).map(|it| it.machine.address()).collect();

@@ -92,6 +92,14 @@ pub struct Wal {
 }
 
 impl Wal {
+    /// Deletes the files that [`open`](Self::open) would read.
+    pub async fn erase(folder: &dyn Folder) -> Result<(), FileError> {
+        for name in folder.list().await?.iter().filter(|name| name.starts_with("wal")) {
+            folder.remove(name).await?;
+        }
+        folder.sync().await
+    }
+
     /// Opens or creates the files in `folder` whose names start with `wal`, and the folder's witness.
     pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Wal, Recovered), OpenError> {
         let (janitor, recovered) = recovery::recover(rt.clone(), folder).await?;

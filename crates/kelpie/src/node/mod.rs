@@ -9,7 +9,9 @@ mod logging;
 mod settings;
 mod systemd;
 
+use std::os::unix::process::CommandExt;
 use std::pin::pin;
+use std::process::Command;
 use std::rc::Rc;
 
 use futures::future::{try_join, try_join_all, try_maybe_done};
@@ -61,12 +63,19 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     let env = Env { rt: rt.clone(), network: PeerNetwork::new(rt.clone(), &secret), folder, run_dir };
     let exports = Rc::new(Joining::default());
     let joining = async {
+        if settings.rejoin {
+            Node::prepare_to_rejoin(&env).await.on("rejoin with", &settings.data)?;
+        }
         let (opening, heartbeats) =
             Node::open(env, config(&settings)).await.on("start on", &settings.data)?;
         let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
         std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
         peers.serve(&secret, opening.service());
-        let node = opening.join().await.doing("join the cluster")?;
+        let node = match opening.join().await {
+            // It has only now heard of its removal, and is already running under its old identity.
+            Err(error) if settings.rejoin && error.is_removal() => return start_again(),
+            outcome => outcome.doing("join the cluster")?,
+        };
         rt.spawn(calls.serve(node.clone()));
         exports.finish(node.clone());
         tracing::info!(api = %settings.api, "serving");
@@ -119,6 +128,12 @@ async fn serve_guests(
     drop(keep_vhost);
     let ((), dismissed) = tokio::join!(nbd.stop(), vhost);
     Ok((ending, dismissed.doing("dismiss the guests")))
+}
+
+/// Replaces this process by a new one with the same id and command line. It returns only if that fails.
+fn start_again<T>() -> Result<T> {
+    let program = std::env::current_exe().doing("find this program")?;
+    Err(Command::new(program).args(std::env::args_os().skip(1)).exec()).doing("start again")
 }
 
 fn config(settings: &Settings) -> Config {

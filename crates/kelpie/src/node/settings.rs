@@ -65,6 +65,9 @@ pub struct Flags {
     /// Found a cluster, unless the folder holds one or a --join address answers for one
     #[arg(long)]
     bootstrap: bool,
+    /// If this node was removed, join again as a new one: its objects come back, and its logs are erased
+    #[arg(long)]
+    rejoin: bool,
     /// No two copies share a host [default: the hostname]
     #[arg(long, value_name = "LABEL")]
     host: Option<String>,
@@ -111,6 +114,7 @@ pub struct Settings {
     pub vhost_dir: Option<PathBuf>,
     pub join: Vec<String>,
     pub bootstrap: bool,
+    pub rejoin: bool,
     pub host: String,
     pub rack: String,
     pub weight: u32,
@@ -132,6 +136,7 @@ impl Flags {
         let join: Vec<_> = either(self.join, file.join).into_iter().map(|address| address.0).collect();
         let stage_from = bytes(self.stage_from, environment::stage_from()?, file.stage_from);
         let stage_above = bytes(self.stage_above, environment::stage_above()?, file.stage_above);
+        let rejoin = self.rejoin || file.rejoin;
         let usual_staging = StagingPolicy::default();
         let settings = Settings {
             name: self.name.or(file.name).unwrap_or_else(hostname),
@@ -148,7 +153,9 @@ impl Flags {
             nbd_tls_psk: self.nbd_tls_psk.or(file.nbd_tls_psk),
             vhost_dir: self.vhost_dir.or(file.vhost_dir),
             join,
-            bootstrap: self.bootstrap || file.bootstrap,
+            // Old objects in a new cluster would pass for those of its disks.
+            bootstrap: (self.bootstrap || file.bootstrap) && !rejoin,
+            rejoin,
             host: self.host.or(file.host).unwrap_or_else(hostname),
             rack: self.rack.or(file.rack).unwrap_or_default(),
             weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),

@@ -17,9 +17,9 @@ fn disks(list: &Value) -> Vec<Value> {
 }
 
 #[test]
-fn removing_the_last_copies_needs_yes() {
+fn removing_the_last_copies_needs_yes_and_their_folders_can_bring_them_back() {
     let mut cluster = Cluster::start(7);
-    cluster.fill("vm", MIB);
+    let image = cluster.fill("vm", MIB);
     let (holders, id) = (cluster.holders("vm", 0), cluster.run("disk show vm")["id"].clone());
     cluster.kill(&holders);
 
@@ -34,6 +34,29 @@ fn removing_the_last_copies_needs_yes() {
     cluster.run(&format!("{remove} --yes"));
     cluster.run("cluster accept-loss --yes");
     cluster.await_status("the loss to show", |status| status["problems"].to_string().contains("in: vm;"));
+    let refusal = cluster.refused_start(holders[0]);
+    assert!(refusal.contains("--rejoin") && !refusal.contains("empty"), "{refusal}");
+
+    // This one has yet to hear that it was removed.
+    cluster.rejoin(holders[1]);
+    cluster.assert_heals(&[("vm", &image)]);
+    cluster.rejoin(holders[0]);
+    cluster.assert_heals(&[("vm", &image)]);
+    cluster.await_three_copies_and_no_more();
+}
+
+#[test]
+fn a_folder_whose_identity_is_damaged_rejoins_with_its_objects() {
+    let mut cluster = Cluster::start(5);
+    let image = cluster.fill("vm", MIB);
+    let node = cluster.holders("vm", 0)[0];
+    cluster.stop(node);
+    cluster.files(node, "member").iter().for_each(|file| fs::write(file, pattern(BLOCK)).unwrap());
+    let refusal = cluster.refused_start(node);
+    assert!(refusal.contains("--rejoin") && !refusal.contains("empty"), "{refusal}");
+    cluster.rejoin(node);
+    cluster.assert_heals(&[("vm", &image)]);
+    assert_eq!(cluster.status_of(node)["bytes_copied"], 0);
 }
 
 #[test]

@@ -102,3 +102,40 @@ fn a_node_that_is_removed_while_it_runs_leaves_no_log_out_of_reach() {
         cluster.until_healthy(RECOVERY).await;
     });
 }
+
+#[test]
+fn removed_nodes_bring_back_their_objects_and_nothing_that_has_been_overwritten_since() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        create(&cluster, "disk", CacheMode::Writethrough, 0)
+            .await
+            .write(0, block(1).repeat(2))
+            .await
+            .unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let (_, homes) = locate(&cluster, "disk").await;
+        // One by one, so that logs move away in time, and with no recovery, so that objects don't.
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        for (nth, &node) in (2..).zip(&homes) {
+            cluster.machine(node).kill();
+            cluster.sleep(secs(20)).await;
+            open(&cluster, "disk").await.write(0, block(nth)).await.unwrap();
+            cluster.sleep(2 * QUIET).await;
+        }
+        assert!(has(&stakes(&cluster, &homes).await.last_copies, "disk"));
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &homes), yes: true }).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        assert!(open(&cluster, "disk").await.read(BLOCK as u64, BLOCK).await.is_err());
+
+        // The one that has been away the longest.
+        cluster.start(homes[0]);
+        cluster.sleep(secs(5)).await;
+        assert!(cluster.member(homes[0]).exit_reason().unwrap().contains("--rejoin"));
+        cluster.prepare_to_rejoin(homes[0]).await;
+        assert!(cluster.machine(homes[0]).drive().files().iter().all(|name| !name.starts_with("wal")));
+        cluster.start(homes[0]);
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        let guest = open(&cluster, "disk").await;
+        assert_eq!((read_number(&guest, 0).await, read_number(&guest, BLOCK as u64).await), (4, 1));
+    });
+}

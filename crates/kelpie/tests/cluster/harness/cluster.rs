@@ -185,6 +185,13 @@ impl Cluster {
         }
     }
 
+    /// Starts a node that was removed, as a new member with its old objects.
+    #[track_caller]
+    pub fn rejoin(&mut self, node: usize) {
+        self.spawn_with(node, &["--rejoin"]);
+        until("a node to join", || self.try_metric(node, "joined"), |joined| *joined == Some(1));
+    }
+
     /// Starts a node that must refuse to run, and returns what it said.
     #[track_caller]
     pub fn refused_start(&mut self, node: usize) -> String {
