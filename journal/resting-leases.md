@@ -14,7 +14,7 @@ Reading the code for what an overloaded node does *more* of turned up four thing
 
 **What was built.**
 
-- A writer rests when idle, and appends carry renewals ([the protocol](../docs/log.md#leases)). In the simulator, a gateway with 40
+- A writer rests when idle, and appends carry renewals (both have [since gone](reads-without-leases.md), with leases). In the simulator, a gateway with 40
   idle disks on 12 nodes sent 159 KB of control messages in 10 s, against 49 KB with none attached. A test now holds the two close.
 - A writer keeps its turn for as long as a majority answers at all, however late.
 - Everybody is asked only if most of those asked so far have answered, and a node has at most four such searches under way. With a

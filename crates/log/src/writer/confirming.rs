@@ -20,7 +20,10 @@ use crate::roster::Seat;
 pub(crate) const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pauses between a late round's retries double, up to this.
 const RETRY_MAX: Duration = Duration::from_millis(250);
-/// About 5 s of them. They are counted and not timed, so that a pause of this process uses up none.
+/// A question is taken for lost after this long, or after a few of its keeper's round trips if that is longer.
+const LOST_AFTER_MIN: Duration = Duration::from_millis(200);
+const LOST_AFTER_ROUND_TRIPS: u32 = 3;
+/// About 5 s of retries. They are counted and not timed, so that a pause of this process uses up none.
 const RETRIES_MAX: u32 = 25;
 
 #[derive(Default)]
@@ -55,6 +58,10 @@ pub(crate) struct Question {
 pub(super) struct Contact {
     /// The newest request that it has been asked about, unless that call failed.
     asked: u64,
+    /// When to ask about that again.
+    lost_at: Instant,
+    /// Of the last question that it answered.
+    round_trip: Duration,
     confirmed: u64,
     /// When the newest message that it consented to was sent.
     confirmed_at: Option<Instant>,
@@ -122,11 +129,15 @@ impl Shared {
             None => self.begin_round(state, question),
             Some(round) => state.members.those(|member| {
                 let contact = &member.contact;
-                member.is_briefed() && contact.asked.max(contact.confirmed) < round.covers
+                let is_awaited = contact.asked >= round.covers && question.sent < contact.lost_at;
+                member.is_briefed() && contact.confirmed < round.covers && !is_awaited
             }),
         };
+        // The longer the round has taken, the longer the wait before yet another copy.
+        let age = state.confirmations.round.map_or(Duration::ZERO, |round| question.sent - round.began);
         for (_, member) in state.members.iter_mut().filter(|(bit, _)| bit & chosen != 0) {
-            member.contact.asked = question.covers;
+            let wait = (member.contact.round_trip * LOST_AFTER_ROUND_TRIPS).max(LOST_AFTER_MIN).max(3 * age);
+            (member.contact.asked, member.contact.lost_at) = (question.covers, question.sent + wait);
             ask(self.authority(member.seat), question);
         }
     }
@@ -147,16 +158,17 @@ impl Shared {
         question: Question,
         reply: Option<Result<(), Refusal>>,
     ) {
+        if let Some((_, Member { contact, .. })) = self.state.borrow_mut().members.find(seat) {
+            if reply.is_some() {
+                contact.round_trip = self.rt().now() - question.sent;
+            } else if contact.asked == question.covers {
+                contact.asked = 0;
+            }
+        }
         match reply {
             Some(Ok(())) => self.confirmed_by(seat, question),
             Some(Err(refusal)) => self.refused(seat, refusal),
-            None => {
-                if let Some((_, member)) = self.state.borrow_mut().members.find(seat)
-                    && member.contact.asked == question.covers
-                {
-                    member.contact.asked = 0;
-                }
-            }
+            None => {}
         }
     }
 

@@ -1,11 +1,13 @@
 //! What guests notice when a node goes quiet.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, IoError};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, IoError, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
+use crate::confirming::calls;
 use crate::rig::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -185,4 +187,91 @@ fn a_deaf_gateway_that_wakes_cant_put_off_the_takeover() {
             assert!(took < secs(5), "seed {seed} took {took:?}");
         });
     }
+}
+
+/// Does something to node 0, which has every disk and every shard of the catalog. Node 1 wants the disks.
+type Blow = fn(&Cluster);
+
+fn cut_one_way(cluster: &Cluster, from: Range<usize>, to: Range<usize>) {
+    for (from, to) in from.flat_map(|from| to.clone().map(move |to| (from, to))) {
+        cluster.world.cut_one_way(&cluster.machine(from), &cluster.machine(to));
+    }
+}
+
+#[test]
+fn all_of_a_hosts_disks_are_taken_over_within_five_seconds() {
+    let blows: [(&str, Blow); 7] = [
+        ("dead", |cluster| cluster.machine(0).kill()),
+        ("paused", |cluster| cluster.server(0).process.pause()),
+        ("paused with its clock", |cluster| cluster.server(0).process.suspend()),
+        ("deaf", |cluster| cut_one_way(cluster, 1..8, 0..1)),
+        ("mute", |cluster| cut_one_way(cluster, 0..1, 1..8)),
+        ("deaf to the keepers", |cluster| cut_one_way(cluster, 2..8, 0..1)),
+        ("mute to the keepers", |cluster| cut_one_way(cluster, 0..1, 2..8)),
+    ];
+    for (seed, (name, blow)) in (0..).zip(blows) {
+        Cluster::simulate(seed, Layout::of(8), async |cluster| {
+            let names: Vec<_> = (0..67).map(|number| format!("disk{number}")).collect();
+            let mut old = Vec::new();
+            for (name, cache) in names.iter().zip([CacheMode::Writethrough, CacheMode::Writeback].repeat(34))
+            {
+                old.push(create(&cluster, name, cache, 0).await);
+            }
+            join_all(old.iter().map(|guest| guest.write_fua(0, block(1)))).await;
+            // Half are idle, and half have a tail to replay.
+            cluster.sleep(QUIET).await;
+            join_all(old[..33].iter().map(|guest| guest.write_fua(0, block(1)))).await;
+
+            blow(&cluster);
+            let began = cluster.rt().now();
+            let take_over = async |disk: &String| {
+                let new = cluster.server(1).open(disk).await.unwrap();
+                expect_slots(&new, 1, 1).await;
+                new.write_fua(0, block(2)).await.unwrap();
+            };
+            join_all(names.iter().map(take_over)).await;
+            let took = cluster.rt().now() - began;
+            assert!(took < secs(5), "taking over from a gateway that is {name} took {took:?}");
+        });
+    }
+}
+
+#[test]
+fn rivals_that_are_refused_never_fence_the_gateway() {
+    for idleness in [Duration::ZERO, crate::resting::REST] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
+            write_slots(&guest, 1, 1).await;
+            cluster.sleep(idleness).await;
+            // A gateway that had been fenced would have to poll the keepers, to take its log back.
+            let polls = calls(&cluster, 6, "ask").await;
+            for number in 2..5 {
+                let outcomes =
+                    join_all((0..6).map(async |node| cluster.server(node).open("disk").await)).await;
+                for outcome in outcomes {
+                    assert_eq!(outcome.err(), Some(Refusal::InUse { node: "n6".into() }.into()));
+                }
+                write_slots(&guest, 1, number).await;
+            }
+            assert_eq!(calls(&cluster, 6, "ask").await, polls);
+        });
+    }
+}
+
+/// The epoch goes on showing the gateway as up, so only a question to it shows that it is dead.
+#[test]
+fn a_dead_gateways_writes_are_written_back_while_agreement_is_halted() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
+        write_slots(&guest, 8, 1).await;
+        cluster.halt_agreement(true);
+        cluster.machine(6).kill();
+        let objects = async || {
+            let nodes = cluster.server(0).status().await.unwrap().nodes;
+            nodes.iter().map(|node| node.objects).sum::<u64>()
+        };
+        assert_eq!(objects().await, 0);
+        cluster.sleep(secs(30)).await;
+        assert!(objects().await >= 3 * 8);
+    });
 }

@@ -43,6 +43,12 @@ fn folders_are_rolled_back_unawares_under_a_lasting_cut() {
 }
 
 #[test]
+fn fenced_handles_are_probed_in_seeds_with_stopped_or_wrong_clocks() {
+    let has_both = |work: kelpie_sim::Work| work.clock_faults > 0 && work.fenced_probes > 0;
+    assert!((0..400).any(|seed| has_both(run_seed(seed).work)));
+}
+
+#[test]
 fn lulls_expose_resting_disks_to_everything() {
     let mut seen = [0; 4];
     for seed in 204..404 {
