@@ -9,7 +9,11 @@ use kelpie_types::DiskId;
 
 use crate::Gateway;
 use crate::disk::Connection;
+use crate::image::BLOCK;
 use crate::volume::Direct;
+
+/// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
+const ZEROING_MAX: u64 = 4 << 30;
 
 pub struct Handle {
     gateway: Rc<Gateway>,
@@ -112,6 +116,17 @@ impl Handle {
     }
 }
 
+async fn zero_in_pieces(volume: &impl Volume, mut start: u64, length: u64, fua: bool) -> Result<(), IoError> {
+    let end =
+        start.checked_add(length).filter(|&end| end <= volume.info().size).ok_or(IoError::OutOfRange)?;
+    while end - start > ZEROING_MAX {
+        let cut = (start + ZEROING_MAX) / BLOCK * BLOCK;
+        volume.zero(start, cut - start, fua).await?;
+        start = cut;
+    }
+    volume.zero(start, end - start, fua).await
+}
+
 impl Volume for Handle {
     fn info(&self) -> VolumeInfo {
         with_volume!(self, |volume| volume.info())
@@ -142,7 +157,7 @@ impl Volume for Handle {
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.report("zero", with_volume!(self, |volume| volume.zero(offset, length, fua).await))
+        self.report("zero", with_volume!(self, |volume| zero_in_pieces(volume, offset, length, fua).await))
     }
 
     async fn flush(&self) -> Result<(), IoError> {

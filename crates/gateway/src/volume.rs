@@ -1,6 +1,7 @@
 //! Requests to a disk that is attached to this node, or to a snapshot: bounds, time limits and counting.
 
-use std::ops::Range;
+use std::cell::Cell;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -10,16 +11,13 @@ use kelpie_front::{
     VolumeInfo,
 };
 use kelpie_inode::Snapshot;
-use kelpie_types::{BLOCK_SIZE, DiskId, Position};
+use kelpie_types::{BLOCK_SIZE, DiskId};
 
 use crate::Gateway;
 use crate::disk::{Client, Data};
 use crate::image::{BLOCK, blocks_of, extents};
 use crate::meter::Demand;
 use crate::snapshot::OpenSnapshot;
-
-/// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
-const ZEROING_MAX: u64 = 4 << 30;
 
 pub(crate) struct Direct {
     gateway: Rc<Gateway>,
@@ -40,11 +38,6 @@ impl Direct {
     pub fn snapshot(gateway: Rc<Gateway>, disk: DiskId, snapshot: Snapshot) -> Self {
         let target = Target::Snapshot(OpenSnapshot::new(disk, snapshot));
         Self { gateway, target, outage: OutagePolicy::Fail }
-    }
-
-    /// A position that every write which begins from now on comes after.
-    pub fn committed(&self) -> Position {
-        self.client().map_or(Position::ZERO, Client::committed)
     }
 
     /// Gives `None` if the request has waited for as long as it may.
@@ -88,13 +81,23 @@ impl Direct {
         if let Target::Live(client) = &self.target { Ok(client) } else { Err(IoError::ReadOnly) }
     }
 
-    async fn change(&self, bytes: Range<u64>, data: Data, fua: bool) -> Result<(), IoError> {
+    /// `serials` is as for [`Client::write`].
+    pub async fn change(
+        &self,
+        offset: u64,
+        length: u64,
+        data: Data,
+        fua: bool,
+        serials: &Cell<Option<RangeInclusive<u64>>>,
+    ) -> Result<(), IoError> {
+        let length_max = if matches!(data, Data::Zeros) { u64::MAX } else { REQUEST_SIZE_MAX as u64 };
+        let bytes = self.range(offset, length, length_max)?;
         let size = data.size();
         self.gateway.traffic.borrow_mut().bytes_written += size;
         let client = self.client()?;
         let demand = Demand { bytes: size, blocks: blocks_of(&bytes), is_write: true };
         let turn = client.order().join(blocks_of(&bytes));
-        self.serve(demand, |traffic| &mut traffic.writes, client.write(turn, bytes, data, fua)).await
+        self.serve(demand, |traffic| &mut traffic.writes, client.write(turn, bytes, data, fua, serials)).await
     }
 
     /// Takes a read's place among the disk's writes at once, and waits for it when awaited.
@@ -149,18 +152,11 @@ impl Volume for Direct {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
-        self.change(self.range(offset, data.len() as u64, REQUEST_SIZE_MAX as u64)?, Data::Bytes(data), fua)
-            .await
+        self.change(offset, data.len() as u64, Data::Bytes(data), fua, &Cell::default()).await
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        let mut rest = self.range(offset, length, u64::MAX)?;
-        while rest.end - rest.start > ZEROING_MAX {
-            let cut = (rest.start + ZEROING_MAX) / BLOCK * BLOCK;
-            self.change(rest.start..cut, Data::Zeros, fua).await?;
-            rest.start = cut;
-        }
-        self.change(rest, Data::Zeros, fua).await
+        self.change(offset, length, Data::Zeros, fua, &Cell::default()).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {

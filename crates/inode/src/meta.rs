@@ -7,7 +7,7 @@ use kelpie_front::{CacheMode, Limits, Refusal};
 use kelpie_types::{DiskId, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Op, Reservation};
+use crate::{Action, LastWrite, Op, Reservation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -211,7 +211,7 @@ impl Meta {
                 if let Some(attached) = self.attached.as_mut().filter(|_| *serial != 0) {
                     (attached.serial, attached.position) = (*serial, position);
                     if let (Some(reservation), Some(part)) = (&mut self.reservation, attached.part) {
-                        reservation.note_write(part, position);
+                        reservation.note_write(part, LastWrite { attachment: attached.id, serial: *serial });
                     }
                 }
             }
@@ -246,7 +246,7 @@ impl Meta {
     fn end_attachment(&mut self) {
         let may_owe_writes = self.attached.take().is_some_and(|attached| attached.unflushed_since.is_some());
         if let Some(reservation) = &mut self.reservation {
-            reservation.writes_lost |= may_owe_writes;
+            reservation.writes_lost |= may_owe_writes && !broken(Rule::HideLostWrites);
         }
     }
 

@@ -22,8 +22,8 @@ pub struct Reservation {
     pub parts: Vec<Part>,
     /// An attachment ended while it may have had writes that were answered and not saved.
     pub writes_lost: bool,
-    /// The VM's newest write, through any node.
-    pub last_write: Position,
+    /// The part that the VM's newest write came through.
+    pub last_writer: Option<Position>,
 }
 
 /// One node's right to serve the export.
@@ -35,8 +35,14 @@ pub struct Part {
     /// A name and not an id, since the VM's host is the same one after its data directory is emptied.
     pub node: String,
     pub socket: Option<GuestSocket>,
-    /// The VM's newest write through this node.
-    pub last_write: Position,
+    /// The VM's newest write through this node. A node that lost the log learns here what it got in.
+    pub last_write: Option<LastWrite>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWrite {
+    pub attachment: u64,
+    pub serial: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,10 +100,10 @@ impl Reservation {
         }
     }
 
-    pub(crate) fn note_write(&mut self, part: Position, position: Position) {
-        let part = self.parts.iter_mut().find(|other| other.id == part);
-        part.expect("an attachment ends with its part").last_write = position;
-        self.last_write = position;
+    pub(crate) fn note_write(&mut self, id: Position, write: LastWrite) {
+        let part = self.parts.iter_mut().find(|part| part.id == id);
+        part.expect("an attachment ends with its part").last_write = Some(write);
+        self.last_writer = Some(id);
     }
 
     /// Gives the node a part if it has none. A socket that isn't given stays as it was.
@@ -105,9 +111,7 @@ impl Reservation {
         let socket = socket.clone();
         match self.parts.iter_mut().find(|part| part.node == node) {
             Some(part) => part.socket = socket.or(part.socket.take()),
-            None => {
-                self.parts.push(Part { id: position, node: node.into(), socket, last_write: Position::ZERO })
-            }
+            None => self.parts.push(Part { id: position, node: node.into(), socket, last_write: None }),
         }
         assert!(self.parts.len() <= 2, "a third part is refused before it is appended");
     }
@@ -145,7 +149,7 @@ impl ReservationChange {
                     outage: OutagePolicy::default(),
                     parts: Vec::new(),
                     writes_lost: false,
-                    last_write: Position::ZERO,
+                    last_writer: None,
                 });
                 reservation.outage = application.outage.unwrap_or(reservation.outage);
                 reservation.serve_at(&application.node, &application.socket, position);

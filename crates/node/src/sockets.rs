@@ -35,6 +35,7 @@ pub(crate) struct CheckSocket {
 
 impl Call for CheckSocket {
     const KIND: Kind = Kind::CheckSocket;
+    const HANDLING: Handling = Handling::Long;
     type Reply = Result<(), String>;
 }
 

@@ -22,6 +22,16 @@ impl Server {
         let opened = self.call(async move |node| node.open(&export).await).await;
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
     }
+
+    /// As a front end does that knows its client to have no unflushed writes.
+    ///
+    /// # Panics
+    /// If the node dies meanwhile.
+    pub async fn open_flushed(&self, export: &str) -> Result<Guest, Error> {
+        let export = export.to_owned();
+        let opened = self.call(async move |node| node.open_flushed(&export).await).await;
+        Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
+    }
 }
 
 impl Guest {

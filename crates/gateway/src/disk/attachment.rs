@@ -22,9 +22,20 @@ pub(super) struct Attachment {
     pub awaits_flushed: Cell<bool>,
     /// Limits how often a flush is put on record.
     pub flushes_paid_until: Cell<Instant>,
+    /// What the log kept of it, once a later attachment of the same VM has found that out.
+    pub survivors: Cell<Option<Survivors>>,
     serial: Cell<u64>,
     pub queue: Queue,
     pub meter: Meter,
+}
+
+/// The changes of an ended attachment that are in the log.
+#[derive(Clone, Copy)]
+pub(super) struct Survivors {
+    /// They are those up to this serial.
+    pub serial: u64,
+    /// Another node has written after them.
+    pub are_overwritten: bool,
 }
 
 impl Attachment {
@@ -38,6 +49,7 @@ impl Attachment {
             last_cached_write: Cell::default(),
             awaits_flushed: Cell::new(false),
             flushes_paid_until: Cell::default(),
+            survivors: Cell::new(None),
             serial: Cell::new(0),
             queue: Queue::default(),
             meter: Meter::new(rt),
@@ -46,6 +58,10 @@ impl Attachment {
 
     pub fn has_client(&self) -> bool {
         self.clients.get() > 0
+    }
+
+    pub fn last_serial(&self) -> u64 {
+        self.serial.get()
     }
 
     pub fn next_serial(&self) -> u64 {

@@ -8,7 +8,6 @@ use std::time::Duration;
 use kelpie_env::Instant;
 use kelpie_front::{CacheMode, Error, IoError, Refusal};
 use kelpie_inode::{Meta, Op};
-use kelpie_types::Position;
 
 use super::attachment::Attachment;
 use super::reserved::{Pass, admit};
@@ -152,17 +151,17 @@ impl Client {
         }
     }
 
-    /// As far as this node knows.
-    pub fn committed(&self) -> Position {
-        self.disk.session.borrow().as_ref().map_or(Position::ZERO, |session| session.writer.committed())
-    }
-
     /// The running session, once there is one.
     pub(super) async fn session(&self) -> Result<Rc<Session>, IoError> {
-        let ended = if self.disk.gateway.stopping.get() { IoError::ShuttingDown } else { IoError::Fenced };
-        let check =
-            || if self.attachment.fenced.get() { Some(Err(ended)) } else { self.disk.live_session().map(Ok) };
+        let check = || match self.attachment.fenced.get() {
+            true => Some(Err(self.why_fenced())),
+            false => self.disk.live_session().map(Ok),
+        };
         self.disk.changed.until(check).await
+    }
+
+    pub(super) fn why_fenced(&self) -> IoError {
+        if self.disk.gateway.stopping.get() { IoError::ShuttingDown } else { IoError::Fenced }
     }
 
     pub fn size(&self) -> u64 {

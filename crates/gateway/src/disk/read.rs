@@ -32,9 +32,15 @@ impl Client {
                 && session.writer.commit(unsaved).await.is_ok()
                 && confirmed.await.is_ok()
             {
-                return Ok(parts);
+                return self.unless_fenced(parts);
             }
         }
+    }
+
+    /// A session outlives an attachment that an operator ends, so a slow read may have seen what the
+    /// next VM wrote.
+    fn unless_fenced<T>(&self, found: T) -> Result<T, IoError> {
+        if self.attachment.fenced.get() { Err(self.why_fenced()) } else { Ok(found) }
     }
 
     /// A block as a read would show it, for a write to build on. If another gateway has changed the disk
@@ -76,7 +82,8 @@ impl Client {
             };
             let unsaved = dirty.iter().map(Run::shown_after).max().unwrap_or_default();
             if session.writer.commit(unsaved).await.is_ok() && confirmed.await.is_ok() {
-                return Ok(Mapped { stretches: overlay(&dirty, stored.stretches), end: stored.end });
+                return self
+                    .unless_fenced(Mapped { stretches: overlay(&dirty, stored.stretches), end: stored.end });
             }
         }
     }

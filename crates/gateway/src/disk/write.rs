@@ -1,7 +1,7 @@
 //! Writes, trims and flushes of a live disk.
 
 use std::cell::Cell;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ const RECORD_BYTES: usize = 256 << 10;
 /// For this long after writes were given up, the disk still counts as short of space.
 const FULL_MEMORY: Duration = Duration::from_secs(10);
 
+#[derive(Clone)]
 pub(crate) enum Data {
     Bytes(Bytes),
     Zeros,
@@ -69,13 +70,14 @@ impl Client {
         &self.disk.order
     }
 
-    /// `turn` is its place in [`Self::order`].
+    /// `turn` is its place in [`Self::order`]. `serials` is set to those of its records, once it has any.
     pub async fn write(
         &self,
         turn: Turn<'_>,
         bytes: Range<u64>,
         data: Data,
         fua: bool,
+        serials: &Cell<Option<RangeInclusive<u64>>>,
     ) -> Result<(), IoError> {
         if bytes.is_empty() {
             drop(turn);
@@ -118,6 +120,7 @@ impl Client {
         // Nothing waits from here to the last append, so no snapshot can fall within one write.
         let attached = session.head.borrow().attached.map(|attached| attached.id);
         assert_eq!(attached, Some(self.attachment.id), "only the attachment that the log names may write");
+        let first_serial = self.attachment.last_serial() + 1;
         let serial = || self.attachment.next_serial();
         let mut last = Position::ZERO;
         for (block, completed) in edges {
@@ -131,6 +134,7 @@ impl Client {
             let op = Op::Zero { serial: serial(), block: whole.start, count: whole.end - whole.start };
             last = session.append(op, Bytes::new(), answer);
         }
+        serials.set(Some(first_serial..=self.attachment.last_serial()));
         drop(turn);
         match answer {
             Answer::AtOnce => Ok(()),

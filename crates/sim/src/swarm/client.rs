@@ -31,22 +31,37 @@ pub enum Request {
     Flush,
 }
 
+/// What is owed to a client of a reserved export, where that differs from a bare name's.
+#[derive(Clone)]
+pub struct VmTerms {
+    pub reserved_at: Tick,
+    pub waits_out_outages: bool,
+    /// A command to end its part has been issued. Nothing else may fence it.
+    pub doomed: Rc<Cell<bool>>,
+    /// A flush vouches for the cached writes of all the VM's connections, past ones too.
+    pub unsaved: Rc<RefCell<Vec<Rc<Write>>>>,
+    /// It only reads, beside a guest at the other node that is in this era.
+    pub watched_era: Option<Era>,
+}
+
 pub struct Client {
     stage: Rc<Stage>,
     name: String,
     pub server: Server,
     /// Each connection, and whether it has been told that it is fenced.
-    handles: Vec<(Handle, Cell<bool>)>,
+    handles: Vec<(Rc<Handle>, Cell<bool>)>,
     history: Rc<RefCell<History>>,
     /// The tick at which it began.
     pub era: Era,
     writeback: bool,
     /// Cached writes that were answered, and that no flush has covered.
-    unsaved: RefCell<Vec<Rc<Write>>>,
+    unsaved: Rc<RefCell<Vec<Rc<Write>>>>,
+    vm: Option<VmTerms>,
     /// The disk has since been attached elsewhere, rolled back or deleted.
     pub superseded: Cell<bool>,
     /// A request has failed.
     pub troubled: Cell<bool>,
+    pub has_lost_writes: Cell<bool>,
     /// It is to begin no more requests for now.
     pub idle: Cell<bool>,
     /// When its latest request that succeeded was issued, or else when it began.
@@ -68,11 +83,12 @@ impl Client {
         stage: &Rc<Stage>,
         name: &str,
         server: Server,
-        handles: Vec<Handle>,
+        handles: Vec<Rc<Handle>>,
         history: Rc<RefCell<History>>,
         writeback: bool,
+        vm: Option<VmTerms>,
     ) -> Rc<Self> {
-        let era = stage.tick();
+        let era = vm.as_ref().and_then(|vm| vm.watched_era).unwrap_or_else(|| stage.tick());
         let client = Rc::new(Self {
             stage: stage.clone(),
             name: name.into(),
@@ -81,9 +97,11 @@ impl Client {
             history,
             era,
             writeback,
-            unsaved: RefCell::default(),
+            unsaved: vm.as_ref().map_or_else(Rc::default, |vm| vm.unsaved.clone()),
+            vm,
             superseded: Cell::new(false),
             troubled: Cell::new(false),
+            has_lost_writes: Cell::new(false),
             idle: Cell::new(false),
             served: Cell::new(era),
             active_at: Cell::new(stage.cluster.rt().now()),
@@ -148,7 +166,9 @@ impl Client {
         }
         let wide = sectors.start..sectors.end.max(random.pick(&windows).end);
         let fua = random.chance(self.stage.plan.flush_share);
+        let only_reads = self.vm.as_ref().is_some_and(|vm| vm.watched_era.is_some());
         match random.below(100) {
+            _ if only_reads => Request::Read(sectors),
             _ if random.chance(self.stage.plan.flush_share) => Request::Flush,
             0 => Request::Zero { sectors: wide, fua },
             1..8 => Request::Zero { sectors, fua },
@@ -187,7 +207,8 @@ impl Client {
         self.active_at.set(rt.now());
         let is_timed_truly = stage.clocks_are_sound_since(issued);
         tracing::trace!("{name}, era {}: {request:?} took {took:?}: {outcome:?}", self.era);
-        let has_time_limit = stage.pauses.get() == pauses && is_timed_truly;
+        let may_wait = self.vm.as_ref().is_some_and(|vm| vm.waits_out_outages);
+        let has_time_limit = stage.pauses.get() == pauses && is_timed_truly && !may_wait;
         assert!(took < STALL_MAX || !has_time_limit, "{name}: {request:?} stalled for {took:?}");
         stage.work.borrow_mut().fenced_probes += u64::from(must_fail);
         let Err(error) = outcome else {
@@ -198,15 +219,22 @@ impl Client {
             self.served.update(|served| served.max(issued));
             return true;
         };
+        let is_doomed = self.vm.as_ref().is_some_and(|vm| vm.doomed.get());
+        let may_have_lost = |vm: &VmTerms| self.writeback && !stage.is_calm_since(vm.reserved_at);
+        let is_loss_known = error == IoError::WritesLost && self.vm.as_ref().is_some_and(may_have_lost);
         let is_excused = match error {
+            IoError::Fenced if self.vm.is_some() => is_doomed,
+            IoError::TimedOut | IoError::NoSpace if may_wait => false,
+            IoError::WritesLost => is_loss_known,
             IoError::Fenced | IoError::ShuttingDown => true,
             IoError::TimedOut | IoError::NoSpace if is_timed_truly => took >= ERROR_AFTER,
             IoError::TimedOut | IoError::NoSpace => own_clock.now() - began_by_own_clock >= ERROR_AFTER,
-            IoError::OutOfRange | IoError::ReadOnly | IoError::WritesLost => false,
+            IoError::OutOfRange | IoError::ReadOnly => false,
         };
-        let has_cause = self.superseded.get() || !self.is_healthy();
+        let has_cause = self.superseded.get() || !self.is_healthy() || is_doomed || is_loss_known;
         assert!(is_excused && has_cause, "needless error: {name}: {request:?} gave {error:?} after {took:?}");
-        fenced.update(|fenced| fenced || error == IoError::Fenced);
+        fenced.update(|fenced| fenced || matches!(error, IoError::Fenced | IoError::WritesLost));
+        self.has_lost_writes.update(|has_lost| has_lost || is_loss_known);
         self.troubled.set(true);
         false
     }

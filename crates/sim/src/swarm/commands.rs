@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{Control, DiskCommand, Error, Refusal, Ticket};
+use kelpie_front::{Control, DiskCommand, Error, Grant, Refusal, ReservationCommand, Ticket};
 use kelpie_node::Node;
 
 use super::stage::Stage;
@@ -23,12 +23,18 @@ pub enum Outcome {
     RefusedOnRepeat(Refusal),
 }
 
+#[derive(Clone, Debug)]
+enum Command {
+    Disk(DiskCommand),
+    Reservation(ReservationCommand),
+}
+
 /// The commands on one disk name.
 pub struct Commands {
     stage: Rc<Stage>,
     name: String,
     /// Commands that are over, and must do nothing if they turn up again.
-    spent: RefCell<Vec<(DiskCommand, Ticket)>>,
+    spent: RefCell<Vec<(Command, Ticket)>>,
 }
 
 impl Commands {
@@ -63,32 +69,46 @@ impl Commands {
     }
 
     /// Starts an attempt, which goes on even if nobody waits for it.
-    async fn attempt(&self, command: &DiskCommand, ticket: Ticket) -> Option<Result<(), Error>> {
+    async fn attempt(&self, command: &Command, ticket: Ticket) -> Option<Result<Option<Grant>, Error>> {
         let (stage, server) = (&self.stage, self.stage.cluster.any_server().await);
         let (name, command, index) = (self.name.clone(), command.clone(), server.index);
         tracing::info!("{name}: {command:?} through n{index}");
         let attempt = server.process.clone().spawn(async move {
-            server.call(async move |node| node.execute(&name, command, ticket).await).await
+            let work = async move |node: Rc<Node>| match command {
+                Command::Disk(command) => node.execute(&name, command, ticket).await.map(|()| None),
+                Command::Reservation(command) => node.reserve(&name, command, ticket).await,
+            };
+            server.call(work).await
         });
         stage.announce_command(index);
         let outcome = stage.cluster.rt().timeout(self.patience(), attempt).await.ok().flatten().flatten();
-        tracing::info!("{}: {outcome:?}", self.name);
+        tracing::info!("{}: {:?}", self.name, outcome.as_ref().map(|outcome| outcome.as_ref().map(drop)));
         outcome
     }
 
     pub async fn run(&self, command: DiskCommand) -> Outcome {
+        self.carry_out(Command::Disk(command)).await.0
+    }
+
+    pub async fn reserve(&self, command: ReservationCommand) -> (Outcome, Option<Grant>) {
+        self.carry_out(Command::Reservation(command)).await
+    }
+
+    async fn carry_out(&self, command: Command) -> (Outcome, Option<Grant>) {
         // Some commands have a first attempt that is held up until after the second.
         let held_up = if self.stage.random().chance(0.3) { Some(self.ticket().await) } else { None };
         let (ticket, mut in_doubt) = (self.ticket().await, false);
         if self.stage.random().chance(0.4) {
             self.stage.stir_up().await;
         }
-        let outcome = loop {
+        let (outcome, grant) = loop {
             match self.attempt(&command, ticket).await {
-                Some(Ok(())) => break Outcome::Done,
-                Some(Err(Error::Refused(refusal))) if in_doubt => break Outcome::RefusedOnRepeat(refusal),
-                Some(Err(Error::Refused(refusal))) => return Outcome::Refused(refusal),
-                Some(Err(Error::Unavailable)) if !in_doubt => return Outcome::Unavailable,
+                Some(Ok(grant)) => break (Outcome::Done, grant),
+                Some(Err(Error::Refused(refusal))) if in_doubt => {
+                    break (Outcome::RefusedOnRepeat(refusal), None);
+                }
+                Some(Err(Error::Refused(refusal))) => return (Outcome::Refused(refusal), None),
+                Some(Err(Error::Unavailable)) if !in_doubt => return (Outcome::Unavailable, None),
                 _ => in_doubt = true,
             }
             self.stage.cluster.sleep(RETRY).await;
@@ -98,7 +118,7 @@ impl Commands {
             let tickets = held_up.into_iter().chain([ticket]);
             self.spent.borrow_mut().extend(tickets.map(|ticket| (command.clone(), ticket)));
         }
-        outcome
+        (outcome, grant)
     }
 
     /// Sends an old command again. That it does nothing shows in later reads and listings.

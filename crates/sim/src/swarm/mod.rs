@@ -43,7 +43,9 @@ pub fn run_seed(seed: u64) -> Summary {
     tracing::info!("{plan:?}");
     Cluster::simulate(seed, plan.layout.clone(), async |cluster| {
         let stage = Rc::new(Stage::new(cluster.clone(), plan));
-        let mut tenants: Vec<_> = (0..stage.plan.tenants).map(|number| Tenant::new(&stage, number)).collect();
+        let mut tenants: Vec<_> = (0..stage.plan.tenants + usize::from(stage.plan.has_vm))
+            .map(|number| Tenant::new(&stage, number))
+            .collect();
         let trouble = async {
             let rotted = Nemesis::new(&stage).run().await;
             stage.phase.set(Phase::CatchingUp);
@@ -52,7 +54,9 @@ pub fn run_seed(seed: u64) -> Summary {
             rotted
         };
         let watcher = cluster.rt().task(watch_status(stage.clone()));
-        let (rotted, _) = futures::join!(trouble, join_all(tenants.iter_mut().map(Tenant::run)));
+        let (plain, vms) = tenants.split_at_mut(stage.plan.tenants);
+        let vms = join_all(vms.iter_mut().map(Tenant::run_vm));
+        let (rotted, ..) = futures::join!(trouble, join_all(plain.iter_mut().map(Tenant::run)), vms);
         drop(watcher);
 
         tracing::info!("checking what is left");

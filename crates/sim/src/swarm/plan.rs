@@ -23,6 +23,8 @@ pub struct Plan {
     pub layout: Layout,
     pub area: Area,
     pub tenants: usize,
+    /// One more tenant reserves its disk for a VM.
+    pub has_vm: bool,
     /// The most requests that a client has under way.
     pub depth: u64,
     /// The mean wait between a client's bursts, and between a tenant's deeds.
@@ -119,6 +121,8 @@ impl Plan {
             layout,
             area: Area(windows),
             tenants: 1 + random.below(3) as usize,
+            // Drawn apart.
+            has_vm: Random::new(seed.rotate_left(16) ^ 2).chance(0.4),
             depth: *random.pick(&[4, 8, 16, 32]),
             burst_gap: millis(&[700, 1500, 4000]),
             deed_gap: millis(&[300, 1000, 2500]),

@@ -30,6 +30,21 @@ pub struct Work {
     /// Attempts to attach beside a healthy client, which were duly refused.
     pub refusals: u64,
     pub at_rest: AtRest,
+    pub vms: VmWork,
+}
+
+/// What befell reserved disks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VmWork {
+    /// A VM carried on after its node had restarted under it.
+    pub restarts: u64,
+    pub replacements: u64,
+    /// A VM carried on at the other node of a migration.
+    pub switches: u64,
+    /// A VM was told that cached writes may have been lost.
+    pub losses: u64,
+    /// Strangers and replaced VMs that were turned away.
+    pub refusals: u64,
 }
 
 /// What befell disks that had been idle for so long that their gateways sent nothing about them.

@@ -12,6 +12,7 @@ mod patches;
 mod racks;
 mod recovery;
 mod regressions;
+mod reservations;
 mod resting;
 mod rig;
 #[cfg(feature = "sabotage")]

@@ -54,6 +54,7 @@ seeds_catch! {
     checkpoint_on_one_copy: CheckpointOnOneCopy => MISSING,
     drop_surplus_unconfirmed: DropSurplusUnconfirmed => MISSING,
     ignore_snapshot_floor: IgnoreSnapshotFloor => UNREADABLE,
+    hide_lost_writes: HideLostWrites => WRONG,
     ignore_overlap: IgnoreOverlap => WRONG,
     ignore_staging_horizon: IgnoreStagingHorizon => NEEDLESS,
 }
@@ -109,6 +110,11 @@ fn skip_confirmation() {
 #[test]
 fn move_without_tail() {
     script_catches(Rule::MoveWithoutTail, WRONG, recovery::two_lost_during_a_move);
+}
+
+#[test]
+fn repeat_landed_write() {
+    script_catches(Rule::RepeatLandedWrite, WRONG, crate::reservations::write_lands_unanswered_at_the_source);
 }
 
 #[test]

@@ -75,3 +75,17 @@ fn a_seed_that_once_left_a_hopeless_log_unsalvaged() {
 fn seeds_that_once_showed_a_returned_node_as_silent() {
     assert!([1_031_041, 1_051_980].into_iter().all(|seed| run_seed(seed).work.faults > 0));
 }
+
+#[test]
+fn reserved_disks_meet_restarts_replacements_migrations_losses_and_intruders() {
+    let mut seen = [0; 5];
+    for seed in 404..704 {
+        let met = run_seed(seed).work.vms;
+        let counts = [met.restarts, met.replacements, met.switches, met.losses, met.refusals];
+        seen.iter_mut().zip(counts).for_each(|(seen, count)| *seen += count);
+        if seen.iter().all(|&count| count >= 2) {
+            return;
+        }
+    }
+    panic!("too few restarts, replacements, switches, losses or refusals met a VM: {seen:?}");
+}

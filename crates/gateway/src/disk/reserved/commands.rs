@@ -13,7 +13,9 @@ use crate::Gateway;
 use crate::disk::session::Session;
 use crate::disk::{DEPARTURE_WAIT, Disk};
 
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the waits of the node that is asked, and shorter than the writer keeps a command.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(1);
 
 /// Asks a node whether it has a client on its part of a reservation.
@@ -31,17 +33,17 @@ impl Call for HasClient {
 impl Gateway {
     pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> bool {
         let disk = self.disk(request.disk);
-        let is_vacant = || (!disk.has_client_on(request.part)).then_some(());
-        self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_vacant)).await.is_err()
+        let has_left = || disk.connection(|pass| pass.part == request.part).is_none().then_some(());
+        if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(has_left)).await.is_err() {
+            return true;
+        }
+        // One that has left counts until its cached writes are saved.
+        let is_vacant = || has_left().filter(|()| !disk.has_client());
+        self.rt().timeout(SAVE_TIMEOUT, disk.changed.until(is_vacant)).await.is_err()
     }
 }
 
 impl Disk {
-    /// One that has left counts until its cached writes are saved.
-    fn has_client_on(&self, part: Position) -> bool {
-        self.connection(|pass| pass.part == part).is_some() || self.has_client()
-    }
-
     /// Why the action may not go ahead, if it is a detach that would need `--force`.
     pub(in crate::disk) async fn object_to_detach(
         &self,

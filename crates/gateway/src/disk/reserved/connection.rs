@@ -1,8 +1,11 @@
 //! A VM's one connection to its disk at this node, and its requests.
 
+use std::cell::Cell;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{
     CacheMode, Error, Extent, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
 };
@@ -10,9 +13,9 @@ use kelpie_inode::Meta;
 use kelpie_types::NodeId;
 
 use super::Pass;
-use super::router::{Need, Route, Router};
-use crate::disk::Disk;
-use crate::volume::Direct;
+use super::router::{Local, Need, Route, Router};
+use crate::disk::attachment::Attachment;
+use crate::disk::{Data, Disk};
 
 /// Dropping it is the client leaving. Its requests borrow it, so none of them is still on its way then.
 pub(crate) struct Connection {
@@ -34,7 +37,7 @@ impl Connection {
         if meta.reservation.as_ref().is_some_and(|held| held.is_migrating() && !held.writes_lost) {
             return Ok(());
         }
-        match self.router.route(Need::Log).await {
+        match self.router.route(Need::Log, self.router.next_number()).await {
             // Errors stop a guest at once, where a refusal would have its QEMU reconnect for ever.
             Ok(_) | Err(IoError::WritesLost) => Ok(()),
             Err(IoError::Fenced) => Err(Refusal::ExportEnded.into()),
@@ -46,15 +49,12 @@ impl Connection {
     async fn run<T>(
         &self,
         need: Need,
-        here: impl AsyncFn(&Direct) -> Result<T, IoError>,
+        here: impl AsyncFn(&Local) -> Result<T, IoError>,
         there: impl AsyncFn(NodeId) -> Option<T>,
     ) -> Result<T, IoError> {
         let (router, rt) = (&self.router, self.router.disk.gateway.rt());
-        let began = rt.now();
-        // If the request is a write that an earlier try left in the log, it is beyond this position.
-        let mut tried_after = None;
-        if let Some(local) = router.local() {
-            tried_after = Some(local.committed());
+        let (began, number) = (rt.now(), router.next_number());
+        if let Some(local) = router.local().filter(|_| !router.has_queue()) {
             match here(&local).await {
                 Err(IoError::Fenced) => router.lose(&local),
                 outcome => return outcome,
@@ -62,17 +62,11 @@ impl Connection {
         }
         let persist = Box::pin(async {
             loop {
-                match router.route(need).await? {
-                    Route::Local(local) => {
-                        if let (Need::Log, Some(position)) = (need, tried_after) {
-                            router.check_safe_to_repeat(position)?;
-                        }
-                        tried_after.get_or_insert(local.committed());
-                        match here(&local).await {
-                            Err(IoError::Fenced) => router.lose(&local),
-                            outcome => return outcome,
-                        }
-                    }
+                match router.route(need, number).await? {
+                    Route::Local(local) => match here(&local).await {
+                        Err(IoError::Fenced) => router.lose(&local),
+                        outcome => return outcome,
+                    },
                     Route::Remote(writer) => match there(writer).await {
                         Some(value) => return Ok(value),
                         None => router.forget_writer().await,
@@ -88,8 +82,31 @@ impl Connection {
         }
     }
 
-    async fn change(&self, here: impl AsyncFn(&Direct) -> Result<(), IoError>) -> Result<(), IoError> {
+    /// A write whose attachment ends under it is made again under the next, unless the log kept it.
+    async fn change(&self, offset: u64, length: u64, data: Data, fua: bool) -> Result<(), IoError> {
+        let (serials, tried_under) = (Cell::new(None), Cell::new(None));
+        let here = async |local: &Local| {
+            let earlier = tried_under.replace(Some(local.attachment.clone())).zip(serials.take());
+            if let Some((attachment, serials)) = earlier
+                && self.has_landed(&attachment, serials)?
+            {
+                return Ok(());
+            }
+            local.change(offset, length, data.clone(), fua, &serials).await
+        };
         self.run(Need::Log, here, async |_| unreachable!("a write takes the log")).await
+    }
+
+    /// Whether the log has all of a write that an ended attachment appended with these serials.
+    fn has_landed(&self, attachment: &Attachment, serials: RangeInclusive<u64>) -> Result<bool, IoError> {
+        let survivors = attachment.survivors.get().expect("each attachment accounts for the one before");
+        let is_partly_there = serials.contains(&survivors.serial) && survivors.serial < *serials.end();
+        if is_partly_there && survivors.are_overwritten {
+            // Its first blocks would land twice. Only a VM that runs on both nodes at once comes to this.
+            self.router.end_because(IoError::Fenced, "another node wrote while a write here was half done");
+            return Err(IoError::Fenced);
+        }
+        Ok(*serials.end() <= survivors.serial && !broken(Rule::RepeatLandedWrite))
     }
 
     fn check_range(&self, offset: u64, length: u64) -> Result<(), IoError> {
@@ -134,11 +151,11 @@ impl Volume for Connection {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
-        self.change(async |local| local.write(offset, data.clone(), fua).await).await
+        self.change(offset, data.len() as u64, Data::Bytes(data), fua).await
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.change(async |local| local.zero(offset, length, fua).await).await
+        self.change(offset, length, Data::Zeros, fua).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {

@@ -44,6 +44,10 @@ impl Call for ForwardedRead {
     fn lane(&self) -> Lane {
         Lane::Guest
     }
+
+    fn is_well_formed(&self) -> bool {
+        self.length <= FORWARDED_READ_MAX
+    }
 }
 
 /// Asks the writer to finish what it is doing, and to let the log be taken.
@@ -55,6 +59,7 @@ pub(crate) struct HandOver {
 
 impl Call for HandOver {
     const KIND: Kind = Kind::HandOver;
+    const HANDLING: Handling = Handling::Cancellable;
     type Reply = ();
 }
 
@@ -110,7 +115,7 @@ impl Gateway {
 
     pub(crate) async fn read_for(self: Rc<Self>, _: NodeId, request: ForwardedRead) -> Option<Vec<Bytes>> {
         let ForwardedRead { disk, pass, offset, length } = request;
-        let router = self.counterpart(disk, pass).filter(|_| length <= FORWARDED_READ_MAX)?;
+        let router = self.counterpart(disk, pass)?;
         let local = router.local()?;
         let read = async {
             match length {
@@ -129,8 +134,7 @@ impl Gateway {
             return;
         }
         let (pause, rt) = (Pause(router.clone()), self.rt().clone());
-        let drained = router.changed.until(|| (router.under_way.get() == 0).then_some(()));
-        if rt.timeout(DRAIN_TIMEOUT, drained).await.is_err() {
+        if rt.timeout(DRAIN_TIMEOUT, router.until_drained()).await.is_err() {
             return;
         }
         router.let_go();

@@ -2,16 +2,18 @@
 //! of a migration.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::rc::Rc;
 
 use kelpie_env::Signal;
 use kelpie_front::{Error, IoError, OutagePolicy, PATIENCE, Refusal, Volume};
 use kelpie_inode::{Meta, Op};
-use kelpie_types::{NodeId, Position};
+use kelpie_types::NodeId;
 
 use super::Pass;
 use crate::Settle;
+use crate::disk::attachment::{Attachment, Survivors};
 use crate::disk::{Client, Disk, RETRY};
 use crate::volume::Direct;
 
@@ -38,20 +40,24 @@ pub(crate) struct Router {
     /// The client is known to have no unflushed write from before, and has made none since.
     is_flushed: Cell<bool>,
 
-    /// This node's attachment, while it has one.
-    attached: RefCell<Option<Rc<Direct>>>,
+    /// The way to this node's attachment, while it has one.
+    direct: RefCell<Option<Rc<Direct>>>,
+    /// Its latest, which may have ended.
+    attachment: RefCell<Option<Rc<Attachment>>>,
     /// The other node, while that is thought to be the writer.
     writer: Cell<Option<NodeId>>,
     /// What every request fails with from now on.
     ended: Cell<Option<IoError>>,
-    /// This part's last write before the other part's latest run of them.
-    overtaken_at: Cell<Position>,
 
-    /// Requests that are using `attached`.
-    pub(super) under_way: Cell<usize>,
+    /// Requests are numbered as they come. Those without a writer queue in that order, so that writes
+    /// which overlap take effect in it.
+    arrivals: Cell<u64>,
+    queue: RefCell<BTreeSet<u64>>,
+    /// Requests that are using an attachment.
+    under_way: Cell<usize>,
     /// No more may begin, because the log is being passed to the other node.
     pub(super) is_handing_over: Cell<bool>,
-    /// One of those two has changed.
+    /// One of those three has changed.
     pub(super) changed: Signal,
     /// Held by the one request that looks for the writer on behalf of all.
     searching: tokio::sync::Mutex<()>,
@@ -61,6 +67,17 @@ pub(crate) struct Router {
 pub(super) struct Local<'a> {
     router: &'a Router,
     direct: Rc<Direct>,
+    pub attachment: Rc<Attachment>,
+}
+
+/// A request's place in the queue.
+struct Place<'a>(&'a Router, u64);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.queue.borrow_mut().remove(&self.1);
+        self.0.changed.notify();
+    }
 }
 
 impl Deref for Local<'_> {
@@ -74,7 +91,7 @@ impl Deref for Local<'_> {
 impl Drop for Local<'_> {
     fn drop(&mut self) {
         self.router.under_way.update(|count| count - 1);
-        if self.router.is_handing_over.get() {
+        if self.router.under_way.get() == 0 {
             self.router.changed.notify();
         }
     }
@@ -90,10 +107,12 @@ impl Router {
             outage: reservation.outage,
             size: Cell::new(meta.size),
             is_flushed: Cell::new(is_flushed),
-            attached: RefCell::default(),
+            direct: RefCell::default(),
+            attachment: RefCell::default(),
             writer: Cell::new(None),
             ended: Cell::new(None),
-            overtaken_at: Cell::new(Position::ZERO),
+            arrivals: Cell::new(0),
+            queue: RefCell::default(),
             under_way: Cell::new(0),
             is_handing_over: Cell::new(false),
             changed: Signal::default(),
@@ -102,25 +121,38 @@ impl Router {
     }
 
     pub(super) fn size(&self) -> u64 {
-        if let Some(direct) = &*self.attached.borrow() {
+        if let Some(direct) = &*self.direct.borrow() {
             self.size.set(direct.info().size);
         }
         self.size.get()
     }
 
     pub(super) fn local(&self) -> Option<Local<'_>> {
-        let direct = self.attached.borrow().clone().filter(|_| !self.is_handing_over.get())?;
+        let direct = self.direct.borrow().clone().filter(|_| !self.is_handing_over.get())?;
         self.under_way.update(|count| count + 1);
-        Some(Local { router: self, direct })
+        let attachment = self.attachment.borrow().clone().expect("it is set with `direct`");
+        Some(Local { router: self, direct, attachment })
+    }
+
+    pub(super) fn next_number(&self) -> u64 {
+        self.arrivals.replace(self.arrivals.get() + 1)
+    }
+
+    pub(super) fn has_queue(&self) -> bool {
+        !self.queue.borrow().is_empty()
+    }
+
+    pub(super) async fn until_drained(&self) {
+        self.changed.until(|| (self.under_way.get() == 0).then_some(())).await;
     }
 
     /// The attachment that `local` used has ended.
     pub(super) fn lose(&self, local: &Local<'_>) {
-        self.attached.borrow_mut().take_if(|direct| Rc::ptr_eq(direct, &local.direct));
+        self.direct.borrow_mut().take_if(|direct| Rc::ptr_eq(direct, &local.direct));
     }
 
     pub(super) fn let_go(&self) {
-        self.attached.take();
+        self.direct.take();
     }
 
     pub(super) fn end(&self, error: IoError) {
@@ -133,17 +165,7 @@ impl Router {
         self.disk.gateway.rt().sleep(RETRY / 4).await;
     }
 
-    /// A write that may be in the log beyond `position` mustn't be made again on top of what the VM has
-    /// since written through the other node. Only a VM that runs in both places can come to that.
-    pub(super) fn check_safe_to_repeat(&self, position: Position) -> Result<(), IoError> {
-        if self.overtaken_at.get() <= position {
-            return Ok(());
-        }
-        self.end_because(IoError::Fenced, "another node wrote while a write here was in doubt");
-        Err(IoError::Fenced)
-    }
-
-    fn end_because(&self, error: IoError, cause: &str) {
+    pub(super) fn end_because(&self, error: IoError, cause: &str) {
         if self.ended.get().is_none() {
             tracing::warn!(disk = self.disk_name, cause, "a VM's connection gets only errors from now on");
         }
@@ -151,10 +173,12 @@ impl Router {
     }
 
     /// Tries for as long as the caller waits.
-    pub(super) async fn route(&self, need: Need) -> Result<Route<'_>, IoError> {
-        let _searching = self.searching.lock().await;
+    pub(super) async fn route(&self, need: Need, number: u64) -> Result<Route<'_>, IoError> {
+        self.queue.borrow_mut().insert(number);
+        let _place = Place(self, number);
+        let is_next = || self.queue.borrow().first() == Some(&number) && !self.is_handing_over.get();
         loop {
-            self.changed.until(|| (!self.is_handing_over.get()).then_some(())).await;
+            self.changed.until(|| is_next().then_some(())).await;
             if self.disk.gateway.stopping.get() {
                 return Err(IoError::ShuttingDown);
             }
@@ -167,6 +191,11 @@ impl Router {
             if let Some(writer) = self.writer.get().filter(|_| need == Need::Writer) {
                 return Ok(Route::Remote(writer));
             }
+            // A later request may have begun a search before this one found its attachment ended.
+            let Ok(_searching) = self.searching.try_lock() else {
+                drop(self.searching.lock().await);
+                continue;
+            };
             match self.search(need).await {
                 Ok(()) => {}
                 Err(Error::Refused(Refusal::ExportEnded | Refusal::NoSuchDisk)) => {
@@ -177,7 +206,7 @@ impl Router {
         }
     }
 
-    /// Makes one try to set `writer`, `attached` or `ended`.
+    /// Makes one try to set `writer`, `direct` or `ended`.
     async fn search(&self, need: Need) -> Result<(), Error> {
         let gateway = &self.disk.gateway;
         let description = gateway.describe(self.disk.id, Settle::No, gateway.rt().now() + PATIENCE).await?;
@@ -195,6 +224,8 @@ impl Router {
             Some(other) => self.ask_for_log(other).await,
             None => {}
         }
+        // Those that are still on the last attachment must be in the queue before any goes to the next.
+        self.until_drained().await;
         let client = self.disk.clone().attach(&self.disk_name, Some(self.pass)).await?;
         self.take_up(client).await
     }
@@ -206,8 +237,14 @@ impl Router {
             let head = session.head.borrow();
             // A change that isn't committed yet is no reason for a final answer.
             let (reservation, part) = self.pass.find(&head).ok_or(Error::Unavailable)?;
-            if reservation.last_write > part.last_write {
-                self.overtaken_at.set(part.last_write);
+            if let Some(ended) =
+                self.attachment.borrow().as_ref().filter(|last| last.id != client.attachment.id)
+            {
+                let last_write = part.last_write.filter(|write| write.attachment == ended.id);
+                ended.survivors.set(Some(Survivors {
+                    serial: last_write.map_or(0, |write| write.serial),
+                    are_overwritten: reservation.last_writer != Some(part.id),
+                }));
             }
             reservation.writes_lost
         };
@@ -221,7 +258,8 @@ impl Router {
         }
         self.is_flushed.set(false);
         self.writer.set(None);
-        self.attached.replace(Some(Rc::new(Direct::live(self.disk.gateway.clone(), client, self.outage))));
+        self.attachment.replace(Some(client.attachment.clone()));
+        self.direct.replace(Some(Rc::new(Direct::live(self.disk.gateway.clone(), client, self.outage))));
         Ok(())
     }
 

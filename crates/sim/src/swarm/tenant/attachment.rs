@@ -10,6 +10,7 @@ use super::Tenant;
 use crate::Server;
 use crate::judge::{Era, Write};
 use crate::swarm::client::{Client, Request};
+use crate::swarm::stage::Stage;
 
 const OLD_CLIENTS_MAX: usize = 2;
 
@@ -20,6 +21,10 @@ pub struct Busy {
 }
 
 impl Busy {
+    pub fn start(stage: &Stage, client: Rc<Client>) -> Self {
+        Self { client: client.clone(), _task: stage.cluster.rt().task(client.keep_busy()) }
+    }
+
     pub fn is_well(&self) -> bool {
         self.client.server.process.is_alive() && !self.client.troubled.get()
     }
@@ -97,12 +102,12 @@ impl Tenant {
     }
 
     /// Opens one connection or two. There is no error if the node died or took too long.
-    async fn connect(&self, server: &Server) -> Result<Vec<Handle>, Option<Error>> {
+    async fn connect(&self, server: &Server) -> Result<Vec<Rc<Handle>>, Option<Error>> {
         let (name, connections) = (self.name.clone(), 1 + self.stage.random().below(2));
         let opening = server.call(async move |node| {
             let mut handles = Vec::new();
             for _ in 0..connections {
-                handles.push(node.open(&name).await?);
+                handles.push(Rc::new(node.open(&name).await?));
             }
             Ok(handles)
         });
@@ -115,12 +120,12 @@ impl Tenant {
         }
     }
 
-    async fn begin_era(&mut self, server: Server, handles: Vec<Handle>) {
+    async fn begin_era(&mut self, server: Server, handles: Vec<Rc<Handle>>) {
         let (stage, size) = (self.stage.clone(), self.disk().size);
         assert_eq!(handles[0].info().size, size, "wrong answer: the size of {}", self.name);
         self.supersede();
         let (history, writeback) = (self.disk().history.clone(), self.disk().cache == CacheMode::Writeback);
-        let client = Client::new(&stage, &self.name, server, handles, history, writeback);
+        let client = Client::new(&stage, &self.name, server, handles, history, writeback, None);
         tracing::info!("{}: era {} begins", self.name, client.era);
         if let Some(last) = &self.departed {
             // On the same node this may be the same attachment, so the old era must be brought to an end.
@@ -133,7 +138,6 @@ impl Tenant {
         }
         self.departed = None;
         stage.work.borrow_mut().attachments += 1;
-        self.client =
-            Some(Busy { client: client.clone(), _task: stage.cluster.rt().task(client.keep_busy()) });
+        self.client = Some(Busy::start(&stage, client));
     }
 }

@@ -3,6 +3,7 @@
 mod attachment;
 mod disk;
 mod snapshots;
+mod vm;
 
 use std::collections::VecDeque;
 use std::rc::Rc;

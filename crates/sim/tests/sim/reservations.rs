@@ -1,0 +1,267 @@
+//! What a reservation promises that random seeds can't judge: no needless loss, waiting, and its sockets.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use kelpie_front::{
+    CacheMode, ClusterCommand, Control, DiskCommand, Error, GuestSocket, IoError, Listeners, OutagePolicy,
+    Protocol, Refusal, ReservationCommand,
+};
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+const ENDED: Error = Error::Refused(Refusal::ExportEnded);
+
+async fn reserve(
+    cluster: &Cluster,
+    disk: &'static str,
+    command: ReservationCommand,
+) -> Result<String, Error> {
+    let server = cluster.any_server().await;
+    let grant = server.call(async |node| node.reserve(disk, command, node.ticket(disk).await?).await).await;
+    Ok(grant.unwrap()?.map(|grant| grant.export).unwrap_or_default())
+}
+
+fn attach(node: usize, outage: OutagePolicy, path: Option<&str>) -> ReservationCommand {
+    let socket = path.map(|path| GuestSocket { protocol: Protocol::Nbd, path: path.into() });
+    let (node, owner) = (format!("n{node}"), Some("uuid".into()));
+    ReservationCommand::Attach { node, owner, socket, outage: Some(outage), force: false }
+}
+
+fn detach(node: usize) -> ReservationCommand {
+    ReservationCommand::Detach { node: format!("n{node}"), force: true }
+}
+
+/// A VM at n0 that has saved a 1 in its first block.
+async fn start_vm(cluster: &Cluster, cache: CacheMode, outage: OutagePolicy) -> (String, Guest) {
+    execute(cluster, "vm", DiskCommand::Create { size: SIZE, cache }).await;
+    let export = reserve(cluster, "vm", attach(0, outage, None)).await.unwrap();
+    let guest = cluster.server(0).open(&export).await.unwrap();
+    guest.write_fua(0, block(1)).await.unwrap();
+    (export, guest)
+}
+
+async fn restart(cluster: &Cluster, node: usize) {
+    cluster.start(node);
+    cluster.machine(node).set_isolated(false);
+    while cluster.try_server(node).is_none() {
+        cluster.sleep(secs(1) / 10).await;
+    }
+}
+
+#[test]
+fn requests_outlast_five_minutes_cut_off_only_if_they_were_asked_to() {
+    for outage in [OutagePolicy::Wait, OutagePolicy::Fail] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, outage).await;
+            cluster.machine(0).set_isolated(true);
+            let others = async {
+                cluster.sleep(secs(60)).await;
+                let command = DiskCommand::CreateSnapshot { snapshot: "meanwhile".into() };
+                assert_eq!(cluster.server(1).execute("vm", command).await, Ok(()));
+                cluster.sleep(secs(240)).await;
+                cluster.machine(0).set_isolated(false);
+            };
+            let (written, read, flushed, ()) =
+                futures::join!(guest.write(SLOT, block(2)), guest.read(0, BLOCK), guest.flush(), others);
+            let expected = if outage == OutagePolicy::Wait { Ok(()) } else { Err(IoError::TimedOut) };
+            assert_eq!([written, read.map(|bytes| assert!(bytes == block(1))), flushed], [expected; 3]);
+            assert_eq!(read_number(&guest, 0).await, 1);
+        });
+    }
+}
+
+#[test]
+fn a_request_that_waits_out_an_outage_fails_once_its_vm_is_replaced() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (_, old) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        cluster.machine(0).set_isolated(true);
+        let replacement = async {
+            cluster.sleep(secs(60)).await;
+            let server = cluster.server(1);
+            let force = async |node: Rc<kelpie_node::Node>| {
+                let (owner, socket, outage) = (None, None, None);
+                let command =
+                    ReservationCommand::Attach { node: "n1".into(), owner, socket, outage, force: true };
+                node.reserve("vm", command, node.ticket("vm").await?).await
+            };
+            let export = server.call(force).await.unwrap().unwrap().unwrap().export;
+            let new = server.open(&export).await.unwrap();
+            new.write(0, block(3)).await.unwrap();
+            cluster.machine(0).set_isolated(false);
+            new
+        };
+        let (written, new) = futures::join!(old.write(0, block(2)), replacement);
+        assert_eq!(written, Err(IoError::Fenced));
+        assert_eq!(read_number(&new, 0).await, 3);
+    });
+}
+
+/// The source's write reaches the keepers, but their answers don't reach the source.
+pub fn write_lands_unanswered_at_the_source() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        reserve(&cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await.unwrap();
+        let destination = cluster.server(1).open(&export).await.unwrap();
+        let links = || (1..cluster.size()).map(|node| (cluster.machine(node), cluster.machine(0)));
+        links().for_each(|(from, to)| cluster.world.cut_one_way(&from, &to));
+        let meanwhile = async {
+            cluster.sleep(secs(5)).await;
+            assert_eq!(read_number(&destination, 0).await, 2, "the write was to land");
+            destination.write(0, block(3)).await.unwrap();
+            cluster.world.heal();
+        };
+        assert_eq!(futures::join!(source.write(0, block(2)), meanwhile).0, Ok(()));
+        assert_eq!(read_number(&source, 0).await, 3, "wrong answer: a write landed twice");
+    });
+}
+
+#[test]
+fn a_write_that_was_in_doubt_when_the_log_moved_lands_only_once() {
+    write_lands_unanswered_at_the_source();
+}
+
+#[test]
+fn a_lost_cached_write_is_hidden_from_nobody_who_may_rely_on_it() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        guest.write(SLOT, block(1)).await.unwrap();
+        cluster.machine(0).set_isolated(true);
+        guest.write(0, block(2)).await.unwrap();
+        restart(&cluster, 0).await;
+        // The loss must be known even if the log has had other writers before the VM is back.
+        snapshot(&cluster, "vm", "meanwhile").await;
+        cluster.sleep(secs(30)).await;
+
+        let again = cluster.server(0).open(&export).await.unwrap();
+        assert_eq!(again.flush().await, Err(IoError::WritesLost));
+        assert_eq!(again.read(0, BLOCK).await, Err(IoError::WritesLost));
+        drop(again);
+        let rebooted = cluster.server(0).open_flushed(&export).await.unwrap();
+        assert_eq!(read_number(&rebooted, 0).await, 1);
+    });
+}
+
+#[test]
+fn a_crash_is_only_a_pause_for_a_writeback_vm_that_has_flushed_or_been_idle() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, mut guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        for (number, flushes) in [(2, true), (3, false)] {
+            write_slots(&guest, 4, number).await;
+            if flushes {
+                guest.flush().await.unwrap()
+            } else {
+                cluster.sleep(secs(2)).await
+            }
+            restart(&cluster, 0).await;
+            guest = cluster.server(0).open(&export).await.unwrap();
+            expect_slots(&guest, 4, number).await;
+        }
+    });
+}
+
+#[test]
+fn a_reserved_export_opens_while_the_catalog_is_out_of_reach() {
+    Cluster::simulate(1, Layout::of(24), async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        drop(guest);
+        cluster.sleep(secs(10)).await;
+        let (keepers, holders) = locate(&cluster, "vm").await;
+        let is_needed = |node: &usize| *node == 0 || keepers.contains(node) || holders.contains(node);
+        cluster.nodes().filter(|node| !is_needed(node)).for_each(|node| cluster.machine(node).kill());
+        cluster.sleep(secs(10)).await;
+
+        assert_eq!(cluster.server(0).open("vm").await.err(), Some(Error::Unavailable));
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        guest.write(0, block(2)).await.unwrap();
+        assert_eq!(read_number(&guest, 0).await, 2);
+    });
+}
+
+#[test]
+fn a_salvaged_log_keeps_no_reservation() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        cluster.sleep(QUIET).await;
+        let (keepers, _) = locate(&cluster, "vm").await;
+        let lost: Vec<_> = keepers.into_iter().filter(|&node| node != 0).take(3).collect();
+        lost.iter().for_each(|&node| cluster.destroy(node));
+        // The old VM's gateway has lost the log, as it would have to before anybody could salvage it.
+        drop(guest);
+        restart(&cluster, 0).await;
+        cluster.sleep(secs(30)).await;
+        let lost = lost.iter().map(|node| format!("n{node}")).collect();
+        administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+
+        assert_eq!(cluster.server(0).open(&export).await.err(), Some(ENDED));
+        assert!(cluster.server(0).open("vm").await.is_ok());
+    });
+}
+
+/// The export that is served at each path.
+#[derive(Default)]
+struct Paths(RefCell<BTreeMap<String, String>>);
+
+impl Listeners for Paths {
+    fn check(&self, socket: &GuestSocket) -> Result<(), String> {
+        if socket.path.starts_with("/run/") { Ok(()) } else { Err("not here".into()) }
+    }
+
+    fn open(&self, socket: &GuestSocket, _: &str, export: &str, _: OutagePolicy) -> Result<(), String> {
+        assert_eq!(self.0.borrow_mut().insert(socket.path.clone(), export.into()), None);
+        Ok(())
+    }
+
+    fn close(&self, socket: &GuestSocket) {
+        self.0.borrow_mut().remove(&socket.path).expect("it was open");
+    }
+}
+
+async fn serve_sockets(cluster: &Cluster) -> Rc<Paths> {
+    let paths = Rc::new(Paths::default());
+    let listeners = paths.clone();
+    cluster.server(0).call(async |node| node.serve_sockets(listeners).await).await.unwrap();
+    paths
+}
+
+#[test]
+fn a_node_serves_the_sockets_that_the_logs_name_whatever_became_of_it() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let paths = serve_sockets(&cluster).await;
+        let at = |path| attach(0, OutagePolicy::Fail, Some(path));
+        for disk in ["one", "two"] {
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        }
+        let one = ("/run/one".to_owned(), reserve(&cluster, "one", at("/run/one")).await.unwrap());
+        for path in ["/etc/two", "/run/one"] {
+            let refusal = reserve(&cluster, "two", at(path)).await;
+            assert!(matches!(refusal, Err(Error::Refused(Refusal::BadSocket { .. }))), "{refusal:?}");
+        }
+        let two = ("/run/two".to_owned(), reserve(&cluster, "two", at("/run/two")).await.unwrap());
+        let both = BTreeMap::from([one.clone(), two]);
+        assert_eq!(*paths.0.borrow(), both);
+
+        // From its own notes, with nobody to ask.
+        restart(&cluster, 0).await;
+        cluster.machine(0).set_isolated(true);
+        assert_eq!(*serve_sockets(&cluster).await.0.borrow(), both);
+
+        cluster.machine(0).kill();
+        reserve(&cluster, "two", detach(0)).await.unwrap();
+        for is_emptied in [false, true] {
+            if is_emptied {
+                cluster.destroy(0);
+            }
+            restart(&cluster, 0).await;
+            let paths = serve_sockets(&cluster).await;
+            cluster.sleep(secs(10)).await;
+            assert_eq!(*paths.0.borrow(), BTreeMap::from([one.clone()]));
+            if is_emptied {
+                reserve(&cluster, "one", detach(0)).await.unwrap();
+                assert_eq!(*paths.0.borrow(), BTreeMap::new());
+            }
+        }
+    });
+}
