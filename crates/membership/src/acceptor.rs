@@ -72,7 +72,8 @@ impl Node {
     /// Takes a step of this node's own round, or of another's. It answers only once its state is durable.
     pub async fn vote(&self, epoch: Stamp, step: &Step) -> Answer {
         let state = self.acceptor.borrow().after(step);
-        if epoch != self.ledger().stamp() || !state.is_possible(epoch) {
+        let is_leaving = self.abandoned_for.borrow().is_some();
+        if is_leaving || epoch != self.ledger().stamp() || !state.is_possible(epoch) {
             return Answer::Misdirected;
         }
         if self.acceptor.replace(state.clone()) != state {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, Env, File, FileError, Folder, Rt, Signal, Witness};
+use kelpie_env::{ALIGNMENT, Address, Env, File, FileError, Folder, Rt, Signal, Witness};
 use kelpie_types::{ClusterId, Incarnation, Life, NodeId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
@@ -34,13 +34,21 @@ pub struct Record {
     pub lives: Vec<Life>,
     pub ledger: Rc<Ledger>,
     pub acceptor: Acceptor,
+    /// A node of the cluster that this one is to join, having given up its own. It is kept until then.
+    pub abandoned_for: Option<Address>,
 }
 
 impl Record {
     /// Of an empty folder.
     pub fn blank(rt: &Rt) -> Self {
         let ledger = Rc::new(Ledger::blank(ClusterId::default()));
-        Self { node: NodeId(rt.random()), lives: Vec::new(), ledger, acceptor: Acceptor::default() }
+        Self {
+            node: NodeId(rt.random()),
+            lives: Vec::new(),
+            ledger,
+            acceptor: Acceptor::default(),
+            abandoned_for: None,
+        }
     }
 }
 

@@ -1,10 +1,10 @@
 //! The agreed state, which is the epoch and a little bookkeeping, and the differences that advance it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kelpie_epoch::{Epoch, Losses, Member, Settings, View};
-use kelpie_types::{ClusterId, NodeId, codec};
+use kelpie_types::{COPIES, ClusterId, NodeId, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +24,8 @@ pub struct Ledger {
     #[serde(serialize_with = "store_view", deserialize_with = "load_view")]
     view: Rc<View>,
     hash: u64,
+    /// Whether the cluster has ever had three hosts. Until it has, it can hold no data.
+    pub is_established: bool,
     /// The epoch in which each member last changed. What was said of it before then is void.
     changed: BTreeMap<NodeId, u64>,
     /// The latest orders that were carried out, oldest first.
@@ -80,6 +82,7 @@ impl Ledger {
         Self {
             view: View::new(Epoch { cluster, ..Epoch::default() }),
             hash: cluster.0,
+            is_established: false,
             changed: BTreeMap::new(),
             receipts: Vec::new(),
         }
@@ -125,6 +128,8 @@ impl Ledger {
             }
             next.changed.insert(member.id, delta.number);
         }
+        next.is_established = self.is_established
+            || members.iter().map(|member| &member.host).collect::<BTreeSet<_>>().len() >= COPIES;
         let mut removed = self.removed.clone();
         removed.extend(&delta.removed);
         let mut replaced = self.replaced.clone();

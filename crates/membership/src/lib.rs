@@ -19,6 +19,7 @@ mod operator;
 mod petition;
 mod probes;
 mod quorum;
+mod refounding;
 mod rejoin;
 mod round;
 mod seats;
@@ -32,7 +33,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use heartbeats::Heartbeats;
-use kelpie_env::{Address, Env, Local};
+use kelpie_env::{Address, Env, FileError, Local};
 use kelpie_epoch::{Identity, Views};
 use kelpie_types::NodeId;
 use node::Node;
@@ -66,8 +67,14 @@ pub struct Membership(Rc<Node>);
 
 impl Membership {
     /// Loads or creates the folder's identity, and durably begins a new life. Sends nothing.
-    pub async fn open(env: Env, config: Config) -> Result<(Self, Heartbeats), StartError> {
-        let (node, heartbeats) = Node::open(env, config).await?;
+    ///
+    /// `erase_logs` runs only if the last process [gave up its cluster](Self::until_abandoned).
+    pub async fn open(
+        env: Env,
+        config: Config,
+        erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+    ) -> Result<(Self, Heartbeats), StartError> {
+        let (node, heartbeats) = Node::open(env, config, erase_logs).await?;
         Ok((Self(node), heartbeats))
     }
 
@@ -83,6 +90,12 @@ impl Membership {
     /// a crash it may run again.
     pub async fn join(&self, found: impl AsyncFnOnce()) -> Result<(), StartError> {
         self.0.join(found).await
+    }
+
+    /// Returns if this node's cluster turns out to have been founded by mistake. The process must then be
+    /// started again, and will join the real cluster as a new node.
+    pub async fn until_abandoned(&self, holds_nothing: impl Fn() -> bool) {
+        self.0.until_abandoned(holds_nothing).await
     }
 
     pub fn identity(&self) -> &Identity {

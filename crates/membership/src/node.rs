@@ -54,6 +54,7 @@ pub struct Node {
     pub remembered: RefCell<Vec<Life>>,
     pub ledger: RefCell<Rc<Ledger>>,
     pub acceptor: RefCell<Acceptor>,
+    pub abandoned_for: RefCell<Option<Address>>,
 
     // For spreading epochs.
     pub views: watch::Sender<Rc<View>>,
@@ -63,6 +64,8 @@ pub struct Node {
     pub next_fetch: Cell<Instant>,
     /// Members met at an address that isn't in the epoch yet. Voters that have all moved need this.
     pub moved: RefCell<BTreeMap<NodeId, Address>>,
+    /// The last node of another, established cluster that called.
+    pub foreign_caller: Cell<Option<Address>>,
 
     // To and from the heartbeats.
     pub plan: watch::Sender<Option<Plan>>,
@@ -92,6 +95,7 @@ impl Node {
             lives: self.remembered.borrow().clone(),
             ledger: self.ledger(),
             acceptor: self.acceptor.borrow().clone(),
+            abandoned_for: self.abandoned_for.borrow().clone(),
         }
     }
 
@@ -126,6 +130,7 @@ impl Node {
         let visible = ledger.number > 0 && self.phase.get() != Phase::Founding;
         Sender {
             cluster: visible.then_some(ledger.cluster),
+            is_established: ledger.is_established,
             stamp: ledger.stamp(),
             node: self.identity.node,
             life: self.identity.life,
@@ -208,7 +213,10 @@ impl Node {
         self.met(&from);
         let newcomer = from.cluster.is_none() && matches!(body, Ask::Fetch);
         if !newcomer && !self.is_ours(&from) {
-            return Answer::Misdirected;
+            if from.is_established {
+                self.foreign_caller.set(Some(from.address));
+            }
+            return Answer::OtherCluster { lists_caller: self.ledger().named(&from.name).is_some() };
         }
         match body {
             Ask::Fetch => self.since(from.stamp),

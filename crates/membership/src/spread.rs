@@ -82,6 +82,9 @@ impl Node {
     pub fn adopt(&self, ledger: Rc<Ledger>) {
         tracing::debug!(epoch = ledger.number, members = ledger.members.len(), "new epoch");
         let before = self.ledger.replace(ledger.clone());
+        if before.number == 0 {
+            self.abandoned_for.take();
+        }
         self.acceptor.replace(Acceptor::default());
         self.saver.request();
         self.rival.set(None);

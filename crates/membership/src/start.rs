@@ -14,11 +14,12 @@ use tokio::sync::watch;
 use crate::Config;
 use crate::agenda::Agenda;
 use crate::draft::Draft;
-use crate::folder::{Record, Saver};
+use crate::folder::Record;
 use crate::heartbeats::Heartbeats;
 use crate::ledger::Ledger;
 use crate::node::{Node, Phase};
-use crate::wire::Wish;
+use crate::refounding::open_folder;
+use crate::wire::{Sender, Wish};
 
 const LINEAGE_KEPT: usize = 32;
 const RETRY: Duration = Duration::from_millis(250);
@@ -46,7 +47,7 @@ pub enum StartError {
     OlderFormat { found: u32, known: u32 },
     #[error(
         "the data folder belongs to cluster {ours}, but {address} answers for another cluster, {theirs}; \
-         correct --join, or empty the folder"
+         check --join and --data"
     )]
     OtherCluster { ours: ClusterId, theirs: ClusterId, address: Address },
     #[error("{address} has another secret, or speaks another protocol version; check --secret-file")]
@@ -67,6 +68,7 @@ pub enum StartError {
 struct Survey {
     /// One that answers for this node's cluster, or for any if this node has none yet.
     member: Option<Address>,
+    /// One that answers for another cluster, and can't be explained as a member whose folder was emptied.
     foreign: Option<(ClusterId, Address)>,
     rejecting: Vec<Address>,
     silent: Vec<Address>,
@@ -75,8 +77,17 @@ struct Survey {
 }
 
 impl Node {
-    pub async fn open(env: Env, config: Config) -> Result<(Rc<Self>, Heartbeats), StartError> {
-        let (saver, Record { node, lives, ledger, acceptor }) = Saver::open(&env).await?;
+    pub async fn open(
+        env: Env,
+        mut config: Config,
+        erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+    ) -> Result<(Rc<Self>, Heartbeats), StartError> {
+        let (saver, Record { node, lives, ledger, acceptor, abandoned_for }) =
+            open_folder(&env, erase_logs).await?;
+        if let Some(address) = &abandoned_for {
+            config.join.push(address.clone());
+            config.bootstrap = false;
+        }
         let life = Life(env.rt.random());
         let remembered = [life].into_iter().chain(lives.iter().copied()).take(LINEAGE_KEPT).collect();
         let identity = Identity { node, life, lineage: lives };
@@ -94,6 +105,8 @@ impl Node {
             remembered: RefCell::new(remembered),
             ledger: RefCell::new(ledger),
             acceptor: RefCell::new(acceptor),
+            abandoned_for: RefCell::new(abandoned_for),
+            foreign_caller: Cell::new(None),
             views: watch::Sender::new(Ledger::blank(ClusterId::default()).view()),
             history: RefCell::default(),
             next_fetch: Cell::default(),
@@ -128,6 +141,7 @@ impl Node {
         self.env.rt.spawn(self.clone().probe_neighbours());
         self.env.rt.spawn(self.clone().petition());
         self.env.rt.spawn(self.clone().announce_address());
+        self.env.rt.spawn(self.clone().greet_absent_members());
         self.env.rt.spawn(self.clone().chair());
         Ok(())
     }
@@ -148,7 +162,11 @@ impl Node {
                     Some(_) if self.ledger().number == 0 || self.is_ours(&peer) => {
                         survey.member = Some(address)
                     }
-                    Some(cluster) => survey.foreign = Some((cluster, address)),
+                    Some(cluster) if self.is_stranger(&peer) => survey.foreign = Some((cluster, address)),
+                    Some(cluster) => {
+                        tracing::warn!(%address, %cluster, "a join address answers for another cluster");
+                        survey.silent.push(address)
+                    }
                 },
                 Err(NetError::Rejected) => survey.rejecting.push(address),
                 Err(_) => survey.silent.push(address),
@@ -157,11 +175,19 @@ impl Node {
         survey
     }
 
+    /// Whether a node of another cluster shows that this node's flags are wrong. It doesn't if it may be
+    /// an emptied member that founded its own, nor if this node may be one.
+    fn is_stranger(&self, peer: &Sender) -> bool {
+        let ledger = self.ledger();
+        let is_at_members_address = ledger.members.iter().any(|member| member.address == peer.address);
+        ledger.is_established && peer.is_established && !is_at_members_address
+    }
+
     /// Catches up if a member answers, and refuses to start only if all the evidence is against it.
     async fn return_to_cluster(self: &Rc<Self>) -> Result<(), StartError> {
         match self.survey().await {
             Survey { member: Some(address), .. } => self.fetch(&address).await,
-            Survey { foreign: Some((theirs, address)), .. } => {
+            Survey { foreign: Some((theirs, address)), silent, .. } if silent.is_empty() => {
                 return Err(StartError::OtherCluster { ours: self.ledger().cluster, theirs, address });
             }
             Survey { mut rejecting, silent, .. } if silent.is_empty() && !rejecting.is_empty() => {

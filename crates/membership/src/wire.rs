@@ -17,6 +17,8 @@ use crate::ledger::{Delta, Ledger, Stamp};
 pub struct Sender {
     /// Unset until the node has an epoch.
     pub cluster: Option<ClusterId>,
+    /// Whether that cluster has ever had three hosts.
+    pub is_established: bool,
     pub stamp: Stamp,
     pub node: NodeId,
     pub life: Life,
@@ -103,6 +105,11 @@ pub enum Answer {
         /// Only in answer to a prepare.
         accepted: Option<Proposal>,
     },
-    /// The request was malformed, or meant for another node, epoch or cluster. The header tells which.
+    /// The only answer that a node of another cluster gets.
+    OtherCluster {
+        /// Whether a member has the caller's name.
+        lists_caller: bool,
+    },
+    /// The request was malformed, or meant for another node or epoch. The header tells which.
     Misdirected,
 }

@@ -101,7 +101,8 @@ impl Node {
 
     /// Touches only the folder. The caller runs the heartbeats, on a thread of their own if it has threads.
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
-        let (membership, heartbeats) = Membership::open(env.clone(), config.membership).await?;
+        let erase_logs = async || Wal::erase(&*env.folder).await;
+        let (membership, heartbeats) = Membership::open(env.clone(), config.membership, erase_logs).await?;
         let (wal, store) = futures::join!(
             Wal::open(env.rt.clone(), env.folder.clone()),
             Store::open(env.rt.clone(), env.folder.clone())
@@ -152,6 +153,17 @@ impl Node {
     pub async fn until_removed(&self) {
         let _ = self.peers.views().wait_for(|view| view.is_removed(self.peers.me())).await;
         tracing::warn!("this node has been removed from the cluster, and is stopping");
+    }
+
+    /// Returns if this node's cluster was founded by mistake, and holds nothing. The process must then be
+    /// started again, and will join the real cluster.
+    pub async fn until_abandoned(&self) {
+        let holds_nothing = || {
+            let keeper = self.keeper.report(&[]);
+            let keeps_only_the_catalog = keeper.logs == keeper.shards.len() as u64;
+            keeps_only_the_catalog && self.holder.report().objects == 0
+        };
+        self.membership.until_abandoned(holds_nothing).await
     }
 
     /// Saves every acknowledged write and hands over all logs. The process should then end.

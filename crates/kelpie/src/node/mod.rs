@@ -79,8 +79,10 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         rt.spawn(calls.serve(node.clone()));
         exports.finish(node.clone());
         tracing::info!(api = %settings.api, "serving");
-        node.until_removed().await;
-        Ok(Ending::Stop)
+        tokio::select! {
+            () = node.until_removed() => Ok(Ending::Stop),
+            () = node.until_abandoned() => start_again(),
+        }
     };
     // A node that is told to stop gives up joining, and so has nothing to save.
     let ending = async {

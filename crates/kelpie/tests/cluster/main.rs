@@ -9,6 +9,7 @@ mod clients;
 mod damage;
 mod data_path;
 mod failures;
+mod founders;
 mod gateways;
 mod guests;
 mod harness;

@@ -17,6 +17,11 @@ pub const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
+/// Why a process ends, where the real one would start itself again.
+pub const ABANDONED: &str = "it gave up its cluster";
+/// Stands for a keeper's files.
+pub const LOG_FILE: &str = "logs";
+
 struct Serve(Membership);
 
 impl Service for Serve {
@@ -111,7 +116,8 @@ impl Cluster {
         let (history, world) = (self.history.clone(), self.world.clone());
         drop(process.clone().spawn(async move {
             let joining = async {
-                let (membership, heartbeats) = Membership::open(process.env(), config).await?;
+                let erase_logs = async || process.env().folder.remove(LOG_FILE).await;
+                let (membership, heartbeats) = Membership::open(process.env(), config, erase_logs).await?;
                 start.borrow_mut().membership = Some(membership.clone());
                 process.serve(Rc::new(Serve(membership.clone())));
                 process.rt().spawn(heartbeats.run(process.rt(), process.datagrams()));
@@ -121,6 +127,11 @@ impl Cluster {
             let outcome: Result<_, StartError> = joining.await;
             start.borrow_mut().outcome = Some(outcome.clone().map(drop));
             let Ok(mut views) = outcome else { return process.rt().halt("it couldn't join").await };
+            let (membership, rt) = (start.borrow().membership.clone().expect("it has joined"), process.rt());
+            process.rt().spawn(async move {
+                membership.until_abandoned(|| true).await;
+                rt.halt(ABANDONED).await
+            });
             let mut number = 0;
             loop {
                 let view = views.borrow_and_update().clone();

@@ -86,6 +86,13 @@ fn two_clusters_never_merge() {
     cluster.run_for(secs(1));
     assert_eq!(cluster.view(stranger).members.len(), 1);
 
+    for _ in 0..2 {
+        let follower = cluster.add();
+        cluster.hosts[follower].config.join = vec![cluster.machine(stranger).address()];
+        cluster.start(follower);
+    }
+    cluster.until(secs(5), |cluster| cluster.view(stranger).members.len() == 3);
+    cluster.run_for(secs(1));
     cluster.hosts[stranger].config.join = vec!["n0:1".into()];
     cluster.start(stranger);
     cluster.run_for(secs(1));

@@ -3,6 +3,7 @@
 mod chaos;
 mod cluster;
 mod detection;
+mod founders;
 mod incarnations;
 mod joining;
 mod operator;

@@ -1,0 +1,94 @@
+//! Undoing a cluster that was founded by mistake.
+//!
+//! A founder whose folder was emptied, and that starts with `bootstrap` while nobody answers, can't know
+//! that its cluster exists. So it founds another. Until that has had three hosts it can hold no data, and
+//! its nodes keep looking for an established cluster that they were meant to be in.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_env::{Address, Env, FileError};
+use kelpie_epoch::State;
+
+use crate::StartError;
+use crate::folder::{Record, Saver};
+use crate::node::{CALL_LIMIT, Node};
+use crate::wire::{Answer, Ask};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const GREET_EVERY: Duration = Duration::from_secs(3);
+
+/// Opens the folder, as a new node's if its last process gave up its cluster.
+///
+/// `erase_logs` runs first, so a crash can't leave that cluster's catalog under the new identity.
+pub async fn open_folder(
+    env: &Env,
+    erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+) -> Result<(Saver, Record), StartError> {
+    let (saver, record) = Saver::open(env).await?;
+    if record.abandoned_for.is_none() || record.ledger.number == 0 {
+        return Ok((saver, record));
+    }
+    erase_logs().await?;
+    saver.write(Record { abandoned_for: record.abandoned_for, ..Record::blank(&env.rt) }).await?;
+    // The marker goes by the node's id.
+    Saver::open(env).await
+}
+
+impl Node {
+    /// Returns only if this node has durably given up its cluster.
+    pub async fn until_abandoned(self: &Rc<Self>, holds_nothing: impl Fn() -> bool) {
+        while !self.ledger().is_established {
+            let found = self.find_established_cluster().await;
+            // A proposal that this node has accepted may be the one that admits a third host.
+            let is_unused = !self.ledger().is_established && self.acceptor.borrow().accepted.is_none();
+            if let Some(address) = found.filter(|_| is_unused && holds_nothing()) {
+                tracing::warn!(
+                    %address,
+                    "this node's cluster holds nothing, and was founded while another was out of reach; joining that"
+                );
+                self.abandoned_for.replace(Some(address));
+                self.saver.request();
+                return self.saver.settled().await;
+            }
+            self.env.rt.sleep(self.env.rt.jitter(LOOK_EVERY)).await;
+        }
+        std::future::pending().await
+    }
+
+    /// One that answers at a join address, or that has called this node and lists its name.
+    async fn find_established_cluster(self: &Rc<Self>) -> Option<Address> {
+        let caller = self.foreign_caller.take();
+        let others = self.config.join.iter().chain(&caller).filter(|&it| *it != self.config.address);
+        let ask = async |address: &Address| {
+            let reply = self.ask(address, Ask::Hello, CALL_LIMIT).await.ok()?;
+            let Answer::OtherCluster { lists_caller } = reply.body else { return None };
+            let is_meant = lists_caller || self.config.join.contains(address);
+            (reply.from.is_established && is_meant).then(|| address.clone())
+        };
+        let mut answers: FuturesUnordered<_> = others.map(ask).collect();
+        while let Some(answer) = answers.next().await {
+            if answer.is_some() {
+                return answer;
+            }
+        }
+        None
+    }
+
+    /// A founder often has no join address but its own, so it is the voters that must find it.
+    pub async fn greet_absent_members(self: Rc<Self>) {
+        loop {
+            let ledger = self.ledger();
+            let absent: Vec<_> = ledger.members.iter().filter(|member| member.state != State::Up).collect();
+            if absent.is_empty() || !ledger.voters.contains(&self.identity.node) {
+                self.changed.notified().await;
+                continue;
+            }
+            self.env.rt.sleep(self.env.rt.jitter(GREET_EVERY)).await;
+            let member = absent[self.env.rt.random() as usize % absent.len()];
+            let _ = self.greet(&self.address_of(member)).await;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Clusters that were founded by mistake, by a node whose folder was emptied.
+
+use kelpie_fake::Process;
+
+use crate::cluster::{ABANDONED, Cluster, LOG_FILE, secs};
+
+/// Every host loses power, and the first `emptied` their folders too. Those then start, and found a cluster.
+fn refounded(seed: u64, count: usize, emptied: usize) -> (Cluster, Vec<Process>) {
+    let mut cluster = Cluster::formed(seed, count);
+    cluster.run_for(secs(1));
+    for host in &mut cluster.hosts {
+        host.machine.power_cut();
+        host.config.join.truncate(1 + seed as usize % 3);
+    }
+    for index in 0..emptied {
+        cluster.machine(index).drive().wipe();
+        cluster.start(index);
+    }
+    cluster.run_for(secs(5));
+    assert_eq!((cluster.history.borrow().foundings, cluster.view(0).members.len()), (2, emptied));
+    let processes = (0..emptied).map(|index| cluster.machine(index).process().expect("it runs")).collect();
+    (cluster, processes)
+}
+
+#[test]
+fn emptied_nodes_that_founded_a_cluster_give_it_up_for_the_real_one() {
+    for seed in 0..30 {
+        let (count, emptied) = (3 + seed as usize % 5, 1 + seed as usize % 2);
+        let (mut cluster, mistaken) = refounded(seed, count, emptied);
+        (0..emptied).for_each(|index| cluster.machine(index).drive().write_file(LOG_FILE, vec![1; 4096]));
+        for index in emptied..count {
+            cluster.start(index);
+            cluster.run_for(secs(seed % 4));
+            assert!(!matches!(cluster.outcome(index), Some(Err(_))), "seed {seed}: n{index} was refused");
+        }
+        let gave_up = |process: &Process| process.halt_reason().as_deref() == Some(ABANDONED);
+        cluster.until(secs(20), |_| mistaken.iter().all(gave_up));
+
+        // However often it fails to start, and although nobody answers, it founds nothing again.
+        cluster.machine(0).set_isolated(true);
+        for _ in 0..3 {
+            cluster.start(0);
+            cluster.run_for(secs(3));
+        }
+        cluster.world.heal();
+        (0..emptied).for_each(|index| cluster.start(index));
+        cluster.settle(secs(15));
+        assert_eq!((cluster.history.borrow().foundings, cluster.view(0).members.len()), (2, count));
+        assert_eq!(cluster.machine(0).drive().read_file(LOG_FILE), None);
+    }
+}
+
+#[test]
+fn a_mistaken_cluster_of_three_hosts_stays_apart_and_stops_nobody() {
+    for seed in 0..6 {
+        let (mut cluster, mistaken) = refounded(seed, 8, 3);
+        (3..8).for_each(|index| cluster.start(index));
+        cluster.run_for(secs(60));
+        assert!(mistaken.iter().all(Process::is_alive));
+        assert!((3..8).all(|index| cluster.outcome(index) == Some(Ok(()))));
+        assert_ne!(cluster.view(0).cluster, cluster.view(3).cluster);
+        assert_eq!(cluster.view(0).members.len(), 3);
+    }
+}
