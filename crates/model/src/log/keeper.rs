@@ -1,20 +1,15 @@
 //! What happens on a keeper: faults, fences, appends and retirement.
 
-use super::state::{Answer, Briefed, Folder, Generation, Node, Record, SIDES, Seat, Stamp, State};
+use super::state::{Briefed, Folder, Generation, Node, Record, SIDES, Seat, Stamp, State};
 use super::{Action, Log, Payload, Request, Rule};
 
-/// Each begins a new life. No rollback is ever detected, since that could only make writers more careful.
+/// A restart that the run directory vouches for changes nothing that the model has, so it isn't here.
+/// No rollback is ever detected, since that could only make writers more careful.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
-    Restart,
+    Reboot,
     RollBack,
     Loss,
-}
-
-impl Node {
-    pub fn answer(&self) -> Answer {
-        Answer { seat: self.seat(), lives: self.folder.lives }
-    }
 }
 
 impl State {
@@ -22,10 +17,9 @@ impl State {
     pub fn ask(&self, generation: Generation, node: usize, request: Request, actions: &mut Vec<Action>) {
         let has_log = self.nodes[node].folder.tenure != 0;
         let faults = [
-            (Fault::Restart, self.budget.restarts > 0),
-            (Fault::RollBack, self.budget.harms > 0),
-            // To a takeover, a lost keeper is no different from a silent one.
-            (Fault::Loss, self.budget.harms > 0 && request == Request::Install),
+            (Fault::Reboot, self.budget.reboots > 0),
+            (Fault::RollBack, self.budget.may_roll_back()),
+            (Fault::Loss, self.budget.harms > 0),
         ];
         let faults =
             faults.into_iter().filter(|&(_, allowed)| allowed && has_log).map(|(fault, _)| Some(fault));
@@ -34,15 +28,22 @@ impl State {
 
     pub fn suffer(&mut self, node: usize, fault: Fault) {
         let node = &mut self.nodes[node];
-        node.life += 1;
-        if fault == Fault::Restart {
-            self.budget.restarts -= 1;
+        node.incarnation += 1;
+        if fault == Fault::Reboot {
+            self.budget.reboots -= 1;
         } else {
             self.budget.harms -= 1;
-            node.harmed_in = node.life;
+            node.harmed_in = node.incarnation;
             node.folder = if fault == Fault::RollBack { node.backup } else { Folder::default() };
         }
-        node.folder.lives |= 1 << node.life;
+    }
+
+    pub fn may_remove(&self, node: usize) -> bool {
+        self.nodes[node].removed || self.budget.harms > 0
+    }
+
+    pub fn remove(&mut self, node: usize) {
+        self.budget.harms -= u8::from(!std::mem::replace(&mut self.nodes[node].removed, true));
     }
 
     pub fn back_up(&mut self, node: usize) -> Option<()> {
@@ -62,7 +63,7 @@ impl State {
         if node.folder.tenure != 0 {
             node.folder.promise = generation;
         }
-        node.view_mut(generation).answer = Some(node.answer());
+        node.view_mut(generation).answer = Some(node.seat());
         let folder = node.folder;
         self.writer_mut(generation).merge(&folder);
         Some(())
@@ -72,10 +73,11 @@ impl State {
 impl Log {
     /// Whether the node would accept an append meant for `seat`.
     pub fn accepts(&self, node: &Node, generation: Generation, seat: Seat) -> bool {
-        let same_life = node.life == seat.life() || !self.keeps(Rule::AppendsNameTheLife);
+        let same_incarnation =
+            node.incarnation == seat.incarnation() || !self.keeps(Rule::AppendsNameTheIncarnation);
         seat != Seat::NONE
             && seat.tenure() == node.folder.tenure
-            && same_life
+            && same_incarnation
             && node.folder.promise <= generation
     }
 
@@ -118,7 +120,7 @@ impl Log {
         node.view_mut(generation).awaited &= !with_roster;
     }
 
-    /// Being told to retire and finding out for oneself come to the same: both follow a majority's
+    /// Being told to retire and finding out for oneself come to the same: both follow a quorum's
     /// storing a single-set roster, after any delay.
     pub fn retire_actions(&self, state: &State, actions: &mut Vec<Action>) {
         for roster in Stamp::all().filter(|roster| state.settled & roster.bit() != 0) {
@@ -139,7 +141,7 @@ impl Log {
         state.budget.retirements -= 1;
         let folder = &mut state.nodes[node].folder;
         let roster = if self.keeps(Rule::ForwardingPointer) { roster } else { Stamp::default() };
-        let Folder { lives, promise, installed, .. } = *folder;
-        *folder = Folder { roster, lives, promise, installed, ..Folder::default() };
+        let Folder { promise, installed, .. } = *folder;
+        *folder = Folder { roster, promise, installed, ..Folder::default() };
     }
 }

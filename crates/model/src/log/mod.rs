@@ -7,17 +7,20 @@
 //! Five things keep this small enough to check without dropping behaviour:
 //!
 //! - **There is no network.** A keeper handles a request in one step, and the writer remembers the answer
-//!   for as long as it likes, so it acts on answers from lives that ended long ago. A lost request is a
+//!   for as long as it likes, so it acts on answers from incarnations that ended long ago. A lost request is a
 //!   step not taken. A lost answer only leaves a writer able to do less, unless it may abandon records:
 //!   that writer commits when it likes.
 //! - **Only a writer's present roster and mark travel.** A late message either meets a higher promise and
 //!   is refused, or could as well have come before the writer moved on. That isn't true of a late
 //!   retirement, which can arrive at any time.
-//! - **Faults wait to be noticed.** A restart only disables steps until the keeper is next fenced or
-//!   installed, so it happens as part of that step.
+//! - **Faults wait to be noticed.** A reboot only disables steps until the keeper is next fenced or
+//!   installed, so it happens as part of that step. So does a removal.
 //! - **Keepers have no identity.** All that anybody knows about a node is kept in that node, rosters
 //!   included, so sorting the nodes gives symmetric states one form.
-//! - **There is no clock.** The wait for silent keepers may always have run out, and leases never stop a fence.
+//! - **There is no clock,** because no rule has one. A silence of any length is a step not taken.
+//!
+//! Nothing is assumed but a scenario's budget of faults. There is no placement either, so a takeover that
+//! also hears the present placement is only safer than these.
 
 mod full;
 mod keeper;
@@ -35,7 +38,7 @@ use crate::check::{Narrate, Report, Search, check};
 use keeper::Fault;
 pub use rules::Rule;
 use scenarios::Scenario;
-use state::{Generation, NODES, Phase, Stamp, State};
+use state::{Generation, NODES, Phase, Seat, Stamp, State};
 
 /// Explores `scenario` under all the rules but `without`.
 pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
@@ -51,12 +54,15 @@ struct Log {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Write(Generation, Step),
-    /// A fault, if any, and then a request that any life of the node would answer.
+    /// A fault, if any, and then a request that any incarnation of the node would answer.
     Ask(Generation, usize, Option<Fault>, Request),
     Send(Generation, usize, Payload),
+    /// The writer learns that an operator has removed the node, and stops waiting for its answer.
+    GiveUp(Generation, usize),
     Retire(usize, Stamp),
     BackUp(usize),
     RollBack(usize),
+    Remove(usize),
     NextAct,
 }
 
@@ -149,10 +155,14 @@ impl Model for Log {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        // Where any life may answer an append, a fault can't wait for the next fence.
-        if self.auditing(state) || !self.keeps(Rule::AppendsNameTheLife) {
-            let keepers = state.distinct_nodes().filter(|&node| state.nodes[node].tenures > 0);
-            actions.extend(keepers.filter(|_| state.budget.harms > 0).map(Action::RollBack));
+        let keepers = || state.distinct_nodes().filter(|&node| state.nodes[node].tenures > 0);
+        // Where any incarnation may answer an append, a fault can't wait for the next fence.
+        if self.auditing(state) || !self.keeps(Rule::AppendsNameTheIncarnation) {
+            actions.extend(keepers().filter(|_| state.budget.may_roll_back()).map(Action::RollBack));
+        }
+        // To the audit, a lost keeper is no different from a removed one.
+        if self.auditing(state) && state.budget.harms > 0 {
+            actions.extend(keepers().filter(|&node| !state.nodes[node].removed).map(Action::Remove));
         }
         if !self.auditing(state) {
             for generation in state.generations() {
@@ -164,7 +174,7 @@ impl Model for Log {
                     self.abandon_actions(state, generation, actions);
                 }
             }
-            if state.budget.backups > 0 && state.budget.harms > 0 {
+            if state.budget.backups > 0 && state.budget.may_roll_back() {
                 actions.extend(state.distinct_nodes().map(Action::BackUp));
             }
             actions.push(Action::NextAct);
@@ -189,6 +199,11 @@ impl Model for Log {
                 self.send(&mut state, generation, node, payload);
                 self.advance(&mut state, generation);
             }
+            Action::GiveUp(generation, node) => {
+                state.remove(node);
+                state.nodes[node].view_mut(generation).answer = Some(Seat::NONE);
+            }
+            Action::Remove(node) => state.remove(node),
             Action::Retire(node, roster) => self.retire(&mut state, node, roster),
             Action::BackUp(node) => state.back_up(node)?,
             Action::RollBack(node) => state.suffer(node, Fault::RollBack),
@@ -227,6 +242,8 @@ impl Narrate for Log {
                 format!("W{writer} -> {}: {request:?}, after its {fault:?}", name(node))
             }
             Action::Send(writer, node, payload) => format!("W{writer} -> {}: {payload:?}", name(node)),
+            Action::GiveUp(writer, node) => format!("W{writer} learns that {} is removed", name(node)),
+            Action::Remove(node) => format!("{} is removed", name(node)),
             Action::Retire(node, roster) => format!("{} retires for roster {roster}", name(node)),
             Action::BackUp(node) => format!("{}'s folder is copied", name(node)),
             Action::RollBack(node) => format!("{} rolls back", name(node)),

@@ -5,7 +5,7 @@ use super::state::{Acks, Briefed, COPIES, Generation, NODES, Phase, SIDES, Seat,
 use super::{Action, Log, Request, Rule, Step};
 
 impl State {
-    /// How many strangers, and how many new lives of its own keepers, the writer has installed for a move.
+    /// How many strangers, and how many new incarnations of its own keepers, the writer has installed for a move.
     fn newcomers(&self, generation: Generation) -> (usize, usize) {
         let roster = self.writer(generation).roster;
         let installed = || self.nodes.iter().filter(|node| node.view(generation).newcomer != Seat::NONE);
@@ -20,18 +20,6 @@ impl State {
         self.writer_mut(generation).ending = true;
     }
 
-    /// Leaves the joint roster behind once the final one is stored, and lets those outside it retire.
-    pub fn settle(&mut self, generation: Generation) {
-        let roster = self.writer(generation).roster;
-        if self.is_briefed(generation, Side::New, Briefed::Present)
-            && !self.is_joint(roster)
-            && !self.is_provisional(roster)
-        {
-            self.settled |= roster.bit();
-            self.count_only_new(generation);
-        }
-    }
-
     fn count_only_new(&mut self, generation: Generation) {
         for node in &mut self.nodes {
             let acks = &mut node.view_mut(generation).acks;
@@ -43,6 +31,18 @@ impl State {
 }
 
 impl Log {
+    /// Leaves the joint roster behind once the final one is stored, and lets those outside it retire.
+    pub fn settle(&self, state: &mut State, generation: Generation) {
+        let roster = state.writer(generation).roster;
+        if self.is_briefed(state, generation, Side::New, Briefed::Present)
+            && !state.is_joint(roster)
+            && !state.is_provisional(roster)
+        {
+            state.settled |= roster.bit();
+            state.count_only_new(generation);
+        }
+    }
+
     pub fn move_actions(&self, state: &State, generation: Generation, actions: &mut Vec<Action>) {
         let writer = state.writer(generation);
         if writer.phase < Phase::CommittingPrefix || writer.ending {
@@ -134,10 +134,10 @@ impl Log {
 
     fn may_end(&self, state: &State, generation: Generation) -> bool {
         let writer = state.writer(generation);
-        let needed = state.majority(writer.quorum, Side::New).max(COPIES);
-        let on_quorum = |has: &dyn Fn(&Acks) -> bool| state.count(generation, Side::New, has) >= needed;
+        let on_quorum = |has: &dyn Fn(&Acks) -> bool| state.count(generation, Side::New, has) >= COPIES;
         let started = writer.phase == Phase::Serving && !state.is_provisional(writer.roster);
-        let joint_stored = SIDES.iter().all(|&side| state.is_briefed(generation, side, Briefed::SameSets));
+        let joint_stored =
+            SIDES.iter().all(|&side| self.is_briefed(state, generation, side, Briefed::SameSets));
         let tail_copied =
             (writer.mark + 1..=writer.committed).all(|at| on_quorum(&|acks| acks.records >> at & 1 == 1));
         (started || !self.keeps(Rule::EndAfterStart))

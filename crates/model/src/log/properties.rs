@@ -4,10 +4,8 @@ use stateright::Property;
 
 use super::Log;
 use super::scenarios::{Scenario, Sight};
-use super::state::{
-    COPIES, Generation, NODES, Node, POSITIONS, Phase, Record, SIDES, Seat, Side, State, Writer,
-};
-use super::takeover::{Answers, Case, Hearing};
+use super::state::{COPIES, Generation, NODES, Node, POSITIONS, Phase, Record, Seat, Side, State, Writer};
+use super::takeover::{Answers, Hearing};
 
 pub fn of(scenario: &Scenario) -> Vec<Property<Log>> {
     let mut properties = vec![
@@ -33,7 +31,7 @@ impl Log {
         let Some(keeper) = state.nodes.get(node) else {
             let end = self.prefix_end(heard, &state.history);
             let mut ends = self.shortened_end(state, Generation::MAX, heard).into_iter().chain([end]);
-            let hearing = Hearing { generation: Generation::MAX, roster: heard.roster, answers };
+            let hearing = Hearing { roster: heard.roster, answers };
             return ends.all(|end| recovers_history(state, heard, end))
                 || self.case(state, hearing).is_none();
         };
@@ -41,9 +39,13 @@ impl Log {
         if !self.audit(state, node + 1, answers, heard) {
             return false;
         }
+        answers[node] = Some(Seat::NONE);
+        if keeper.removed && !self.audit(state, node + 1, answers, heard) {
+            return false;
+        }
         let mut heard = *heard;
         heard.merge(&keeper.folder);
-        answers[node] = Some(keeper.answer());
+        answers[node] = Some(keeper.seat());
         !self.is_asked(keeper) || self.audit(state, node + 1, answers, &heard)
     }
 }
@@ -74,12 +76,11 @@ fn sometimes(sight: Sight) -> Property<Log> {
         }),
         Sight::HarmedKeeperSeated => Property::sometimes("a keeper that forgot sits again", |_, state| {
             any_writer(state, |writer| {
-                let seat = |node: &Node| node.seat_in(writer.quorum, Side::Old);
-                writer.phase == Phase::Serving
-                    && state
-                        .nodes
-                        .iter()
-                        .any(|node| node.harmed_in > 0 && seat(node).life() >= node.harmed_in)
+                let sits_again = |node: &Node| {
+                    let seat = node.seat_in(writer.quorum, Side::Old);
+                    seat != Seat::VACANT && (1..=seat.incarnation()).contains(&node.harmed_in)
+                };
+                writer.phase == Phase::Serving && state.nodes.iter().any(sits_again)
             })
         }),
         Sight::StaleWriterServes => Property::sometimes("two writers serve at once", |_, state: &State| {
@@ -104,14 +105,18 @@ fn sometimes(sight: Sight) -> Property<Log> {
         Sight::ProvisionalMove => Property::sometimes("a move begins in a provisional roster", |_, state| {
             any_writer(state, |writer| writer.tasks_done > 0 && state.is_provisional(writer.roster))
         }),
-        Sight::OneSetWeak => {
-            Property::sometimes("one set is strong and one weak", |log: &Log, state: &State| {
-                state.generations().any(|generation| {
-                    let answers = state.nodes.each_ref().map(|node| node.view(generation).answer);
-                    let hearing =
-                        Hearing { generation, roster: state.writer(generation).roster, answers: &answers };
-                    let cases = SIDES.map(|side| log.case_of_set(state, hearing, side));
-                    cases.contains(&Some(Case::Strong)) && cases.contains(&Some(Case::Weak))
+        Sight::WeakJointTakeover => Property::sometimes("a weak takeover inherits a move", |_, state| {
+            any_writer(state, |writer| {
+                writer.phase == Phase::StoringRoster
+                    && state.is_provisional(writer.roster)
+                    && state.is_joint(writer.roster)
+            })
+        }),
+        Sight::ServesAfterTwoLosses => {
+            Property::sometimes("a set with two vacant seats serves", |_, state| {
+                any_writer(state, |writer| {
+                    let is_vacant = |node: &&Node| node.seat_in(writer.quorum, Side::Old) == Seat::VACANT;
+                    writer.phase == Phase::Serving && state.nodes.iter().filter(is_vacant).count() == 2
                 })
             })
         }

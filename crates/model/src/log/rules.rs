@@ -4,28 +4,32 @@
 pub enum Rule {
     /// Two acknowledgements commit.
     CommitOnThree,
-    /// Any life of a keeper may answer an append for its seat.
-    AppendsNameTheLife,
-    /// A restarted keeper counts as trusted in a takeover, and is relabelled.
-    DistrustRestarted,
-    /// A strong takeover relabels restarted seats, with no joint roster.
+    /// A majority speaks for a set, so two do for a set of three.
+    QuorumOfThree,
+    /// Any incarnation of a keeper may answer an append for its seat.
+    AppendsNameTheIncarnation,
+    /// A rebooted keeper counts as trusted in a takeover, and is relabelled.
+    DistrustRebooted,
+    /// A strong takeover relabels rebooted keepers' seats, with no joint roster.
     StrongTakeoverKeepsLabels,
-    /// A majority is enough to store a weak takeover's roster.
+    /// A quorum is enough to store a weak takeover's roster.
     WeakRosterOnAll,
     /// A weak takeover's roster is as good as any other from the start.
     ProvisionalRoster,
-    /// A weak takeover goes on without the keepers that refuse it, on top of the silent ones.
-    RefusalEndsTakeover,
+    /// A weak takeover goes on without two silent keepers, as if a timer had given them up.
+    SilenceIsNoLoss,
+    /// A weak takeover goes on however many keepers are lost.
+    AtMostTwoLost,
     /// A takeover stops only at a hole.
     AuthorOrder,
     /// A strong takeover leaves the roster under its old stamp.
     RestampRoster,
     /// The recovered records are committed under the generation that they were found with.
     RestampRecords,
-    /// A strong takeover sends records, and begins moves, before a majority has stored its roster.
+    /// A strong takeover sends records, and begins moves, before a quorum has stored its roster.
     StrongRosterFirst,
-    /// A weak takeover goes on however few hosts have answered.
-    WeakHearsThree,
+    /// A founder's one seat is enough for a weak takeover, whoever else is silent.
+    FounderHearsAll,
     /// Marks travel by themselves, and nothing waits for them.
     MarkWithRoster,
     /// A seat is sent records before it has stored a roster of this generation.
@@ -64,7 +68,4 @@ pub enum Rule {
     UntouchedRoster,
     /// Only the roster is.
     UntouchedRecords,
-    /// An assumption, not a rule: keepers that have since left don't count among the faults of the roster
-    /// that a weak takeover acts on.
-    BudgetCoversOldRosters,
 }

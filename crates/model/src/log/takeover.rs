@@ -1,43 +1,43 @@
 //! Takeover: when a writer has heard enough, what it recovers, and what it does with the roster.
 
 use super::state::{
-    Answer, COPIES, Folder, Generation, NODES, Node, POSITIONS, Phase, Record, Records, SIDES, Seat, Side,
-    Stamp, State, Writer,
+    COPIES, Folder, Generation, NODES, Node, POSITIONS, Phase, Record, Records, SIDES, Seat, Side, Stamp,
+    State, Writer,
 };
 use super::{Action, Log, Request, Rule, Step};
 
-pub type Answers = [Option<Answer>; NODES];
+pub type Answers = [Option<Seat>; NODES];
 
 /// What a writer has to go on: the answers to its fences, and the highest roster among them.
 #[derive(Clone, Copy)]
 pub struct Hearing<'a> {
-    pub generation: Generation,
     pub roster: Stamp,
     pub answers: &'a Answers,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Case {
     Weak,
     Strong,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     Silent,
-    Forgotten,
-    Suspect,
-    Restarted,
+    /// It lacks the log or has it under another tenure, or it was removed.
+    Lost,
+    /// The same tenure in another incarnation, which may have been rolled back.
+    Unproven,
     Trusted,
 }
 
-fn standing(seat: Seat, answer: Option<Answer>) -> Standing {
+fn standing(seat: Seat, answer: Option<Seat>) -> Standing {
     match answer {
+        _ if seat == Seat::VACANT => Standing::Lost,
         None => Standing::Silent,
-        Some(answer) if answer.seat == seat => Standing::Trusted,
-        Some(answer) if answer.seat.tenure() != seat.tenure() => Standing::Forgotten,
-        Some(answer) if answer.lives >> seat.life() & 1 == 1 => Standing::Restarted,
-        Some(_) => Standing::Suspect,
+        Some(answer) if answer == seat => Standing::Trusted,
+        Some(answer) if answer.tenure() == seat.tenure() => Standing::Unproven,
+        Some(_) => Standing::Lost,
     }
 }
 
@@ -55,57 +55,47 @@ impl Log {
         for node in state.distinct_nodes() {
             if self.is_asked(&state.nodes[node]) && state.nodes[node].view(generation).answer.is_none() {
                 state.ask(generation, node, Request::Fence, actions);
+                actions.extend(state.may_remove(node).then_some(Action::GiveUp(generation, node)));
             }
         }
         actions.push(Action::Write(generation, Step::StopFencing));
         actions.extend(state.abandoned.map(|_| Action::Write(generation, Step::LeaveOutAbandoned)));
     }
 
-    /// A node that never had the log has nothing to tell, but counts among the hosts that were heard.
+    /// A node that never had the log has nothing to tell, but a founder's set needs to hear that.
     pub fn is_asked(&self, node: &Node) -> bool {
-        node.tenures > 0 || node.folder.lives != 0 && self.scenario.keepers <= COPIES
+        node.tenures > 0 || node.exists && self.scenario.keepers < COPIES
     }
 
-    /// The case in which a writer goes on after this hearing, if it may and the assumption allows it.
-    pub fn case(&self, state: &State, hearing: Hearing) -> Option<Case> {
-        let [old, new] = SIDES.map(|side| self.case_of_set(state, hearing, side));
-        let heard_enough =
-            hearing.answers.iter().flatten().count() >= COPIES || !self.keeps(Rule::WeakHearsThree);
-        old.min(new).filter(|&case| case == Case::Strong || heard_enough)
-    }
-
-    pub fn case_of_set(&self, state: &State, hearing: Hearing, side: Side) -> Option<Case> {
-        let Hearing { roster, answers, .. } = hearing;
-        let at_least = |least: Standing| {
+    /// The case in which a writer goes on after this hearing, if it may.
+    pub fn case(&self, state: &State, Hearing { roster, answers }: Hearing) -> Option<Case> {
+        let count = |side: Side, wanted: Standing| {
             let seats = state.nodes.iter().map(|node| node.seat_in(roster, side)).zip(answers);
-            seats.filter(|&(seat, &answer)| seat != Seat::NONE && standing(seat, answer) >= least).count()
+            seats.filter(|&(seat, &answer)| seat != Seat::NONE && standing(seat, answer) == wanted).count()
         };
-        let trusted =
-            if self.keeps(Rule::DistrustRestarted) { Standing::Trusted } else { Standing::Restarted };
-        let majority = state.majority(roster, side);
-        if !state.is_provisional(roster) && at_least(trusted) >= majority {
-            return Some(Case::Strong);
+        let has_trusted_quorum = |side| {
+            let mistaken =
+                if self.keeps(Rule::DistrustRebooted) { 0 } else { count(side, Standing::Unproven) };
+            count(side, Standing::Trusted) + mistaken >= self.quorum(state, roster, side)
+        };
+        let has_enough_left = |side| {
+            let (size, silent) = (state.size(roster, side), count(side, Standing::Silent));
+            let missing = count(side, Standing::Lost) + silent;
+            let all_are_heard = silent == 0 || !self.keeps(Rule::SilenceIsNoLoss);
+            let few_are_lost = missing < COPIES || !self.keeps(Rule::AtMostTwoLost);
+            all_are_heard && few_are_lost && missing < size
+        };
+        let is_founders = state.size(roster, Side::Old) < COPIES && self.keeps(Rule::FounderHearsAll);
+        let everybody_is_heard =
+            state.nodes.iter().zip(answers).all(|(node, answer)| !node.exists || answer.is_some());
+        if roster == Stamp::default() {
+            None
+        } else if !state.is_provisional(roster) && SIDES.into_iter().all(has_trusted_quorum) {
+            Some(Case::Strong)
+        } else {
+            let may_go_on = SIDES.into_iter().all(has_enough_left) && (everybody_is_heard || !is_founders);
+            may_go_on.then_some(Case::Weak)
         }
-        let enough = at_least(Standing::Suspect) == state.size(roster, side).max(1)
-            || at_least(Standing::Restarted) >= majority;
-        (enough && self.within_budget(state, hearing, side)).then_some(Case::Weak)
-    }
-
-    /// The assumption behind weak takeovers. A keeper that was rolled back or lost stops counting once a
-    /// later life of it has a seat in a roster that isn't provisional. Nothing is assumed of a founder,
-    /// which is a set by itself.
-    fn within_budget(&self, state: &State, hearing: Hearing, side: Side) -> bool {
-        let Hearing { generation, roster, answers } = hearing;
-        let newest = state.nodes.iter().map(|node| node.folder.roster).fold(roster, Stamp::max);
-        let is_faulty = |node: &Node, answer: &Option<Answer>| {
-            let seat = node.seat_in(roster, side);
-            let vouched_for = if state.is_provisional(roster) { 0 } else { seat.life() };
-            let excused = node.folder.promise > generation && !self.keeps(Rule::RefusalEndsTakeover);
-            let counts = node.seats_in(newest) != [Seat::NONE; 2] || self.keeps(Rule::BudgetCoversOldRosters);
-            seat != Seat::NONE && counts && (node.harmed_in > vouched_for || answer.is_none() && !excused)
-        };
-        let faulty = state.nodes.iter().zip(answers).filter(|(node, answer)| is_faulty(node, answer)).count();
-        faulty < state.majority(roster, side) || state.size(roster, side) == 1
     }
 
     /// The last position of the prefix that a writer takes from what it has heard.
@@ -128,21 +118,25 @@ impl Log {
     pub fn stop_fencing(&self, state: &mut State, generation: Generation, end: u8) -> Option<()> {
         let heard = *state.writer(generation);
         let answers = state.nodes.each_ref().map(|node| node.view(generation).answer);
-        let case = self.case(state, Hearing { generation, roster: heard.roster, answers: &answers })?;
+        let case = self.case(state, Hearing { roster: heard.roster, answers: &answers })?;
 
         let restamp = case == Case::Weak || self.keeps(Rule::RestampRoster);
         let relabel = case == Case::Weak
             || !self.keeps(Rule::StrongTakeoverKeepsLabels)
-            || !self.keeps(Rule::DistrustRestarted);
+            || !self.keeps(Rule::DistrustRebooted);
         let roster = if restamp { Stamp::first(generation) } else { heard.roster };
         for node in &mut state.nodes {
             let answer = node.view_mut(generation).answer.take();
             let mut seats = node.seats_in(heard.roster);
             for seat in seats.iter_mut().filter(|seat| relabel && **seat != Seat::NONE) {
-                if standing(*seat, answer) >= Standing::Suspect {
-                    *seat = answer?.seat;
-                    node.view_mut(generation).awaited =
-                        case == Case::Weak && self.keeps(Rule::WeakRosterOnAll);
+                match standing(*seat, answer) {
+                    Standing::Trusted | Standing::Unproven => {
+                        *seat = answer?;
+                        node.view_mut(generation).awaited =
+                            case == Case::Weak && self.keeps(Rule::WeakRosterOnAll);
+                    }
+                    Standing::Lost if case == Case::Weak => *seat = Seat::VACANT,
+                    Standing::Lost | Standing::Silent => {}
                 }
             }
             node.set_seats(roster, seats);

@@ -1,18 +1,13 @@
 //! A writer after its fence: sending, counting acknowledgements, committing and working through its tasks.
 
 use super::scenarios::Task;
-use super::state::{Acks, Briefed, COPIES, Generation, Phase, Record, SIDES, Side, Stamp, State};
+use super::state::{Acks, Briefed, COPIES, Generation, Phase, Record, SIDES, Seat, Side, Stamp, State};
 use super::{Action, Log, Payload, Rule, Step};
 
 impl State {
     /// How many seats of one of the writer's sets have acknowledged something.
     pub fn count(&self, generation: Generation, side: Side, has: impl Fn(&Acks) -> bool) -> usize {
         self.nodes.iter().filter(|node| has(&node.view(generation).acks[side as usize])).count()
-    }
-
-    pub fn is_briefed(&self, generation: Generation, side: Side, on: Briefed) -> bool {
-        let majority = self.majority(self.writer(generation).quorum, side);
-        self.count(generation, side, |acks| acks.roster >= on) >= majority
     }
 
     /// Begins sending the next roster, whose seats the caller fills in. What was acknowledged so far
@@ -63,6 +58,19 @@ impl State {
 }
 
 impl Log {
+    /// How many seats speak for a set: three, or all that it has left.
+    pub fn quorum(&self, state: &State, roster: Stamp, side: Side) -> usize {
+        let size = state.size(roster, side);
+        let vacant = state.nodes.iter().filter(|node| node.seat_in(roster, side) == Seat::VACANT).count();
+        let wanted = if self.keeps(Rule::QuorumOfThree) { COPIES } else { size / 2 + 1 };
+        wanted.min(size - vacant).max(1)
+    }
+
+    pub fn is_briefed(&self, state: &State, generation: Generation, side: Side, on: Briefed) -> bool {
+        let quorum = self.quorum(state, state.writer(generation).quorum, side);
+        state.count(generation, side, |acks| acks.roster >= on) >= quorum
+    }
+
     /// The task that the writer is free to take up now.
     pub fn task(&self, state: &State, generation: Generation) -> Option<Task> {
         let writer = state.writer(generation);
@@ -119,20 +127,20 @@ impl Log {
         } else {
             state.nodes.iter().filter(|node| node.view(generation).acks.iter().any(has_record)).count()
         };
-        let has_majority = |&side: &Side| {
-            state.count(generation, side, has_record) + slack >= state.majority(writer.quorum, side)
+        let has_quorum = |&side: &Side| {
+            state.count(generation, side, has_record) + slack >= self.quorum(state, writer.quorum, side)
         };
-        hosts + slack >= COPIES && sides.iter().all(has_majority)
+        hosts + slack >= COPIES && sides.iter().all(has_quorum)
     }
 
     /// Takes every step that only adds to what the writer may do next. Putting one off would show nothing new.
     pub fn advance(&self, state: &mut State, generation: Generation) {
-        state.settle(generation);
+        self.settle(state, generation);
         while !self.commits_late(state, generation) && self.can_commit_next(state, generation) {
             state.commit_next(generation);
         }
         if state.writer(generation).phase == Phase::StoringRoster
-            && SIDES.iter().all(|&side| state.is_briefed(generation, side, Briefed::Present))
+            && SIDES.iter().all(|&side| self.is_briefed(state, generation, side, Briefed::Present))
             && !state.nodes.iter().any(|node| node.view(generation).awaited)
         {
             state.writer_mut(generation).phase = Phase::CommittingPrefix;

@@ -21,14 +21,14 @@ pub const THREE_REACCEPT: Scenario =
 
 /// The next writer may be the abandoner's successor or a stranger, and so may the one after.
 pub const ABANDON: Scenario = Scenario::new("abandon", 5, &[&[&[Append, Abandon]], &[&[]]])
-    .restarts(1)
+    .reboots(1)
     .harms(1)
     .with_notes()
     .reaching(&[QuorumOverruled, AbandonedCommitted, WeakTakeoverServes]);
 
 /// Another writer has taken over by the time that the record is abandoned.
 pub const ABANDON_RACE: Scenario = Scenario::new("abandon_race", 5, &[&[&[Append, Abandon], &[]]])
-    .restarts(1)
+    .reboots(1)
     .harms(1)
     .with_notes()
     .reaching(&[StaleWriterServes, AbandonedCommitted]);

@@ -19,7 +19,7 @@ pub enum Task {
     Mark,
     /// Ends the turn, and gives up whatever is uncommitted at the time.
     Abandon,
-    /// Brings in other nodes, seats keepers anew that have restarted, and lets any others go.
+    /// Brings in other nodes, seats keepers anew that have rebooted, and lets any others go.
     /// If another move is under way, this becomes its destination.
     Move {
         strangers: usize,
@@ -31,14 +31,22 @@ pub enum Task {
 /// How often each thing may still happen. Delay, loss of messages and silence are unlimited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Budget {
-    pub restarts: u8,
-    /// Rollbacks and losses.
+    pub reboots: u8,
+    /// Rollbacks, losses and removals.
     pub harms: u8,
+    /// Harms are only of the kinds that a takeover can see.
+    pub harms_are_evident: bool,
     /// Copies of a folder to roll back to, besides the one from when the log was created.
     pub backups: u8,
     pub retirements: u8,
     /// Records that are accepted again by a note, in place of being stored again.
     pub notes: u8,
+}
+
+impl Budget {
+    pub fn may_roll_back(&self) -> bool {
+        self.harms > 0 && !self.harms_are_evident
+    }
 }
 
 /// A situation that shows a scenario to be testing what it is meant to.
@@ -54,7 +62,8 @@ pub enum Sight {
     MoveBeforeStart,
     ProvisionalMove,
     JointInherited,
-    OneSetWeak,
+    WeakJointTakeover,
+    ServesAfterTwoLosses,
     Retired,
     NoteOverHole,
     NoteInherited,
@@ -78,7 +87,8 @@ pub struct Scenario {
 impl Scenario {
     /// With no spares and no faults, until the methods below add them.
     const fn new(name: &'static str, keepers: usize, acts: &'static [&'static [&'static [Task]]]) -> Self {
-        let budget = Budget { restarts: 0, harms: 0, backups: 0, retirements: 0, notes: 0 };
+        let budget =
+            Budget { reboots: 0, harms: 0, harms_are_evident: false, backups: 0, retirements: 0, notes: 0 };
         Self { name, acts, keepers, spares: 0, budget, reaches: &[] }
     }
 
@@ -90,14 +100,19 @@ impl Scenario {
         Self { spares, ..self }
     }
 
-    const fn restarts(mut self, count: u8) -> Self {
-        self.budget.restarts = count;
+    const fn reboots(mut self, count: u8) -> Self {
+        self.budget.reboots = count;
         self
     }
 
     const fn harms(mut self, count: u8) -> Self {
         self.budget.harms = count;
         self
+    }
+
+    const fn evident_harms(mut self, count: u8) -> Self {
+        self.budget.harms_are_evident = true;
+        self.harms(count)
     }
 
     const fn backups(mut self, count: u8) -> Self {
@@ -134,6 +149,7 @@ impl Scenario {
 const REPLACE_ONE: Task = Task::Move { strangers: 1, reseated: 0, leavers: 1 };
 const REPLACE_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 2 };
 const RESEAT_ONE: Task = Task::Move { strangers: 0, reseated: 1, leavers: 0 };
+const RESEAT_TWO: Task = Task::Move { strangers: 0, reseated: 2, leavers: 0 };
 const ADD_ONE: Task = Task::Move { strangers: 1, reseated: 0, leavers: 0 };
 const ADD_TWO: Task = Task::Move { strangers: 2, reseated: 0, leavers: 0 };
 
@@ -143,6 +159,7 @@ pub const QUICK: &[Scenario] = &[
     THREE_WRITERS,
     MARKS,
     WEAK_TAKEOVER,
+    THREE_LOST,
     STALE_WRITER,
     RIVALS,
     MOVE,
@@ -154,6 +171,9 @@ pub const QUICK: &[Scenario] = &[
     FOUNDING,
     FOUNDING_RACE,
     THREE_RESEAT,
+    THREE_TWO_HARMS,
+    THREE_REBUILT,
+    FOUR_REBUILT,
     THREE_EARLY_MOVE,
     THREE_REDIRECT,
     THREE_CROSSED_MOVES,
@@ -198,12 +218,14 @@ pub const DEEP: &[Scenario] = &[
 /// Each rule, with a scenario that is safe with it and unsafe without.
 pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::CommitOnThree, HOLES),
-    (Rule::AppendsNameTheLife, STALE_WRITER),
-    (Rule::DistrustRestarted, WEAK_TAKEOVER),
+    (Rule::AppendsNameTheIncarnation, STALE_WRITER),
+    (Rule::DistrustRebooted, WEAK_TAKEOVER),
     (Rule::StrongTakeoverKeepsLabels, WEAK_TAKEOVER),
     (Rule::WeakRosterOnAll, WEAK_RIVALS),
     (Rule::ProvisionalRoster, WEAK_TAKEOVER),
-    (Rule::RefusalEndsTakeover, WEAK_RIVALS),
+    (Rule::SilenceIsNoLoss, HOLES),
+    (Rule::AtMostTwoLost, THREE_LOST),
+    (Rule::QuorumOfThree, THREE_TWO_HARMS),
     (Rule::AuthorOrder, HOLES),
     (Rule::RestampRoster, INHERITED_MOVE),
     (Rule::RestampRecords, THREE_WRITERS),
@@ -211,7 +233,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::JointRoster, MOVE),
     (Rule::JointStoredFirst, MOVE),
     (Rule::StrongRosterFirst, INHERITED_MOVE),
-    (Rule::WeakHearsThree, FOUNDING),
+    (Rule::FounderHearsAll, FOUNDING),
     (Rule::JointStaysProvisional, FOUR_WEAK_MOVE),
     (Rule::EndAfterStart, THREE_EARLY_MOVE),
     (Rule::CommitInOldSet, MOVE),
@@ -222,7 +244,6 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::ReacceptSameAuthor, ABANDON),
     (Rule::AbandonAfterStart, THREE_ABANDON_INHERITED),
     (Rule::AbandonedUntouched, ABANDON),
-    (Rule::BudgetCoversOldRosters, RETIREMENT),
 ];
 
 /// Rules whose removal has done no harm, with a scenario that gives it the chance.

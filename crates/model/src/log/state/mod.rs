@@ -4,7 +4,7 @@ mod names;
 mod node;
 
 pub use names::{Generation, Record, Records, Seat, Stamp};
-pub use node::{Acks, Answer, Briefed, Folder, Node, SIDES, Side};
+pub use node::{Acks, Briefed, Folder, Node, SIDES, Side};
 
 use super::scenarios::{Budget, Scenario};
 
@@ -107,15 +107,11 @@ impl State {
     /// One of each kind of running node: a step at its twin would lead to the same state.
     pub fn distinct_nodes(&self) -> impl Iterator<Item = usize> {
         let is_first = |node: usize| node == 0 || self.nodes[node] != self.nodes[node - 1];
-        (0..NODES).filter(move |&node| self.nodes[node].folder.lives != 0 && is_first(node))
+        (0..NODES).filter(move |&node| self.nodes[node].exists && is_first(node))
     }
 
     pub fn size(&self, roster: Stamp, side: Side) -> usize {
         self.nodes.iter().filter(|node| node.seat_in(roster, side) != Seat::NONE).count()
-    }
-
-    pub fn majority(&self, roster: Stamp, side: Side) -> usize {
-        self.size(roster, side) / 2 + 1
     }
 
     pub fn is_joint(&self, roster: Stamp) -> bool {
@@ -137,9 +133,9 @@ impl State {
         }
     }
 
-    /// The audit needs no restarts: they turn strong takeovers into weak ones, and it tries both.
+    /// The audit needs no reboots: they turn strong takeovers into weak ones, and it tries both.
     pub fn forget_all_but_audit(&mut self) {
-        self.budget.restarts = 0;
+        self.budget.reboots = 0;
         self.budget.backups = 0;
         self.budget.notes = 0;
     }

@@ -46,22 +46,24 @@ impl Record {
     }
 }
 
-/// A life and a tenure. The node is wherever the seat is stored.
+/// An incarnation and a tenure. The node is wherever the seat is stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Seat(u8);
 
 impl Seat {
     pub const NONE: Seat = Seat(0);
+    /// The place of a keeper that a weak takeover found lost. No node ever answers as this.
+    pub const VACANT: Seat = Seat(u8::MAX);
 
-    pub fn new(life: u8, tenure: u8) -> Seat {
-        if tenure == 0 { Seat::NONE } else { Seat(tenure << 4 | life) }
+    pub fn new(incarnation: u8, tenure: u8) -> Seat {
+        if tenure == 0 { Seat::NONE } else { Seat(tenure << 4 | incarnation) }
     }
 
     pub fn byte(self) -> u8 {
         self.0
     }
 
-    pub fn life(self) -> u8 {
+    pub fn incarnation(self) -> u8 {
         self.0 & 0xf
     }
 

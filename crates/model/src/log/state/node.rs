@@ -24,19 +24,10 @@ pub struct Folder {
     pub notes: Records,
     /// Zero if it doesn't have the log.
     pub tenure: u8,
-    /// A bit for each life that has run in this folder.
-    pub lives: u8,
     pub promise: Generation,
     pub installed: Stamp,
     pub roster: Stamp,
     pub mark: u8,
-}
-
-/// A keeper's answer to a fence, less the parts that are merged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Answer {
-    pub seat: Seat,
-    pub lives: u8,
 }
 
 /// The newest of a writer's rosters that a seat has acknowledged.
@@ -63,7 +54,8 @@ pub struct Acks {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct View {
     pub acks: [Acks; 2],
-    pub answer: Option<Answer>,
+    /// The seat that it answered a fence as. It is [`Seat::NONE`] if it lacks the log, or was removed.
+    pub answer: Option<Seat>,
     pub newcomer: Seat,
     /// A weak takeover is waiting for it to store the roster.
     pub awaited: bool,
@@ -74,13 +66,12 @@ impl Hash for View {
         let [old, new] = self.acks;
         let flags = [old.mark, new.mark, self.awaited, self.answer.is_some()];
         let flags = flags.iter().fold(0, |bits, &flag| bits << 1 | u8::from(flag));
-        let (seat, lives) = self.answer.map_or((0, 0), |answer| (answer.seat.byte(), answer.lives));
         hasher.write_u64(u64::from_le_bytes([
             old.records,
             new.records,
             flags,
-            seat,
-            lives,
+            self.answer.map_or(0, Seat::byte),
+            0,
             self.newcomer.byte(),
             old.roster as u8,
             new.roster as u8,
@@ -117,11 +108,14 @@ impl Hash for Name {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Node {
     pub folder: Folder,
-    pub life: u8,
+    pub exists: bool,
+    pub incarnation: u8,
     /// How many tenures it has begun, which stands in for drawing them at random.
     pub tenures: u8,
-    /// The life that began with its latest rollback or loss, or zero. Only the assumption can see this.
+    /// The incarnation that began with its latest rollback or loss, or zero. No writer can see this.
     pub harmed_in: u8,
+    /// An operator has given it up. It may still be running, and any writer may not have heard.
+    pub removed: bool,
     views: [View; WRITERS],
     /// Its column of every roster.
     seats: [Seat; 2 * STAMPS],
@@ -131,16 +125,18 @@ pub struct Node {
 }
 
 impl Node {
-    /// As it is when the log is created. A node that doesn't exist has no folder at all, and never runs.
+    /// As it is when the log is created. A node that doesn't exist never runs.
     pub fn new(index: usize, is_keeper: bool, exists: bool) -> Node {
         let tenure = u8::from(is_keeper);
         let roster = if is_keeper { Stamp::first(1) } else { Stamp::default() };
-        let folder = Folder { tenure, lives: u8::from(exists), roster, ..Folder::default() };
+        let folder = Folder { tenure, roster, ..Folder::default() };
         let mut node = Node {
             folder,
-            life: 0,
+            exists,
+            incarnation: 0,
             tenures: tenure,
             harmed_in: 0,
+            removed: false,
             views: Default::default(),
             seats: [Seat::NONE; 2 * STAMPS],
             backup: folder,
@@ -151,7 +147,7 @@ impl Node {
     }
 
     pub fn seat(&self) -> Seat {
-        Seat::new(self.life, self.folder.tenure)
+        Seat::new(self.incarnation, self.folder.tenure)
     }
 
     pub fn seat_in(&self, roster: Stamp, side: Side) -> Seat {
