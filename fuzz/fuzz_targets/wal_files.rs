@@ -21,7 +21,7 @@ fn body(index: usize) -> Bytes {
 }
 
 async fn fill(env: Env) {
-    let (wal, _) = Wal::open(env.rt.clone(), env.folder.clone()).await.unwrap();
+    let (wal, _) = Wal::open(env.rt.clone(), env.folder.clone(), env.run_dir.marker("wal")).await.unwrap();
     for index in 0..LENGTHS.len() {
         wal.put(key(index), "head".into(), body(index));
         wal.sync().await;
@@ -30,11 +30,11 @@ async fn fill(env: Env) {
     wal.sync().await;
     drop(wal);
     // Opening seals the last frame, so that harm to it can't be taken for a torn write.
-    Wal::open(env.rt, env.folder).await.unwrap();
+    Wal::open(env.rt, env.folder, env.run_dir.marker("wal")).await.unwrap();
 }
 
 async fn examine(env: Env, forged: bool) {
-    let Ok((wal, recovered)) = Wal::open(env.rt.clone(), env.folder.clone()).await else { return };
+    let Ok((wal, recovered)) = Wal::open(env.rt.clone(), env.folder.clone(), env.run_dir.marker("wal")).await else { return };
     let mut found = BTreeMap::new();
     for (key, _) in &recovered.entries {
         found.insert(*key, wal.read(*key).await);
@@ -45,7 +45,7 @@ async fn examine(env: Env, forged: bool) {
         assert!(found.iter().all(|(key, body)| body.is_err() || all.get(key) == Some(body)));
         // With every file gone it is simply new.
         let is_exact = found == (1..LENGTHS.len()).map(put).collect();
-        assert!(is_exact || recovered.damaged || found.is_empty());
+        assert!(is_exact || recovered.is_damaged() || found.is_empty());
     }
     wal.put(key(0), "head".into(), body(0));
     wal.sync().await;

@@ -15,6 +15,8 @@ pub enum Rule {
     IgnoreVersion,
     /// A keeper counts in quorums straight after a restart.
     TrustRestartedKeeper,
+    /// A weak takeover goes on without keepers that are merely silent.
+    GiveUpOnSilentKeepers,
     /// A keeper takes appends from a generation that it has fenced.
     IgnoreFence,
     /// A writer answers reads without asking its keepers whether it still is the writer.

@@ -47,6 +47,8 @@ pub struct Member {
     pub life: Life,
     /// As a voter. Only this incarnation is known to remember every vote since the epoch was made.
     pub voter_incarnation: Incarnation,
+    /// A change tells writers that its seats in their logs count no longer.
+    pub keeper_incarnation: Incarnation,
     /// Unique, and what placement hashes: an empty folder under an old name takes the old place.
     pub name: String,
     pub address: Address,

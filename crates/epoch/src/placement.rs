@@ -216,6 +216,7 @@ mod tests {
             let members = nodes.into_iter().zip(0..).map(|((host, rack, weight, up), index)| Member {
                 id: NodeId(index),
                 life: Life(1),
+                keeper_incarnation: Default::default(),
                 name: format!("n{index}"),
                 address: "unused:1".into(),
                 host: host.to_string(),

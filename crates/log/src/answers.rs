@@ -1,24 +1,23 @@
 //! What keepers said to a poll, and how far they can be trusted: step 3 of a takeover in `docs/log.md`.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::View;
-use kelpie_types::{COPIES, NodeId};
+use kelpie_types::{LogId, NodeId};
 
 use crate::messages::Standing;
-use crate::roster::{Roster, Seat, is_majority};
+use crate::roster::{Roster, Seat};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trust {
     /// It answered as that very seat.
     Trusted,
-    /// The same tenure, in a later life that remembers the seat's.
-    Restarted,
-    /// The same tenure, in a life that doesn't: its folder may have been rolled back.
-    Suspect,
-    /// It doesn't have the log, or has it under another tenure.
-    Forgotten,
+    /// The same tenure in another incarnation: it may have been rolled back, and wouldn't know.
+    Unproven,
+    /// It has lost some or all of the log, or was removed or replaced.
+    Lost,
     /// It refused the fence, having promised a higher generation.
     Unwilling,
     Silent,
@@ -26,14 +25,42 @@ pub(crate) enum Trust {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
-    /// Every set has a trusted majority.
+    /// Every set has a trusted quorum.
     Strong,
-    /// Enough, if less than a majority of each set is silent, lost or rolled back.
+    /// Everybody has answered who may know more, and no set has lost more than two.
     Weak,
     TooFew,
 }
 
+/// Why no takeover can go on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Obstacle {
+    /// The nodes that must answer, or be removed.
+    pub silent: Vec<NodeId>,
+    /// Some record may have no copy left, unless one of them returns with it.
+    pub too_many_lost: bool,
+}
+
+impl Obstacle {
+    /// What stands in the way of a weak takeover, if anything.
+    pub fn find(
+        log: LogId,
+        roster: &Roster,
+        view: &View,
+        is_silent: impl Fn(NodeId) -> bool,
+        is_lost: impl Fn(Seat) -> bool,
+    ) -> Option<Self> {
+        let mut silent = roster.witnesses(log, view);
+        silent.retain(|&node| is_silent(node));
+        let too_many_lost = !roster.survives(|seat| is_lost(seat) || silent.contains(&seat.node));
+        (too_many_lost || !silent.is_empty()).then_some(Self { silent, too_many_lost })
+    }
+}
+
 pub(crate) struct Answers {
+    log: LogId,
+    /// The newest epoch that was known when the last answer came.
+    pub view: Rc<View>,
     /// The poll was a fence, which a willing keeper has accepted.
     is_fence: bool,
     pub by_node: BTreeMap<NodeId, Standing>,
@@ -42,67 +69,53 @@ pub(crate) struct Answers {
 }
 
 impl Answers {
-    pub fn new(is_fence: bool) -> Self {
-        Self { is_fence, by_node: BTreeMap::new(), roster: None }
+    pub fn new(log: LogId, view: Rc<View>, is_fence: bool) -> Self {
+        Self { log, view, is_fence, by_node: BTreeMap::new(), roster: None }
     }
 
     pub fn trust(&self, seat: Seat) -> Trust {
+        if seat.is_given_up(&self.view) {
+            return Trust::Lost;
+        }
         let Some(standing) = self.by_node.get(&seat.node) else { return Trust::Silent };
         let Some(actual) = standing.seat.filter(|actual| actual.tenure == seat.tenure) else {
-            return Trust::Forgotten;
+            return Trust::Lost;
         };
         if self.is_fence && standing.holdings.is_none() {
             Trust::Unwilling
-        } else if actual.life == seat.life || broken(Rule::TrustRestartedKeeper) {
+        } else if actual.incarnation == seat.incarnation || broken(Rule::TrustRestartedKeeper) {
             Trust::Trusted
-        } else if standing.lineage.contains(&seat.life) {
-            Trust::Restarted
         } else {
-            Trust::Suspect
+            Trust::Unproven
         }
     }
 
-    fn is_strong(&self) -> bool {
+    pub fn is_strong(&self) -> bool {
         let roster = self.roster.as_ref().filter(|roster| !roster.provisional);
-        roster.is_some_and(|roster| roster.has_majority(|seat| self.trust(seat) == Trust::Trusted))
+        roster.is_some_and(|roster| roster.has_quorum(|seat| self.trust(seat) == Trust::Trusted))
     }
 
-    /// `long_silent` says whether a node has been waited for long enough to go on without it.
-    pub fn verdict(&self, view: &View, long_silent: impl Fn(NodeId) -> bool) -> Verdict {
+    pub fn verdict(&self) -> Verdict {
         let Some(roster) = &self.roster else { return Verdict::TooFew };
         if self.is_strong() {
             return Verdict::Strong;
         }
-        let will_do = |set: &[Seat]| {
-            let count = |of: &[Trust]| set.iter().filter(|&&seat| of.contains(&self.trust(seat))).count();
-            let awaited = |&seat: &Seat| match self.trust(seat) {
-                Trust::Unwilling => true,
-                Trust::Silent => !long_silent(seat.node),
-                _ => false,
-            };
-            (!roster.provisional && is_majority(count(&[Trust::Trusted]), set.len()))
-                || count(&[Trust::Trusted, Trust::Restarted, Trust::Suspect]) == set.len()
-                || (is_majority(count(&[Trust::Trusted, Trust::Restarted]), set.len())
-                    && !set.iter().any(awaited))
-        };
-        // A small roster may be one that a keeper was rolled back to. Restamped on that keeper's word
-        // alone, it would outrank the real one. Nothing could commit without three hosts anyway.
-        if roster.sets().all(will_do) && self.hosts(view) >= COPIES { Verdict::Weak } else { Verdict::TooFew }
+        // A node that was rolled back has an old epoch too, whose placement may have been left long ago.
+        let placement_is_current = self.by_node.values().all(|standing| standing.epoch <= self.view.number);
+        let nobody_refused = roster.all_seats().all(|seat| self.trust(seat) != Trust::Unwilling);
+        let is_clear =
+            self.obstacle().is_none_or(|it| broken(Rule::GiveUpOnSilentKeepers) && !it.too_many_lost);
+        if placement_is_current && nobody_refused && is_clear { Verdict::Weak } else { Verdict::TooFew }
     }
 
-    /// Whether no takeover can succeed, though every keeper that is up has answered and is willing.
-    pub fn is_hopeless(&self, view: &View) -> bool {
-        let may_change = |seat: Seat| match self.trust(seat) {
-            Trust::Unwilling => true,
-            Trust::Silent => view.is_up(seat.node),
-            _ => false,
-        };
-        self.roster.as_ref().is_some_and(|roster| !roster.all_seats().any(may_change))
-            && self.hosts(view) >= COPIES
-            && self.verdict(view, |_| true) == Verdict::TooFew
+    /// Why the answers allow no takeover, unless they do or found no log.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let roster = self.roster.as_ref().filter(|_| !self.is_strong())?;
+        let is_silent = |node| !self.by_node.contains_key(&node);
+        Obstacle::find(self.log, roster, &self.view, is_silent, |seat| self.trust(seat) == Trust::Lost)
     }
 
-    /// A roster of one set that a majority of that set has stored, so that no earlier one can come back.
+    /// A roster of one set that a quorum of that set has stored, so that no earlier one can come back.
     pub fn standing_roster(&self) -> Option<Roster> {
         let roster = self.roster.as_ref().filter(|roster| roster.next.is_none() && !roster.provisional)?;
         let has_it = |seat: Seat| {
@@ -111,79 +124,94 @@ impl Answers {
                 standing.seat == Some(seat) && standing.roster.as_ref() == Some(roster)
             })
         };
-        roster.has_majority(has_it).then(|| roster.clone())
+        roster.has_quorum(has_it).then(|| roster.clone())
     }
 
-    /// How many hosts answered, whether or not they know the log.
-    fn hosts(&self, view: &View) -> usize {
-        let nodes = || self.by_node.keys().copied();
-        nodes().filter(|&node| !nodes().any(|other| other < node && view.same_host(other, node))).count()
-    }
-
-    /// Whether further answers could change nothing.
-    pub fn is_conclusive(&self) -> bool {
-        self.is_strong()
+    /// Whether a majority has answered for itself. In a set of three that is too few for a takeover, but
+    /// enough to find the writer.
+    pub fn has_trusted_majority(&self) -> bool {
+        let roster = self.roster.as_ref().filter(|roster| !roster.provisional);
+        roster.is_some_and(|roster| roster.has_majority(|seat| self.trust(seat) == Trust::Trusted))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use kelpie_epoch::Epoch;
-    use kelpie_types::Life;
+    use kelpie_types::Incarnation;
 
-    use super::Trust::{Forgotten, Restarted, Silent, Suspect, Trusted, Unwilling};
+    use super::Trust::{Lost, Silent, Trusted, Unproven, Unwilling};
+    use super::Verdict::{Strong, TooFew, Weak};
     use super::*;
     use crate::messages::Holdings;
     use crate::roster::Stamp;
+    use crate::tests::member;
 
-    /// A fence of one set, each of whose seats is on its own host and answers so as to earn this trust.
-    fn fence(trusts: &[Trust], provisional: bool) -> Answers {
-        let mut answers = Answers::new(true);
-        let seat = |index| Seat { node: NodeId(index), life: Life(1), tenure: 1 };
+    /// A fence of one set, whose seats are the epoch's first nodes and answer so as to earn this trust.
+    fn fence(trusts: &[Trust], epoch: Epoch) -> Answers {
+        let mut answers = Answers::new(LogId(256), View::new(epoch), true);
+        let seat = |index| Seat { node: NodeId(index), incarnation: Incarnation(1), tenure: 1 };
         let seats: Vec<_> = (0..trusts.len() as u64).map(seat).collect();
         for (&seat, &trust) in seats.iter().zip(trusts) {
             let holdings = Some(Holdings { mark: None, records: Vec::new() });
             let same = Standing { seat: Some(seat), holdings, ..Standing::default() };
-            let later = Some(Seat { life: Life(2), ..seat });
             let standing = match trust {
                 Trusted => same,
-                Restarted => Standing { seat: later, lineage: vec![seat.life], ..same },
-                Suspect => Standing { seat: later, ..same },
-                Forgotten => Standing { seat: Some(Seat { tenure: 2, ..seat }), ..same },
+                Unproven => Standing { seat: Some(Seat { incarnation: Incarnation(2), ..seat }), ..same },
+                Lost => Standing { seat: Some(Seat { tenure: 2, ..seat }), ..same },
                 Unwilling => Standing { holdings: None, ..same },
                 Silent => continue,
             };
             answers.by_node.insert(seat.node, standing);
         }
-        assert_eq!(seats.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>(), trusts);
-        answers.roster = Some(Roster { stamp: Stamp::default(), seats, next: None, provisional });
+        answers.roster = Some(Roster { stamp: Stamp::default(), seats, next: None, provisional: false });
         answers
+    }
+
+    fn epoch_of(nodes: usize) -> Epoch {
+        Epoch { members: (0..nodes as u64).map(member).collect(), ..Epoch::default() }
     }
 
     #[test]
     fn a_takeover_goes_on_in_the_cases_of_step_3_and_no_others() {
-        use Verdict::{Strong, TooFew, Weak};
-        let view = View::new(Epoch::default());
-        // The seats, whether the roster is provisional, and the verdicts before and after the wait.
-        let cases: [(&[Trust], bool, [Verdict; 2]); 9] = [
-            (&[Trusted, Trusted, Trusted, Unwilling, Silent], false, [Strong, Strong]),
-            (&[Trusted, Trusted, Trusted, Silent, Silent], true, [TooFew, Weak]),
-            (&[Suspect, Suspect, Suspect, Restarted, Trusted], false, [Weak, Weak]),
-            (&[Trusted, Restarted, Restarted, Forgotten, Forgotten], false, [Weak, Weak]),
-            (&[Restarted, Restarted, Restarted, Restarted, Silent], false, [TooFew, Weak]),
-            (&[Restarted, Restarted, Restarted, Restarted, Unwilling], false, [TooFew, TooFew]),
-            (&[Trusted, Trusted, Suspect, Suspect, Silent], false, [TooFew, TooFew]),
-            (&[Trusted, Trusted, Forgotten, Forgotten, Forgotten], false, [TooFew, TooFew]),
-            // A majority, but only two hosts were heard.
-            (&[Restarted, Restarted, Silent], false, [TooFew, TooFew]),
+        // The seats, and the verdicts for an ordinary roster and for a provisional one.
+        let cases: [(&[Trust], [Verdict; 2]); 11] = [
+            (&[Trusted, Trusted, Trusted, Unwilling, Silent], [Strong, TooFew]),
+            (&[Trusted, Trusted, Trusted, Lost, Lost], [Strong, Weak]),
+            (&[Unproven, Unproven, Unproven, Unproven, Trusted], [Weak, Weak]),
+            (&[Trusted, Unproven, Unproven, Lost, Lost], [Weak, Weak]),
+            (&[Unproven, Unproven, Unproven, Unproven, Silent], [TooFew, TooFew]),
+            (&[Unproven, Unproven, Unproven, Unproven, Unwilling], [TooFew, TooFew]),
+            (&[Trusted, Trusted, Lost, Lost, Lost], [TooFew, TooFew]),
+            (&[Unproven, Unproven, Lost, Lost], [Weak, Weak]),
+            (&[Trusted, Trusted, Silent], [TooFew, TooFew]),
+            (&[Unproven, Lost, Lost], [Weak, Weak]),
+            (&[Lost, Lost, Lost], [TooFew, TooFew]),
         ];
-        for (trusts, provisional, verdicts) in cases {
-            let answers = fence(trusts, provisional);
-            assert_eq!(
-                [false, true].map(|waited| answers.verdict(&view, |_| waited)),
-                verdicts,
-                "{trusts:?}"
-            );
+        for (trusts, verdicts) in cases {
+            let mut answers = fence(trusts, epoch_of(trusts.len()));
+            let ordinary = answers.verdict();
+            answers.roster.as_mut().unwrap().provisional = true;
+            assert_eq!([ordinary, answers.verdict()], verdicts, "{trusts:?}");
         }
+    }
+
+    #[test]
+    fn a_weak_takeover_waits_for_the_placement_of_the_newest_epoch() {
+        let mut answers = fence(&[Unproven; 3], epoch_of(4));
+        assert_eq!(answers.obstacle(), Some(Obstacle { silent: vec![NodeId(3)], too_many_lost: false }));
+        answers.by_node.insert(NodeId(3), Standing { epoch: 1, ..Standing::default() });
+        assert_eq!(answers.verdict(), TooFew);
+        answers.by_node.insert(NodeId(3), Standing::default());
+        assert_eq!(answers.verdict(), Weak);
+    }
+
+    #[test]
+    fn a_removed_keeper_is_not_waited_for_and_never_counts() {
+        let without_last = Epoch { removed: [NodeId(4)].into(), ..epoch_of(4) };
+        let verdict = |trusts| fence(trusts, without_last.clone()).verdict();
+        assert_eq!(verdict(&[Unproven, Unproven, Unproven, Lost, Silent]), Weak);
+        assert_eq!(verdict(&[Unproven, Unproven, Lost, Lost, Silent]), TooFew);
+        assert_eq!(verdict(&[Trusted, Trusted, Silent, Silent, Trusted]), TooFew);
     }
 }

@@ -28,7 +28,9 @@ impl Logs {
         let installs = nodes.iter().map(|&node| {
             peers.call(node, Install { log, stamp: Stamp { generation, serial: 0 } }, CREATE_PATIENCE)
         });
-        let mut seats = self.gather(installs).await?;
+        // A set of three stops with the first silent keeper, so a fourth that is up is worth waiting for.
+        let up = nodes.iter().filter(|&&node| peers.view().is_up(node)).count();
+        let mut seats = self.gather(installs, if up > COPIES { PATIENCE } else { STRAGGLER_WAIT }).await?;
         seats.sort();
         let roster = Roster { stamp: Stamp { generation, serial: 1 }, seats, next: None, provisional: false };
         let mark = Mark { head: MarkHead::default(), state };
@@ -40,7 +42,7 @@ impl Logs {
                 CREATE_PATIENCE,
             )
         });
-        let briefed = self.gather(briefs).await;
+        let briefed = self.gather(briefs, STRAGGLER_WAIT).await;
         drop(self.dismiss(&nodes, Dismiss::Release(log, generation)));
         briefed.map(drop)
     }
@@ -49,14 +51,16 @@ impl Logs {
     async fn gather<T, A, B>(
         &self,
         calls: impl Iterator<Item = impl Future<Output = Result<Result<T, A>, B>>>,
+        wait_for_fourth: Duration,
     ) -> Result<Vec<T>, Unavailable> {
         let mut calls: FuturesUnordered<_> = calls.collect();
         let mut successes = Vec::new();
         while successes.len() < COPIES {
             successes.extend(calls.next().await.ok_or(Unavailable)?.ok().and_then(Result::ok));
         }
-        let deadline = self.rt().now() + STRAGGLER_WAIT;
-        while let Ok(Some(reply)) = self.rt().deadline(deadline, calls.next()).await {
+        let now = self.rt().now();
+        let deadline = |count| now + if count > COPIES { STRAGGLER_WAIT } else { wait_for_fourth };
+        while let Ok(Some(reply)) = self.rt().deadline(deadline(successes.len()), calls.next()).await {
             successes.extend(reply.ok().and_then(Result::ok));
         }
         Ok(successes)

@@ -79,14 +79,21 @@ impl Logs {
     /// Step 1 of a takeover. It fails if the log has a writer that is alive and reaches its keepers.
     pub(crate) async fn probe(&self, log: LogId) -> Result<Answers, TakeoverError> {
         let mut given_up_on = None;
+        let mut purpose = Purpose::Look;
         loop {
-            let answers = self.poll(log, Purpose::Probe).await;
+            let answers = self.poll(log, purpose).await;
             let in_the_way = |&(generation, node): &(Generation, NodeId)| {
                 node != self.peers().me() && Some(generation) > given_up_on
             };
-            let Some((generation, node)) = answers.writer().filter(in_the_way) else { return Ok(answers) };
+            // A look stops early, so that a writer is found even if a keeper of three is out of reach.
+            let is_partial =
+                purpose == Purpose::Look && answers.has_trusted_majority() && !answers.is_strong();
+            purpose = Purpose::Probe;
+            let Some((generation, node)) = answers.writer().filter(in_the_way) else {
+                if is_partial { continue } else { return Ok(answers) }
+            };
             // Whether the writer is cut off matters only to a node that could take its place.
-            let could_take_over = self.verdict(&answers) != Verdict::TooFew;
+            let could_take_over = is_partial || answers.verdict() != Verdict::TooFew;
             let question = IsWriting { log, check_keepers: could_take_over };
             // Its small messages may reach the keepers, and so it may think that it can write.
             let answer = if self.peers().view().sickness(node) == Some(Sickness::Network) {
@@ -98,6 +105,7 @@ impl Logs {
                 Ok(Writing::Yes) => {
                     return Err(TakeoverError::HasWriter { node, cut_off: self.is_cut_off(&answers) });
                 }
+                Ok(Writing::No) if is_partial => "has let it go",
                 Ok(Writing::No) => return Ok(answers),
                 Ok(Writing::CutOff) => "can't reach its keepers",
                 Err(_) => "doesn't answer",
@@ -121,7 +129,7 @@ impl Logs {
     /// Whether this node reaches no majority of the keepers directly.
     fn is_cut_off(&self, answers: &Answers) -> bool {
         // A poll that is conclusive doesn't wait for the rest.
-        let is_silent = |node| !answers.by_node.contains_key(&node) && !answers.is_conclusive();
+        let is_silent = |node| !answers.by_node.contains_key(&node) && !answers.has_trusted_majority();
         let is_in_reach = |seat: Seat| !is_silent(seat.node) && !self.peers().is_relayed(seat.node);
         !answers.roster.as_ref().is_some_and(|roster| roster.has_majority(is_in_reach))
     }

@@ -19,7 +19,7 @@ mod takeover;
 mod tests;
 mod writer;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -32,7 +32,6 @@ use kelpie_epoch::Nodes;
 use kelpie_peers::Peers;
 use kelpie_types::{Life, NodeId};
 pub use owner::Unanswered;
-use poll::Silences;
 use record::Generation;
 pub use record::{Mark, Payload};
 use takeover::Abandonment;
@@ -60,7 +59,6 @@ struct Inner {
     round: Cell<u64>,
     keeper_hints: Hints<Nodes>,
     owner_hints: Hints<NodeId>,
-    silences: RefCell<Silences>,
     abandoned: Hints<Abandonment>,
     writers: Writers,
     confirmer: Rc<Confirmer>,
@@ -78,7 +76,6 @@ impl Logs {
             round: Cell::new(0),
             keeper_hints: Hints::new(),
             owner_hints: Hints::new(),
-            silences: RefCell::default(),
             abandoned: Hints::new(),
             hedges: Cell::new(0),
             rounds: Cell::new(0),

@@ -2,7 +2,7 @@
 
 use kelpie_env::Lane;
 use kelpie_peers::{Call, Kind};
-use kelpie_types::{Life, LogId, NodeId, Position};
+use kelpie_types::{LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Generation, Mark, Record};
@@ -12,7 +12,7 @@ use crate::roster::{Roster, Seat, Stamp};
 pub(crate) enum Refusal {
     /// The keeper has promised this higher generation.
     Fenced(Generation),
-    /// The keeper has restarted, or lost the log, since it was given that seat.
+    /// The keeper has a new incarnation, or has lost the log, since it was given that seat.
     WrongSeat,
     /// Its drive is full or its queue is long.
     NoRoom,
@@ -34,8 +34,8 @@ pub(crate) struct Standing {
     pub roster: Option<Roster>,
     /// Absent on an ex-keeper.
     pub seat: Option<Seat>,
-    /// The earlier lives that its folder remembers. Left empty if the roster seats its present one.
-    pub lineage: Vec<Life>,
+    /// The number of the newest epoch that it knows.
+    pub epoch: u64,
     /// The node that it made that promise to, unless that has given the log up.
     pub writer: Option<NodeId>,
     /// Present if the fence was accepted.

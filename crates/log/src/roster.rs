@@ -1,17 +1,42 @@
 //! Who keeps a log.
 
 use kelpie_epoch::{Nodes, View};
-use kelpie_types::{Life, LogId, NodeId};
+use kelpie_types::{COPIES, Incarnation, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Generation;
 
-/// A keeper, for as long as it neither restarts nor loses the log.
+/// No keeper ever draws this tenure.
+const VACANT: u64 = 0;
+
+/// A keeper, for as long as it can prove that it has forgotten nothing of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Seat {
     pub node: NodeId,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub tenure: u64,
+}
+
+impl Seat {
+    /// What is left of a seat whose keeper a takeover found lost. Quorums do without it, but it stays in
+    /// its set, so that later takeovers still count the loss.
+    pub fn vacated(self) -> Self {
+        Self { node: self.node, incarnation: Incarnation::default(), tenure: VACANT }
+    }
+
+    pub fn is_vacant(self) -> bool {
+        self.tenure == VACANT
+    }
+
+    /// Whether it is known to be lost without its node being asked.
+    pub fn is_given_up(self, view: &View) -> bool {
+        self.is_vacant() || view.is_removed(self.node) || view.is_replaced(self.node)
+    }
+
+    /// Whether the epoch has its node in this incarnation. Either may be the newer.
+    pub fn is_current(self, view: &View) -> bool {
+        view.member(self.node).is_some_and(|member| member.keeper_incarnation == self.incarnation)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,21 +76,50 @@ impl Roster {
         nodes
     }
 
-    pub fn has_majority(&self, counts: impl Fn(Seat) -> bool) -> bool {
-        self.sets().all(|set| is_majority(set.iter().filter(|&&seat| counts(seat)).count(), set.len()))
+    pub fn has_quorum(&self, counts: impl Fn(Seat) -> bool) -> bool {
+        self.sets().all(|set| set.iter().filter(|&&seat| counts(seat)).count() >= quorum_size(set))
     }
 
-    /// Whether it is one set, of the right nodes, none of which has restarted as far as the epoch knows.
+    /// Less than a quorum, in a set of three. It serves only to judge who is cut off.
+    pub fn has_majority(&self, counts: impl Fn(Seat) -> bool) -> bool {
+        let counted = |set: &[Seat]| set.iter().filter(|&&seat| counts(seat)).count();
+        self.sets().all(|set| counted(set) >= quorum_size(set).min(set.len() / 2 + 1))
+    }
+
+    /// Whether every commit still has a copy, if the seats that `is_lost` picks have none.
+    pub fn survives(&self, is_lost: impl Fn(Seat) -> bool) -> bool {
+        self.sets().all(|set| set.iter().filter(|&&seat| is_lost(seat)).count() < COPIES.min(set.len()))
+    }
+
+    /// The nodes that a weak takeover must hear from.
+    pub fn witnesses(&self, log: LogId, view: &View) -> Vec<NodeId> {
+        let seated = self.all_seats().filter(|seat| !seat.is_given_up(view)).map(|seat| seat.node);
+        // Fewer than three nodes were told when such a set was left, so any node may be the one that knows.
+        let mut nodes: Vec<_> = if self.seats.len() < COPIES {
+            view.members.iter().map(|member| member.id).chain(seated).collect()
+        } else {
+            view.keepers(log.partition()).into_iter().chain(seated).collect()
+        };
+        nodes.sort();
+        nodes.dedup();
+        nodes
+    }
+
+    /// Whether it is one set, of the right nodes, in the incarnations that the epoch knows.
     pub fn fits(&self, log: LogId, view: &View) -> bool {
         let wanted = view.keepers(log.partition());
-        let is_current = |seat: &Seat| view.member(seat.node).is_some_and(|member| member.life == seat.life);
         self.next.is_none()
             && !self.provisional
             && wanted.len() == self.seats.len()
-            && self.seats.iter().all(|seat| wanted.contains(&seat.node) && is_current(seat))
+            && self.seats.iter().all(|seat| wanted.contains(&seat.node) && seat.is_current(view))
     }
 }
 
-pub(crate) fn is_majority(count: usize, of: usize) -> bool {
-    count * 2 > of
+/// How many seats speak for a set: three, or all that it has left.
+///
+/// Two of three would be a majority, but what two have stored, two rollbacks can erase.
+pub(crate) fn quorum_size(set: &[Seat]) -> usize {
+    // Only a salvage makes a set so large that three are no majority.
+    let wanted = COPIES.max(set.len() / 2 + 1);
+    wanted.min(set.iter().filter(|seat| !seat.is_vacant()).count()).max(1)
 }

@@ -10,7 +10,7 @@ use kelpie_epoch::{Nodes, Sickness};
 use kelpie_peers::Kind;
 use kelpie_types::{LogId, NodeId, Position};
 
-use crate::answers::{Answers, Trust, Verdict};
+use crate::answers::{Answers, Obstacle, Trust, Verdict};
 use crate::messages::{Dismiss, Held, ReadMark, Recall};
 use crate::record::{Generation, Mark, Payload, Record};
 use crate::roster::{Roster, Seat, Stamp};
@@ -106,15 +106,20 @@ impl Logs {
 
     /// Step 3.
     fn judge(&self, log: LogId, answers: &Answers, mode: Mode) -> Result<Verdict, TakeoverError> {
-        match self.verdict(answers) {
-            Verdict::TooFew if mode == Mode::Takeover => {
-                let trust = |set: &[Seat]| set.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>();
-                let sets: Vec<_> = answers.roster.iter().flat_map(Roster::sets).map(trust).collect();
-                tracing::debug!(%log, ?sets, "too few keepers for a takeover");
-                Err(TakeoverError::Unavailable)
-            }
-            verdict => Ok(verdict),
+        let verdict = answers.verdict();
+        if verdict != Verdict::TooFew {
+            return Ok(verdict);
         }
+        let obstacle = answers.obstacle();
+        // The operator gave up those that are lost, and not one that is up and merely missed this poll.
+        let is_final = |it: &Obstacle| !it.silent.iter().any(|&node| answers.view.is_up(node));
+        if mode == Mode::Salvage && obstacle.as_ref().is_some_and(is_final) {
+            return Ok(verdict);
+        }
+        let trust = |set: &[Seat]| set.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>();
+        let sets: Vec<_> = answers.roster.iter().flat_map(Roster::sets).map(trust).collect();
+        tracing::debug!(%log, ?sets, ?obstacle, "too few keepers for a takeover");
+        Err(TakeoverError::Unavailable)
     }
 
     /// Steps 3 to 6.
@@ -220,7 +225,7 @@ fn prefix(answers: &Answers, mark: &Mark) -> Vec<Wanted> {
     std::iter::from_fn(next).collect()
 }
 
-/// Step 5: the roster under the new generation, and the seats that must store it besides a majority.
+/// Step 5: the roster under the new generation, and the seats that must store it besides a quorum.
 fn restamp(answers: &Answers, generation: Generation, verdict: Verdict) -> Option<(Roster, Vec<Seat>)> {
     let heard = answers.roster.clone().filter(|roster| roster.stamp.generation < generation)?;
     if answers.by_node.values().any(|standing| standing.promised > generation) {
@@ -228,23 +233,27 @@ fn restamp(answers: &Answers, generation: Generation, verdict: Verdict) -> Optio
     }
     let provisional = verdict != Verdict::Strong;
     let mut roster = Roster { stamp: Stamp { generation, serial: 0 }, provisional, ..heard };
-    let as_it_answered = |seat: Seat| match answers.trust(seat) {
-        Trust::Trusted | Trust::Restarted | Trust::Suspect => answers.by_node[&seat.node].seat,
-        Trust::Forgotten | Trust::Unwilling | Trust::Silent => None,
-    };
-    let mut answered: Vec<_> = roster.all_seats().filter_map(as_it_answered).collect();
-    answered.sort();
-    answered.dedup();
+    let mut must_store = Vec::new();
     match verdict {
-        Verdict::Strong => answered.clear(),
+        Verdict::Strong => {}
         Verdict::Weak => {
             for seat in roster.seats.iter_mut().chain(roster.next.iter_mut().flatten()) {
-                *seat = as_it_answered(*seat).unwrap_or(*seat);
+                *seat = match answers.trust(*seat) {
+                    Trust::Trusted | Trust::Unproven => answers.by_node[&seat.node].seat?,
+                    Trust::Lost => seat.vacated(),
+                    Trust::Unwilling | Trust::Silent => continue,
+                };
+                must_store.extend(Some(*seat).filter(|seat| !seat.is_vacant()));
             }
         }
-        // A salvage: the survivors are the whole roster now.
-        Verdict::TooFew if answered.is_empty() => return None,
-        Verdict::TooFew => (roster.seats, roster.next) = (answered.clone(), None),
+        // A salvage: those that have anything left of the log are the whole roster now.
+        Verdict::TooFew => {
+            let standings = roster.nodes().into_iter().filter_map(|node| answers.by_node.get(&node));
+            let survivors = standings.filter(|it| it.holdings.is_some()).filter_map(|it| it.seat);
+            must_store.extend(survivors.filter(|seat| !seat.is_given_up(&answers.view)));
+            must_store.sort();
+            (roster.seats, roster.next) = (must_store.clone(), None);
+        }
     }
-    Some((roster, answered))
+    (!roster.seats.is_empty()).then_some((roster, must_store))
 }

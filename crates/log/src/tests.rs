@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Address, Local, Service};
-use kelpie_epoch::{Epoch, Identity, Member, State, View};
+use kelpie_epoch::{Epoch, Member, State, View};
 use kelpie_fake::{Machine, Process, World};
 use kelpie_peers::{Membership, Peers};
-use kelpie_types::{Life, LogId, NodeId};
+use kelpie_types::{Incarnation, Life, LogId, NodeId};
 use kelpie_wal::Wal;
 use tokio::sync::watch;
 
@@ -44,6 +44,24 @@ impl Membership for Static {
     }
 }
 
+pub(crate) fn member(index: u64) -> Member {
+    Member {
+        id: NodeId(index),
+        life: Life(index),
+        keeper_incarnation: Incarnation::default(),
+        voter_incarnation: Incarnation::default(),
+        name: format!("n{index}"),
+        address: format!("n{index}:1").as_str().into(),
+        host: format!("h{index}"),
+        rack: "r".into(),
+        weight: 1,
+        state: State::Up,
+        draining: false,
+        maintenance: false,
+        sickness: None,
+    }
+}
+
 struct Rig {
     world: World,
     views: watch::Sender<Rc<View>>,
@@ -53,20 +71,6 @@ struct Rig {
 impl Rig {
     /// Node 0 is the writer.
     fn new(seed: u64) -> (Self, Writer) {
-        let member = |index| Member {
-            id: NodeId(index),
-            life: Life(index),
-            name: format!("n{index}"),
-            address: format!("n{index}:1").as_str().into(),
-            host: format!("h{index}"),
-            rack: "r".into(),
-            weight: 1,
-            voter_incarnation: Default::default(),
-            state: State::Up,
-            draining: false,
-            maintenance: false,
-            sickness: None,
-        };
         let members: Vec<_> = (0..5).map(member).collect();
         let views = watch::Sender::new(View::new(Epoch { members: members.clone(), ..Epoch::default() }));
         let mut rig = Self { world: World::new(seed), views, nodes: Vec::new() };
@@ -86,12 +90,12 @@ impl Rig {
     fn boot(&self, machine: Machine, node: NodeId, life: Life) -> Node {
         let process = machine.boot();
         let env = process.env();
-        let opening = process.spawn(Wal::open(env.rt.clone(), env.folder));
+        let opening = process.spawn(Wal::open(env.rt.clone(), env.folder, env.run_dir.marker("wal")));
         let (wal, recovered) = self.world.run(opening).unwrap().unwrap();
         let peers = Peers::new(env.rt, node, env.network, self.views.subscribe(), Static);
         process.serve(Rc::new(Serving(peers.clone())));
-        let identity = Identity { node, life, lineage: Vec::new() };
-        let keeper = Keeper::start(peers.clone(), identity, wal, recovered);
+        self.next_epoch(|members| members[node.0 as usize].keeper_incarnation = recovered.incarnation);
+        let keeper = Keeper::start(peers.clone(), life, wal, recovered);
         Node { machine, process, keeper, logs: Logs::new(peers, life) }
     }
 
@@ -144,7 +148,6 @@ fn a_keeper_retires_only_for_a_roster_that_a_power_cut_would_leave() {
     rig.nodes.iter().for_each(|node| node.machine.power_cut_losing_all());
     for index in 0..4 {
         let machine = rig.nodes[index].machine.clone();
-        // Under its old life, so that its answer counts for its old seat.
         rig.nodes[index] = rig.boot(machine, NodeId(index as u64), Life(index as u64));
     }
     let logs = rig.nodes[0].logs.clone();

@@ -164,6 +164,7 @@ impl Ledger {
                 id: NodeId(index),
                 life: kelpie_types::Life(index + 1),
                 voter_incarnation: kelpie_types::Incarnation(index),
+                keeper_incarnation: Default::default(),
                 name: format!("n{index}"),
                 address: format!("n{index}:1").as_str().into(),
                 host: format!("h{index}"),

@@ -83,6 +83,11 @@ impl Membership {
         Box::pin(self.0.clone().handle(request))
     }
 
+    /// To be called before [`join`](Self::join), which puts it in the epoch.
+    pub fn set_keeper_incarnation(&self, incarnation: kelpie_types::Incarnation) {
+        self.0.keeper_incarnation.set(incarnation);
+    }
+
     /// Founds or joins a cluster. A member with a stored epoch goes on even if nobody answers; a
     /// new node keeps trying until it is admitted.
     ///

@@ -44,6 +44,7 @@ pub struct Node {
     pub config: Config,
     pub identity: Identity,
     pub phase: Cell<Phase>,
+    pub keeper_incarnation: Cell<kelpie_types::Incarnation>,
     pub fit: Cell<bool>,
     /// Notified when the epoch, the findings or `fit` change.
     pub changed: Signal,
@@ -105,6 +106,7 @@ impl Node {
             id: self.identity.node,
             life: self.identity.life,
             voter_incarnation: self.saver.incarnation(),
+            keeper_incarnation: self.keeper_incarnation.get(),
             name: self.config.name.clone(),
             address: self.config.address.clone(),
             host: self.config.host.clone(),

@@ -99,6 +99,7 @@ impl Node {
             config,
             identity,
             phase: Cell::new(Phase::Joining),
+            keeper_incarnation: Cell::default(),
             fit: Cell::new(true),
             changed: Signal::default(),
             saver,

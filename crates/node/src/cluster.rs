@@ -114,15 +114,14 @@ impl Node {
             return 1;
         }
         // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
-        let looks = stream::iter(self.keeper.stranded_since(0, &[]))
-            .map(|log| self.keeper.retire_if_left_out(&self.logs, log));
+        let looks =
+            stream::iter(self.keeper.stranded()).map(|log| self.keeper.retire_if_left_out(&self.logs, log));
         looks.buffer_unordered(LOGS_AT_ONCE).count().await;
         let salvage_one = async |log: LogId| match log.disk() {
             Some(disk) => self.gateway.salvage(disk).await,
             None => self.catalog.salvage(log).await,
         };
-        let outcomes =
-            stream::iter(self.keeper.stranded(&[])).map(salvage_one).buffer_unordered(LOGS_AT_ONCE);
+        let outcomes = stream::iter(self.keeper.stranded()).map(salvage_one).buffer_unordered(LOGS_AT_ONCE);
         outcomes.fold(0, async |left, salvaged| left + u64::from(!salvaged)).await
     }
 }

@@ -103,20 +103,19 @@ impl Node {
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
         let erase_logs = async || Wal::erase(&*env.folder).await;
         let (membership, heartbeats) = Membership::open(env.clone(), config.membership, erase_logs).await?;
+        let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
         let (wal, store) = futures::join!(
-            Wal::open(env.rt.clone(), env.folder.clone()),
+            Wal::open(env.rt.clone(), env.folder.clone(), marker),
             Store::open(env.rt.clone(), env.folder.clone())
         );
         let ((wal, recovered), store) = (wal?, store?);
-        if recovered.damaged {
-            membership.forget_lineage().await;
-        }
+        membership.set_keeper_incarnation(recovered.incarnation);
         let (identity, views) = (membership.identity().clone(), membership.views());
         let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
         let logs = Logs::new(peers.clone(), identity.life);
         let catalog = Catalog::start(peers.clone(), logs.clone());
         let node = Rc::new(Self {
-            keeper: Keeper::start(peers.clone(), identity, wal.clone(), recovered),
+            keeper: Keeper::start(peers.clone(), identity.life, wal.clone(), recovered),
             folder: env.folder.clone(),
             wal,
             holder: Holder::start(peers.clone(), store),

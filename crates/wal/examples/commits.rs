@@ -7,8 +7,9 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use kelpie_env::RunDir;
 use kelpie_env::{File, FileError, Folder};
-use kelpie_os::DataFolder;
+use kelpie_os::{DataFolder, RunDirectory, default_run_dir};
 use kelpie_types::{LogId, Position};
 use kelpie_wal::{Key, Wal};
 
@@ -62,14 +63,16 @@ async fn puts(name: &str, wal: &Wal, size: usize, depth: usize, tail: u64) {
 fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args().nth(1).ok_or("name an empty folder")?;
     kelpie_os::run(|rt| async move {
-        let folder = DataFolder::open(rt.clone(), path)?;
+        let folder = DataFolder::open(rt.clone(), &path)?;
+        let marker =
+            RunDirectory::open(&default_run_dir(), path.as_ref()).marker(&format!("{}", rt.random()));
         let (grown, reserved) = (folder.open("grown").await?, folder.open("reserved").await?);
         reserved.reserve(0, 32 << 20).await?;
         bare("bare, growing the file", &*grown).await?;
         bare("bare, into reserved space", &*reserved).await?;
         bare("bare, into written space", &*reserved).await?;
 
-        let (wal, _) = Wal::open(rt, folder).await?;
+        let (wal, _) = Wal::open(rt, folder, marker).await?;
         puts("4 KiB, depth 1, from empty", &wal, 4096, 1, 1000).await;
         puts("4 KiB, depth 1", &wal, 4096, 1, 1000).await;
         puts("4 KiB, depth 256", &wal, 4096, 256, 8000).await;

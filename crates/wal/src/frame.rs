@@ -26,8 +26,8 @@ pub const COUNT_MAX: u64 = 1 << 62;
 /// Enough for a body of 4 GiB.
 const PARTS_MAX: u32 = 1 << 16;
 
-/// Salt, serial, the lengths of frame and table, the table's checksum, and the stamp's own.
-const STAMP_SIZE: usize = 32;
+/// Salt, the frame's id, the lengths of frame and table, the table's checksum, and the stamp's own.
+const STAMP_SIZE: usize = 40;
 /// Both stamps, and both tables' counts of records.
 pub const FRAME_OVERHEAD_MAX: u64 = 2 * (STAMP_SIZE as u64 + 5);
 /// The longest encoding of a record, without its head.
@@ -95,10 +95,18 @@ impl Record {
     }
 }
 
-/// A frame, without its bodies.
-pub struct Frame {
+/// Names a frame and all before it, since a process writes each serial once, on top of what it recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameId {
     /// Counts frames, through all segments.
     pub serial: u64,
+    /// Drawn at random by the process that wrote it.
+    pub nonce: u64,
+}
+
+/// A frame, without its bodies.
+pub struct Frame {
+    pub id: FrameId,
     /// Where it is in its segment.
     pub extent: Range<u64>,
     pub bodies_offset: u64,
@@ -107,13 +115,13 @@ pub struct Frame {
 
 impl Frame {
     /// Lays a frame out at `offset`, and gives what to write there. The bodies aren't copied.
-    pub fn encode(salt: u64, serial: u64, offset: u64, items: Vec<(Record, Bytes)>) -> (Self, Vec<Bytes>) {
+    pub fn encode(salt: u64, id: FrameId, offset: u64, items: Vec<(Record, Bytes)>) -> (Self, Vec<Bytes>) {
         let (records, bodies): (Vec<Record>, Vec<Bytes>) = items.into_iter().unzip();
         let table = codec::encode(&records);
         let front_length = STAMP_SIZE + table.len();
         let unpadded = 2 * front_length + bodies.iter().map(Bytes::len).sum::<usize>();
         let length = unpadded.next_multiple_of(ALIGNMENT);
-        let stamp = Stamp { serial, length, table_length: table.len(), table_checksum: crc32c(&table) };
+        let stamp = Stamp { id, length, table_length: table.len(), table_checksum: crc32c(&table) };
         let stamp = stamp.encode(salt);
 
         let mut back = Vec::with_capacity(length - unpadded + front_length);
@@ -126,7 +134,7 @@ impl Frame {
         parts.push(back.into());
 
         let (extent, bodies_offset) = (offset..offset + length as u64, offset + front_length as u64);
-        (Self { serial, extent, bodies_offset, records }, parts)
+        (Self { id, extent, bodies_offset, records }, parts)
     }
 
     /// The first frame at or after `from` that has a readable stamp and table at either end.
@@ -152,13 +160,13 @@ impl Frame {
             return None;
         }
         let frame = Self {
-            serial: stamp.serial,
+            id: stamp.id,
             extent: start as u64..(start + stamp.length) as u64,
             bodies_offset: (start + STAMP_SIZE + table.len()) as u64,
             records: codec::decode(table).ok()?,
         };
         let bodies_end = frame.bodies_offset + frame.records.iter().map(Record::body_length).sum::<u64>();
-        let is_possible = frame.serial < COUNT_MAX && frame.records.iter().all(Record::is_possible);
+        let is_possible = frame.id.serial < COUNT_MAX && frame.records.iter().all(Record::is_possible);
         (is_possible && bodies_end <= frame.extent.end).then_some(frame)
     }
 
@@ -178,7 +186,7 @@ impl Frame {
 }
 
 struct Stamp {
-    serial: u64,
+    id: FrameId,
     length: usize,
     table_length: usize,
     table_checksum: u32,
@@ -190,7 +198,8 @@ impl Stamp {
         let (fields, checksum) = bytes.split_at_mut(STAMP_SIZE - 4);
         let mut rest = &mut *fields;
         rest.put_u64_le(salt);
-        rest.put_u64_le(self.serial);
+        rest.put_u64_le(self.id.serial);
+        rest.put_u64_le(self.id.nonce);
         rest.put_u32_le(self.length as u32);
         rest.put_u32_le(self.table_length as u32);
         rest.put_u32_le(self.table_checksum);
@@ -205,7 +214,7 @@ impl Stamp {
         }
         fields.advance(size_of_val(&salt));
         let stamp = Self {
-            serial: fields.get_u64_le(),
+            id: FrameId { serial: fields.get_u64_le(), nonce: fields.get_u64_le() },
             length: fields.get_u32_le() as usize,
             table_length: fields.get_u32_le() as usize,
             table_checksum: fields.get_u32_le(),
@@ -240,12 +249,13 @@ mod tests {
     fn a_frame_is_found_despite_any_one_bad_byte_but_only_by_its_salt() {
         let items = vec![(Record::Remove(LogId(3), Position(1)..=Position(2)), Bytes::new())];
         let mut segment = vec![0; ALIGNMENT];
-        segment.extend(Frame::encode(77, 5, ALIGNMENT as u64, items).1.concat());
+        segment
+            .extend(Frame::encode(77, FrameId { serial: 5, nonce: 9 }, ALIGNMENT as u64, items).1.concat());
         assert!(Frame::find(&segment, 78, 0).is_none());
         for at in 0..segment.len() {
             segment[at] ^= 0x55;
             let frame = Frame::find(&segment, 77, 0).unwrap();
-            assert_eq!((frame.serial, frame.extent), (5, 4096..8192));
+            assert_eq!((frame.id, frame.extent), (FrameId { serial: 5, nonce: 9 }, 4096..8192));
             assert!(matches!(frame.records[..], [Record::Remove(LogId(3), _)]));
             segment[at] ^= 0x55;
         }
@@ -258,8 +268,12 @@ mod tests {
             Record::Part(Part { id: PartId { put, index }, length: 0, checksum: None, label: None })
         };
         let is_found = |serial, record| {
-            Frame::find(&Frame::encode(77, serial, 0, vec![(record, Bytes::new())]).1.concat(), 77, 0)
-                .is_some()
+            Frame::find(
+                &Frame::encode(77, FrameId { serial, nonce: 9 }, 0, vec![(record, Bytes::new())]).1.concat(),
+                77,
+                0,
+            )
+            .is_some()
         };
         assert!(is_found(5, remove(1, 1)) && is_found(5, part(1, 1)));
         assert!(!is_found(u64::MAX, remove(1, 1)) && !is_found(5, remove(2, 1)));

@@ -10,6 +10,7 @@
 mod bad_sectors;
 mod cleaner;
 mod frame;
+mod incarnation;
 mod index;
 mod janitor;
 mod manifest;
@@ -26,8 +27,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{FileError, Folder, Rt, Task};
-use kelpie_types::{LogId, Position};
+use kelpie_env::{FileError, Folder, Marker, Rt, Task};
+use kelpie_types::{Incarnation, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::state::Shared;
@@ -46,11 +47,21 @@ pub struct Key {
 pub struct Recovered {
     /// Keys and heads, sorted. An entry whose body is damaged is listed too.
     pub entries: Vec<(Key, Bytes)>,
-    /// Something that had been synced can't be read, so entries may be missing or out of date.
+    /// Those whose bodies are damaged. Every later open lists them too, until they are removed.
+    pub ruined: Vec<Key>,
+    /// Something else that had been synced is gone, so entries may be missing or out of date.
     ///
     /// Every later open says so too, at least until an operation queued after this one is durable.
     /// A caller that notes the damage in its first operation therefore can't lose it in a crash.
-    pub damaged: bool,
+    pub is_incomplete: bool,
+    /// The same as at the last open, if it is certain that nothing has been lost since.
+    pub incarnation: Incarnation,
+}
+
+impl Recovered {
+    pub fn is_damaged(&self) -> bool {
+        self.is_incomplete || !self.ruined.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,8 +112,13 @@ impl Wal {
     }
 
     /// Opens or creates the files in `folder` whose names start with `wal`, and the folder's witness.
-    pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Wal, Recovered), OpenError> {
-        let (janitor, recovered) = recovery::recover(rt.clone(), folder).await?;
+    /// `marker` must be for these files alone.
+    pub async fn open(
+        rt: Rt,
+        folder: Rc<dyn Folder>,
+        marker: Box<dyn Marker>,
+    ) -> Result<(Wal, Recovered), OpenError> {
+        let (janitor, recovered) = recovery::recover(rt.clone(), folder, marker).await?;
         let shared = janitor.shared();
         let tasks = [
             rt.task(writer::run(shared.clone())),

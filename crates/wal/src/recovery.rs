@@ -1,7 +1,7 @@
 //! Reading everything back at start, and telling a torn tail from damage.
 //!
 //! Only one frame is ever being written. So a frame is known to have been synced if a later one exists,
-//! or the manifest has sealed it.
+//! the manifest has sealed it, or the run directory names it.
 //!
 //! | Found                           | Known synced                        | Not known synced        |
 //! |---------------------------------|-------------------------------------|-------------------------|
@@ -16,14 +16,16 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use kelpie_env::{ALIGNMENT, File, FileError, Folder, Rt, Witness};
+use kelpie_env::{ALIGNMENT, File, FileError, Folder, Marker, Rt, Witness};
+use kelpie_types::Incarnation;
 
-use crate::frame::{Frame, Record};
+use crate::frame::{Frame, FrameId, Record};
+use crate::incarnation::Progress;
 use crate::index::{Index, Segment};
 use crate::janitor::{Janitor, write_zeros};
 use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
 use crate::state::{Shared, State};
-use crate::{OpenError, Recovered, bad_sectors};
+use crate::{Key, OpenError, Recovered, bad_sectors};
 
 /// A place in the segments. Later ones compare higher.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,10 +60,17 @@ struct Replay {
     bad_pages: Vec<Spot>,
     next_serial: u64,
     next_put: u64,
-    damaged: bool,
+    /// The last frame that was applied, and the one before it.
+    latest: [Option<FrameId>; 2],
+    is_incomplete: bool,
+    ruined: Vec<Key>,
 }
 
-pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recovered), OpenError> {
+pub async fn recover(
+    rt: Rt,
+    folder: Rc<dyn Folder>,
+    marker: Box<dyn Marker>,
+) -> Result<(Janitor, Recovered), OpenError> {
     let witness = Witness::open(&rt, &*folder).await?;
     let (manifest_files, loaded) = ManifestFiles::open(&witness, &*folder).await?;
     let mut unlisted = folder.list().await?;
@@ -73,7 +82,7 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
     };
 
     let mut replay =
-        Replay { next_serial: manifest.first_serial, damaged: manifest.damaged, ..Replay::default() };
+        Replay { next_serial: manifest.first_serial, is_incomplete: manifest.damaged, ..Replay::default() };
     for listing in &manifest.segments {
         match unlisted.binary_search(&listing.file_name()) {
             Ok(at) => {
@@ -83,13 +92,23 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
             Err(_) => replay.note_damage("a segment is missing"),
         }
     }
-    let to_wipe = replay.finish(manifest.sealed_before);
+    let noted = Progress::load(&*marker);
+    let noted_before = noted.map_or(0, |noted| noted.synced.serial + 1);
+    let to_wipe = replay.finish(manifest.sealed_before.max(noted_before));
     let entries = replay.index.heads().collect();
 
-    let Replay { index, next_put, next_serial, damaged, .. } = replay;
-    let shared = Shared::new(rt, folder.clone(), witness, State::new(index, next_put, next_serial, damaged));
+    let Replay { index, next_put, next_serial, latest, is_incomplete, ruined, .. } = replay;
+    let damaged = is_incomplete || !ruined.is_empty();
+    // The last process may have synced one more frame than it had time to note.
+    let proof = noted.filter(|noted| !damaged && latest.contains(&Some(noted.synced)));
+    let incarnation = proof.map_or_else(|| Incarnation(rt.random()), |noted| noted.incarnation);
+    let state = State::new(index, next_put, next_serial, damaged);
+    let shared = Shared::new(rt, folder.clone(), witness, marker, incarnation, state);
     // The damage is on record before any of the evidence is deleted.
-    let mut janitor = Janitor::start(shared, manifest_files, damaged).await?;
+    let mut janitor = Janitor::start(shared.clone(), manifest_files, is_incomplete).await?;
+    if let Some(synced) = latest[0] {
+        Progress { incarnation, synced }.store(&*shared.marker);
+    }
     // Left in place, a torn frame's table could turn up again behind the frames written over it.
     // A bad sector would fail the reads of its neighbours, until a write makes the drive replace it.
     for Wipe { file, extent } in to_wipe {
@@ -99,13 +118,13 @@ pub async fn recover(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Janitor, Recover
         folder.remove(&name).await?;
     }
     janitor.stock_up().await?;
-    Ok((janitor, Recovered { entries, damaged }))
+    Ok((janitor, Recovered { entries, ruined, is_incomplete, incarnation }))
 }
 
 impl Replay {
     fn note_damage(&mut self, what: &str) {
         tracing::warn!("in the keeper's files, {what}");
-        self.damaged = true;
+        self.is_incomplete = true;
     }
 
     async fn scan(
@@ -130,11 +149,11 @@ impl Replay {
         let mut offset = 0;
         while let Some(mut frame) = Frame::find(&bytes, listing.salt, offset) {
             offset = frame.extent.end;
-            if frame.serial != self.next_serial {
+            if frame.id.serial != self.next_serial {
                 self.note_damage("frames are missing or out of place");
             }
-            if frame.serial >= self.next_serial {
-                self.next_serial = frame.serial + 1;
+            if frame.id.serial >= self.next_serial {
+                self.next_serial = frame.id.serial + 1;
                 let bodies_are_sound = frame.verify(&bytes);
                 if let Some(earlier) = self.tail.replace(Found { segment, frame, bodies_are_sound }) {
                     self.apply(earlier);
@@ -151,6 +170,7 @@ impl Replay {
             }
         }
         self.applied_end = Spot { segment, offset: frame.extent.end };
+        self.latest = [Some(frame.id), self.latest[0]];
         self.index.closed = segment;
         self.index.apply(frame);
     }
@@ -162,9 +182,10 @@ impl Replay {
             self.note_damage("a bad sector may hide the last frame");
         }
         self.index.free_strays();
-        let is_damaged = |key| self.index.look_up(key).is_some_and(|(_, is_sound)| !is_sound);
-        if self.index.heads().any(|(key, _)| is_damaged(key)) {
-            self.note_damage("an entry's body is damaged");
+        let is_ruined = |&key: &Key| self.index.look_up(key).is_some_and(|(_, is_sound)| !is_sound);
+        self.ruined = self.index.heads().map(|(key, _)| key).filter(is_ruined).collect();
+        if !self.ruined.is_empty() {
+            tracing::warn!("in the keeper's files, {} entries' bodies are damaged", self.ruined.len());
         }
         let whole_page = |page: &Spot| self.wipe(page.segment, page.offset..page.offset + ALIGNMENT as u64);
         torn.into_iter().chain(self.bad_pages.iter().map(whole_page)).collect()
@@ -177,15 +198,17 @@ impl Replay {
     /// Applies the last frame, or says where it is if it was torn.
     fn settle_tail(&mut self, sealed_before: u64) -> Option<Wipe> {
         match self.tail.take() {
-            Some(Found { segment, frame, bodies_are_sound: false }) if frame.serial >= sealed_before => {
-                self.next_serial = frame.serial;
+            Some(Found { segment, frame, bodies_are_sound: false }) if frame.id.serial >= sealed_before => {
+                self.next_serial = frame.id.serial;
                 return Some(self.wipe(segment, frame.extent));
             }
             Some(found) => self.apply(found),
             None => {}
         }
         if self.next_serial < sealed_before {
-            self.note_damage("the last frames are missing");
+            self.note_damage(
+                "the last frames are missing: they are older than what the last process had synced",
+            );
             self.next_serial = sealed_before;
         }
         None

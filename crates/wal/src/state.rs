@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_env::{FileError, Folder, Instant, Rt, Signal, Witness};
+use kelpie_env::{FileError, Folder, Instant, Marker, Rt, Signal, Witness};
+use kelpie_types::Incarnation;
 
 use crate::index::{Index, Place};
 use crate::queue::Queue;
@@ -16,6 +17,10 @@ pub struct Shared {
     pub rt: Rt,
     pub folder: Rc<dyn Folder>,
     pub witness: Witness,
+    pub marker: Box<dyn Marker>,
+    pub incarnation: Incarnation,
+    /// For the ids of this process's frames.
+    pub nonce: u64,
     pub state: RefCell<State>,
     /// For the writer: there may be something to write, or room to write it in.
     pub work_queued: Signal,
@@ -26,9 +31,28 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(rt: Rt, folder: Rc<dyn Folder>, witness: Witness, state: State) -> Rc<Self> {
+    pub fn new(
+        rt: Rt,
+        folder: Rc<dyn Folder>,
+        witness: Witness,
+        marker: Box<dyn Marker>,
+        incarnation: Incarnation,
+        state: State,
+    ) -> Rc<Self> {
         let (work_queued, committed, upkeep_due) = Default::default();
-        Rc::new(Self { rt, folder, witness, state: RefCell::new(state), work_queued, committed, upkeep_due })
+        let (nonce, state) = (rt.random(), RefCell::new(state));
+        Rc::new(Self {
+            rt,
+            folder,
+            witness,
+            marker,
+            incarnation,
+            nonce,
+            state,
+            work_queued,
+            committed,
+            upkeep_due,
+        })
     }
 
     /// After a failed write or sync the files' contents are unknown, and a retry may lie.

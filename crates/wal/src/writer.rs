@@ -7,7 +7,8 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{FileError, Local};
 
-use crate::frame::{FRAME_OVERHEAD_MAX, Frame, Record};
+use crate::frame::{FRAME_OVERHEAD_MAX, Frame, FrameId, Record};
+use crate::incarnation::Progress;
 use crate::space;
 use crate::state::{Shared, State};
 
@@ -72,7 +73,7 @@ fn begin(shared: &Shared) -> Option<Commit> {
     loop {
         let is_urgent =
             !state.moves.is_empty() && (only_moves || space::is_short(state, shared.folder.free_space()));
-        if let Some(commit) = fill_frame(state, is_urgent, only_moves) {
+        if let Some(commit) = fill_frame(state, shared.nonce, is_urgent, only_moves) {
             if space::is_outrun(state) {
                 shared.upkeep_due.notify();
             }
@@ -87,7 +88,7 @@ fn begin(shared: &Shared) -> Option<Commit> {
 }
 
 /// Starts writing as much as fits in the open segment, unless nothing does.
-fn fill_frame(state: &mut State, moves_are_urgent: bool, only_moves: bool) -> Option<Commit> {
+fn fill_frame(state: &mut State, nonce: u64, moves_are_urgent: bool, only_moves: bool) -> Option<Commit> {
     let open = &state.index.segments[state.index.closed];
     let room = (open.listing.size - open.filled).min(FRAME_SIZE_MAX).saturating_sub(FRAME_OVERHEAD_MAX);
     let fair_share = state.queue.cost().clamp(MOVES_PER_FRAME, FRAME_SIZE_MAX / 2);
@@ -108,7 +109,8 @@ fn fill_frame(state: &mut State, moves_are_urgent: bool, only_moves: bool) -> Op
         return None;
     }
     let open = &state.index.segments[state.index.closed];
-    let (frame, parts) = Frame::encode(open.listing.salt, state.next_serial, open.filled, items);
+    let id = FrameId { serial: state.next_serial, nonce };
+    let (frame, parts) = Frame::encode(open.listing.salt, id, open.filled, items);
     let write = match broken(Rule::SkipLogSync) {
         true => open.file.write(frame.extent.start, parts),
         false => open.file.write_synced(frame.extent.start, parts),
@@ -130,6 +132,7 @@ fn take_moves(state: &mut State, budget: u64, items: &mut Vec<(Record, Bytes)>) 
 }
 
 fn finish(shared: &Shared, Commit { frame, queued, queued_cost, moved_cost, .. }: Commit) {
+    Progress { incarnation: shared.incarnation, synced: frame.id }.store(&*shared.marker);
     let state = &mut *shared.state.borrow_mut();
     let was_sealed = state.sealed_before == state.next_serial;
     let unmoved_length = (frame.extent.end - frame.extent.start).saturating_sub(moved_cost);

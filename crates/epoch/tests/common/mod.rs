@@ -8,6 +8,7 @@ pub fn epoch(hosts: u64, racks: u64) -> Epoch {
     let member = |index| Member {
         id: NodeId(index),
         life: Life(1),
+        keeper_incarnation: Default::default(),
         name: format!("n{index}"),
         address: "unused:1".into(),
         host: format!("h{index}"),

@@ -102,6 +102,7 @@ impl Disk {
         let part = pass.map(|pass| pass.part);
         let attachment = self.attachment().unwrap_or_else(|| {
             let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
+            session.writer.set_name(name);
             self.log_attachment(&session.head.borrow(), name);
             session.append_command(Op::Attach { id: attachment.id, gateway: self.gateway.peers.me(), part });
             self.attachment.replace(Some(attachment.clone()));

@@ -73,6 +73,7 @@ impl Disk {
             Takeover::Salvage => logs.salvage(log).await,
         };
         let (writer, replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
+        self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
         let session = Session::new(&self.gateway, writer, replay);
         if takeover == Takeover::Salvage {
             session.note_salvage();

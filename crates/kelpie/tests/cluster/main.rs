@@ -18,6 +18,7 @@ mod membership;
 mod migration;
 mod operations;
 mod outages;
+mod power_cuts;
 mod reservations;
 mod returning;
 mod sickness;

@@ -28,7 +28,8 @@ impl Keeper {
 
     fn standing(&self, from: NodeId, ask: &Ask) -> Standing {
         let mut logs = self.logs.borrow_mut();
-        let Some(kept) = logs.get_mut(&ask.log) else { return Standing::default() };
+        let epoch = self.peers.view().number;
+        let Some(kept) = logs.get_mut(&ask.log) else { return Standing { epoch, ..Standing::default() } };
         let fence =
             ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
         let holdings = fence.map(|generation| {
@@ -42,14 +43,11 @@ impl Keeper {
             });
             Holdings { mark: kept.mark.map(|mark| mark.through), records: records.collect() }
         });
-        // Usually the roster names this very life, and the asker has no use for earlier ones.
-        let is_seated = |set: &[Seat]| set.iter().any(|seat| seat.life == self.identity.life);
-        let lineage_matters = !kept.duty.roster.as_ref().is_some_and(|roster| roster.sets().all(is_seated));
         Standing {
             promised: kept.duty.promised,
             roster: kept.duty.roster.clone(),
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
-            lineage: if lineage_matters { self.identity.lineage.clone() } else { Vec::new() },
+            epoch,
             writer: kept.duty.writer,
             holdings,
         }
@@ -172,13 +170,12 @@ impl Keeper {
         }
     }
 
-    /// `roster` is one set, and a majority of it has stored it.
+    /// `roster` is one set, and a quorum of it has stored it.
     pub(super) fn retire(&self, log: LogId, roster: Roster) {
         let mut logs = self.logs.borrow_mut();
         let Some(kept) = logs.get_mut(&log) else { return };
         let is_news = kept.duty.roster.as_ref().is_none_or(|mine| mine.stamp <= roster.stamp);
-        if is_news && kept.duty.invited < Some(roster.stamp) && !roster.nodes().contains(&self.identity.node)
-        {
+        if is_news && kept.duty.invited < Some(roster.stamp) && !roster.nodes().contains(&self.peers.me()) {
             kept.retire(&self.wal, roster);
         }
     }

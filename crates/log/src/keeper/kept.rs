@@ -8,6 +8,7 @@ use kelpie_types::{LogId, NodeId, Position, codec};
 use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
+use super::stranded::Finding;
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp};
 
@@ -62,8 +63,8 @@ pub(super) struct Kept {
     pub heard_at: Instant,
     /// Since when it has needed a writer and had none.
     pub orphaned_since: Option<Instant>,
-    /// In this epoch and under this roster, too many keepers were found to have forgotten or been rolled back.
-    pub hopeless_under: Option<(u64, Stamp)>,
+    /// What the last look at the other keepers found in the way of a takeover.
+    pub finding: Option<Finding>,
 }
 
 impl Kept {
@@ -75,7 +76,7 @@ impl Kept {
             records: BTreeMap::new(),
             heard_at: Instant::default(),
             orphaned_since: None,
-            hopeless_under: None,
+            finding: None,
         }
     }
 
@@ -251,7 +252,10 @@ mod tests {
         let world = kelpie_fake::World::new(0);
         let process = world.machine("keeper").boot();
         let env = process.env();
-        let (wal, _) = world.run(process.spawn(Wal::open(env.rt, env.folder))).unwrap().unwrap();
+        let (wal, _) = world
+            .run(process.spawn(Wal::open(env.rt, env.folder, env.run_dir.marker("wal"))))
+            .unwrap()
+            .unwrap();
         let [first, second, third] = [1, 2, 3].map(|round| Generation { round, life: Life(0) });
         let (mut kept, position) = (Kept::new(LogId(256)), Position(1));
         kept.begin_tenure(1);

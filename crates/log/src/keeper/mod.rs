@@ -3,9 +3,11 @@
 mod acceptor;
 mod contents;
 mod kept;
+mod loading;
 mod orphans;
 mod recall;
 mod report;
+mod stranded;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,11 +16,11 @@ use std::rc::Rc;
 use bytes::Bytes;
 pub use contents::KeptLog;
 use kelpie_env::Instant;
-use kelpie_epoch::Identity;
 use kelpie_peers::Peers;
-use kelpie_types::{LogId, Position};
+use kelpie_types::{Incarnation, Life, LogId, Position};
 use kelpie_wal::{Recovered, Wal};
 use kept::Kept;
+use loading::Loaded;
 pub use report::KeeperReport;
 
 use crate::record::{Mark, MarkHead};
@@ -27,7 +29,10 @@ use crate::roster::{Roster, Seat, Stamp};
 /// Answers writers for as long as it lives.
 pub struct Keeper {
     peers: Peers,
-    identity: Identity,
+    life: Life,
+    incarnation: Incarnation,
+    /// Part of every seat's tenure. Drawing a new one says of all logs at once that some of each may be lost.
+    damage_id: u64,
     wal: Wal,
     started: Instant,
     logs: RefCell<BTreeMap<LogId, Kept>>,
@@ -38,16 +43,15 @@ pub struct Keeper {
 
 impl Keeper {
     /// Loads what the file held, and starts answering.
-    pub fn start(peers: Peers, mut identity: Identity, wal: Wal, recovered: Recovered) -> Rc<Self> {
-        let (logs, intact) = kept::load(&wal, recovered.entries);
-        if recovered.damaged || !intact {
-            tracing::warn!("the keeper's file is damaged; its logs will be restored from other keepers");
-            identity.lineage.clear();
-        }
+    pub fn start(peers: Peers, life: Life, wal: Wal, recovered: Recovered) -> Rc<Self> {
+        let incarnation = recovered.incarnation;
+        let Loaded { logs, damage_id } = loading::load(peers.rt(), &wal, recovered);
         let keeper = Rc::new(Self {
             started: peers.rt().now(),
             peers: peers.clone(),
-            identity,
+            life,
+            incarnation,
+            damage_id,
             wal,
             to_examine: RefCell::new(logs.keys().copied().collect()),
             logs: RefCell::new(logs),
@@ -88,7 +92,7 @@ impl Keeper {
     }
 
     fn seat(&self, tenure: u64) -> Seat {
-        Seat { node: self.identity.node, life: self.identity.life, tenure }
+        Seat { node: self.peers.me(), incarnation: self.incarnation, tenure: tenure ^ self.damage_id }
     }
 
     /// Says that the log has changed in a way that may call for a writer.

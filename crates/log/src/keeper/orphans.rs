@@ -10,6 +10,7 @@ use kelpie_types::{COPIES, DiskId, LogId};
 
 use super::Keeper;
 use super::kept::Kept;
+use super::stranded::Finding;
 use crate::Logs;
 use crate::messages::{IsWriting, Writing};
 use crate::poll::Purpose;
@@ -105,7 +106,7 @@ impl Keeper {
             }
             let since = *kept.orphaned_since.get_or_insert(now);
             let up = view.first_up(kept.log.partition(), COPIES);
-            let rank = up.iter().position(|&node| node == self.identity.node).unwrap_or(COPIES);
+            let rank = up.iter().position(|&node| node == self.peers.me()).unwrap_or(COPIES);
             // A writer that is alive sees the same epochs, and puts its log in order by itself.
             let head_start = if self.epoch_vouches_for_writer(kept, &view) { GRACE } else { Duration::ZERO };
             if up.len() == COPIES && now - since >= head_start + STAGGER * rank as u32 {
@@ -128,7 +129,7 @@ impl Keeper {
     pub async fn is_left_to_writer(&self, log: LogId) -> bool {
         let view = self.peers.view();
         let writer_and_need = self.logs.borrow().get(&log).and_then(|kept| {
-            let is_this_process = kept.duty.promised.life == self.identity.life;
+            let is_this_process = kept.duty.promised.life == self.life;
             let is_alive = is_this_process || self.epoch_vouches_for_writer(kept, &view);
             Some((kept.duty.writer.filter(|_| is_alive)?, self.need(kept, &view)))
         });
@@ -168,9 +169,7 @@ impl Keeper {
         if !is_retired() {
             let answers = logs.poll(log, Purpose::Verify).await;
             if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
-                let view = self.peers.view();
-                let roster = answers.roster.as_ref().filter(|_| answers.is_hopeless(&view));
-                kept.hopeless_under = roster.map(|roster| (view.number, roster.stamp));
+                kept.finding = Finding::of(&answers);
             }
             if let Some(roster) = answers.standing_roster() {
                 self.retire(log, roster);

@@ -81,15 +81,14 @@ impl Shared {
         false
     }
 
-    /// Asks each member that the epoch shows to have restarted, so that it is seated anew if need be.
+    /// Asks each member that the epoch shows in another incarnation, so that it is seated anew if need be.
     pub(super) async fn notice_restarts(self: Rc<Self>) {
         let mut views = self.logs.peers().views();
         let mut answered = Vec::new();
         loop {
             let view = views.borrow_and_update().clone();
             let has_restarted = |member: &Member| {
-                let Seat { node, life, .. } = member.seat;
-                !member.gone && view.is_up(node) && view.member(node).is_some_and(|now| now.life != life)
+                !member.gone && view.is_up(member.seat.node) && !member.seat.is_current(&view)
             };
             let mut seats = self.state.borrow().members.seats(has_restarted);
             seats.retain(|seat| !answered.contains(seat));

@@ -41,7 +41,7 @@ impl Writer {
         let is_stored = |state: &State| {
             let briefed = state.members.briefed_on(state.roster.stamp);
             must_store.iter().all(|&seat| state.members.bit(seat) & briefed != 0)
-                && state.quorum.has_majority(briefed)
+                && state.quorum.is_met_in_each_set(briefed)
         };
         self.unless_stalled(shared.until(&shared.seating, is_stored)).await
     }

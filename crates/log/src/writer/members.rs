@@ -7,7 +7,7 @@ use kelpie_types::{COPIES, NodeId, Position};
 use smallvec::SmallVec;
 
 use super::confirming::Contact;
-use crate::roster::{Roster, Seat, Stamp, is_majority};
+use crate::roster::{Roster, Seat, Stamp, quorum_size};
 
 /// A set of members, one bit each.
 pub(super) type Bits = u32;
@@ -16,7 +16,7 @@ pub(super) struct Member {
     pub seat: Seat,
     /// Members on one host share this.
     host: NodeId,
-    /// It has restarted or lost the log, and will never answer as this seat again.
+    /// It has a new incarnation or has lost the log, and will never answer as this seat again.
     pub gone: bool,
     /// The epoch says that it isn't up. It is asked only when the others won't do.
     pub down: bool,
@@ -91,7 +91,7 @@ impl Members {
             let member = Member {
                 seat,
                 host: neighbour.map_or(seat.node, |(_, other)| other.host),
-                gone: false,
+                gone: seat.is_vacant(),
                 down: !view.is_up(seat.node),
                 stamp: None,
                 mark: None,
@@ -113,7 +113,7 @@ impl Members {
     }
 
     pub fn quorum_of(&self, roster: &Roster) -> Quorum {
-        Quorum { sets: roster.sets().map(|set| self.bits(set)).collect(), alone: None }
+        Quorum { sets: roster.sets().map(|set| (self.bits(set), quorum_size(set))).collect(), alone: None }
     }
 
     pub fn hosts(&self, among: Bits) -> usize {
@@ -127,26 +127,32 @@ impl Members {
     }
 }
 
-/// A majority of every set of a roster, which for a commit must span three hosts.
+/// A quorum of every set of a roster, which for a commit must span three hosts.
 pub(super) struct Quorum {
-    sets: SmallVec<[Bits; 2]>,
+    /// Each set, and how many of it are needed.
+    sets: SmallVec<[(Bits, usize); 2]>,
     /// Near the end of a move: the set that will be left, which must be enough by itself.
     pub alone: Option<Bits>,
 }
 
 impl Quorum {
+    pub fn is_met_in_each_set(&self, have: Bits) -> bool {
+        self.sets.iter().all(|&(set, needed)| (set & have).count_ones() as usize >= needed)
+    }
+
+    /// Less than a quorum, in a set of three. It serves only to judge who is cut off.
     pub fn has_majority(&self, have: Bits) -> bool {
-        self.sets
-            .iter()
-            .all(|&set| is_majority((set & have).count_ones() as usize, set.count_ones() as usize))
+        let majority = |set: Bits| set.count_ones() as usize / 2 + 1;
+        self.sets.iter().all(|&(set, needed)| (set & have).count_ones() as usize >= needed.min(majority(set)))
     }
 
     /// How many more members it would take, at least.
     pub fn shortfall(&self, have: Bits, members: &Members) -> usize {
         let slack = usize::from(broken(Rule::CommitOnTwo));
-        let votes = self.sets.iter().map(|&set| {
-            (set.count_ones() as usize / 2 + 1).saturating_sub((set & have).count_ones() as usize + slack)
-        });
+        let lacking = |&(set, needed): &(Bits, usize)| {
+            needed.saturating_sub((set & have).count_ones() as usize + slack)
+        };
+        let votes = self.sets.iter().map(lacking);
         let hosts = members.hosts(have & self.alone.unwrap_or(Bits::MAX));
         votes.sum::<usize>() + COPIES.saturating_sub(hosts + slack)
     }

@@ -57,6 +57,11 @@ impl Writer {
         Self { shared, tasks: RefCell::default() }
     }
 
+    /// For the node's own log of events.
+    pub fn set_name(&self, name: &str) {
+        self.shared.name.get_or_init(|| name.into());
+    }
+
     /// Gives the record the next position, and sends it on its way.
     pub fn append(&self, payload: Payload) -> Position {
         self.shared.append(RecordKind::Data, payload)

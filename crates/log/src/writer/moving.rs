@@ -47,6 +47,7 @@ impl Shared {
                 state.members.iter_mut().for_each(|(_, member)| member.down = !view.is_up(member.seat.node));
                 state.placed = false;
             }
+            self.resign_without_quorum();
             let gone = |state: &State| state.members.those(|member| member.gone);
             let gone_before = gone(&self.state.borrow());
             let Ok(outcome) = self.place().await else { return };
@@ -149,7 +150,7 @@ impl Shared {
     /// The rest of step 2, and steps 3 to 5. Says whether the roster is now a single set.
     async fn finish_move(self: &Rc<Self>, seats: Vec<Seat>) -> Result<bool, Deposed> {
         let joint = self.state.borrow().roster.clone();
-        let stored = |state: &State| state.quorum.has_majority(state.members.briefed_on(joint.stamp));
+        let stored = |state: &State| state.quorum.is_met_in_each_set(state.members.briefed_on(joint.stamp));
         let started = |state: &State| {
             !state.roster.provisional && state.start.is_some_and(|start| state.tail.committed() >= start)
         };
@@ -157,11 +158,29 @@ impl Shared {
             return Ok(false);
         }
         let last = self.store_final_roster(seats).await?;
+        self.report_move(&joint.seats, &last.seats);
         self.state.borrow_mut().follow_roster();
         let leavers: Nodes = joint.nodes().into_iter().filter(|node| !last.nodes().contains(node)).collect();
         self.logs.0.keeper_hints.remember(self.log, last.nodes());
         drop(self.logs.dismiss(&leavers, Dismiss::Retire(self.log, last)));
         Ok(true)
+    }
+
+    fn report_move(&self, from: &[Seat], to: &[Seat]) {
+        let view = self.logs.peers().view();
+        let cause = |seat: &Seat| match view.member(seat.node) {
+            _ if to.iter().any(|other| other.node == seat.node) => "it may have forgotten",
+            None => "it was removed or replaced",
+            Some(member) if member.state == NodeState::Out => "it is out",
+            Some(member) if member.draining => "it is draining",
+            Some(_) => "placement has changed",
+        };
+        let leavers = from.iter().filter(|seat| !to.contains(seat));
+        let left: Vec<_> =
+            leavers.map(|seat| format!("{} ({})", view.name_of(seat.node), cause(seat))).collect();
+        let keepers: Vec<_> = to.iter().map(|seat| view.name_of(seat.node)).collect();
+        let (log, disk) = (self.log, self.name.get());
+        tracing::info!(%log, disk, keepers = keepers.join(" "), left = left.join(", "), "moved a log");
     }
 
     /// Step 3. Says whether `seats` now have all that they need to keep the log by themselves.
@@ -187,8 +206,9 @@ impl Shared {
             self.restamp(state);
             state.roster.clone()
         };
-        let stands =
-            |state: &State| state.members.quorum_of(&last).has_majority(state.members.briefed_on(last.stamp));
+        let stands = |state: &State| {
+            state.members.quorum_of(&last).is_met_in_each_set(state.members.briefed_on(last.stamp))
+        };
         if !self.step(stands).await? {
             // Some keepers may have the final roster, so there is no way back within this generation.
             self.depose("its move could not be finished");

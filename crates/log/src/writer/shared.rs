@@ -1,6 +1,6 @@
 //! What a writer's handle and tasks have in common, and how its turn ends.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use kelpie_env::{Rt, Signal};
@@ -14,12 +14,14 @@ use super::tail::Tail;
 use crate::Logs;
 use crate::messages::{Authority, Dismiss, Refusal};
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
-use crate::roster::{Roster, Seat};
+use crate::roster::{Roster, Seat, quorum_size};
 
 pub(crate) struct Shared {
     pub(super) logs: Logs,
     pub(super) log: LogId,
     pub(super) generation: Generation,
+    /// What people call the log, once its user has read that from it.
+    pub(super) name: OnceCell<String>,
     pub(super) state: RefCell<State>,
     /// There may be records to send.
     pub(super) work: Signal,
@@ -62,6 +64,7 @@ impl Shared {
             logs,
             log,
             generation,
+            name: OnceCell::new(),
             state,
             work,
             progress,
@@ -105,10 +108,8 @@ impl Shared {
                 self.depose("another generation fenced it");
             }
             Refusal::WrongSeat => {
-                let has_majority = self.state.borrow_mut().disqualify(seat);
-                if !has_majority {
-                    self.depose("too many keepers have restarted");
-                }
+                self.state.borrow_mut().disqualify(seat);
+                self.resign_without_quorum();
                 self.seating.notify();
             }
             Refusal::NoRoom => {}
@@ -117,6 +118,18 @@ impl Shared {
 
     pub(crate) fn is_deposed(&self) -> bool {
         self.state.borrow().deposed
+    }
+
+    /// Only a takeover can rebuild a set that has no quorum left. The destination of a move can be changed.
+    pub(super) fn resign_without_quorum(&self) {
+        let (state, view) = (self.state.borrow(), self.logs.peers().view());
+        let left = state.members.seats(|member| !member.gone && !member.seat.is_given_up(&view));
+        let set = &state.roster.seats;
+        let has_quorum = set.iter().filter(|seat| left.contains(seat)).count() >= quorum_size(set);
+        drop(state);
+        if !has_quorum {
+            self.depose("too many of its keepers have rebooted or been lost");
+        }
     }
 
     pub(super) fn depose(&self, why: &str) {
@@ -164,13 +177,12 @@ impl State {
         self.placed && self.members.iter().all(|(_, member)| !member.is_usable() || self.is_current(member))
     }
 
-    /// Stops counting on a seat that is no more. Says whether the others can still make a majority.
-    fn disqualify(&mut self, seat: Seat) -> bool {
+    /// Stops counting on a seat that is no more.
+    fn disqualify(&mut self, seat: Seat) {
         if let Some((bit, member)) = self.members.find(seat).filter(|(_, member)| !member.gone) {
             member.gone = true;
             self.tail.forget(bit);
             self.placed = false;
         }
-        self.quorum.has_majority(self.members.those(|member| !member.gone))
     }
 }

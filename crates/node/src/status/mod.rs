@@ -9,6 +9,7 @@ use std::time::Duration;
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{Health, Status};
+use kelpie_log::KeeperReport;
 use kelpie_membership::Awaited;
 use kelpie_types::{LogId, NodeId};
 
@@ -24,6 +25,22 @@ pub(crate) enum Scope {
     Everything,
     /// Only what is wrong with the copies that exist, and not that some may be lost.
     WithoutLosses,
+}
+
+/// The logs that no takeover can have, from all keepers' reports.
+#[derive(Default)]
+struct Stranded {
+    logs: BTreeSet<LogId>,
+    awaited: BTreeSet<NodeId>,
+    has_lost_too_many: bool,
+}
+
+impl Stranded {
+    fn add(&mut self, report: &KeeperReport) {
+        self.logs.extend(&report.stranded);
+        self.awaited.extend(&report.awaited);
+        self.has_lost_too_many |= report.has_lost_too_many;
+    }
 }
 
 /// The members of one epoch, and what each has answered.
@@ -84,7 +101,7 @@ impl Node {
         let roll = RollCall { view, reports, awaited, suspects: self.membership.suspects() };
         let stranded = self.stranded_logs(&roll).await;
 
-        let mut problems = roll.outages(stranded.len());
+        let mut problems = roll.outages(&stranded);
         let is_unavailable = !problems.is_empty();
         if scope == Scope::Everything && view.losses.is_grave() {
             problems.push(roll.loss());
@@ -104,22 +121,21 @@ impl Node {
             problems,
             warnings: [roll.sicknesses(State::Out, "out"), roll.critical_racks(), roll.broken_links()]
                 .concat(),
-            stranded: self.name_logs(stranded, deadline).await,
+            stranded: self.name_logs(stranded.logs, deadline).await,
             traffic: roll.traffic(),
             busiest_disks: roll.busiest_disks(),
         }
     }
 
-    /// The logs that lack a majority of their keepers, if the silent nodes count as down too.
-    async fn stranded_logs(&self, roll: &RollCall<'_>) -> BTreeSet<LogId> {
-        let mut stranded: BTreeSet<_> =
-            roll.answers().flat_map(|report| report.keeper.stranded.clone()).collect();
+    /// What the keepers say, if the silent nodes count as down too.
+    async fn stranded_logs(&self, roll: &RollCall<'_>) -> Stranded {
+        let mut stranded = Stranded::default();
+        roll.answers().for_each(|report| stranded.add(&report.keeper));
         let silent: Vec<NodeId> = roll.silent().map(|member| member.id).collect();
-        // One missing node is never a majority.
-        if !silent.is_empty() && roll.reports.len() - roll.answers().count() >= 2 {
+        if !silent.is_empty() {
             let is_heard = |member: &Member| member.state == State::Up && !silent.contains(&member.id);
             let again = self.reports(roll.view, is_heard, &silent).await;
-            stranded.extend(again.into_iter().flatten().flat_map(|report| report.keeper.stranded));
+            again.iter().flatten().for_each(|report| stranded.add(&report.keeper));
         }
         stranded
     }

@@ -6,7 +6,7 @@ use kelpie_catalog::SHARDS;
 use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_types::COPIES;
 
-use super::RollCall;
+use super::{RollCall, Stranded};
 use crate::report::NodeReport;
 
 /// A drive with less than this free is as good as full.
@@ -16,7 +16,7 @@ const SENTENCES_MAX: usize = 10;
 
 impl RollCall<'_> {
     /// The problems that stop some disk or command from working at all.
-    pub fn outages(&self, stranded_logs: usize) -> Vec<String> {
+    pub fn outages(&self, stranded: &Stranded) -> Vec<String> {
         let serving = self.answered().filter(|(member, _)| member.state == State::Up && !member.draining);
         let hosts = serving.map(|(member, _)| &member.host).collect::<BTreeSet<_>>().len();
         let kept: BTreeSet<_> = self.answers().flat_map(|report| &report.keeper.shards).collect();
@@ -26,12 +26,7 @@ impl RollCall<'_> {
             problems
                 .push(format!("only {hosts} of the {COPIES} hosts that a write needs are up and answering"));
         }
-        if stranded_logs > 0 {
-            problems.push(format!(
-                "{stranded_logs} logs lack a majority of their keepers, so their disks are stopped; bring \
-                 nodes back, or see `kelpie cluster accept-loss`"
-            ));
-        }
+        problems.extend(self.stranded_logs(stranded));
         if unkept > 0 {
             problems.push(format!(
                 "no node that answers has the log of {unkept} of the catalog's {SHARDS} shards, so their \
@@ -39,6 +34,27 @@ impl RollCall<'_> {
             ));
         }
         problems
+    }
+
+    fn stranded_logs(&self, stranded: &Stranded) -> Option<String> {
+        let count = Some(stranded.logs.len()).filter(|&count| count > 0)?;
+        // While agreement is halted, a node that keepers take to be down may be answering.
+        let unheard = || self.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member);
+        let mut awaited: Vec<_> =
+            unheard().filter(|it| stranded.awaited.contains(&it.id)).map(|it| &*it.name).collect();
+        awaited.sort_unstable();
+        let mut problem = format!("{count} logs can't be taken over, so their disks are stopped");
+        if !awaited.is_empty() {
+            let (list, arguments) = (awaited.join(", "), awaited.join(" "));
+            problem += &format!(
+                ". They wait to hear from {list}; if those hosts are gone for good, run `kelpie member remove {arguments}`"
+            );
+        }
+        if stranded.has_lost_too_many {
+            problem += ". Three or more keepers of some are silent or lost, so giving those up can lose saved \
+                        writes, and takes `kelpie cluster accept-loss`";
+        }
+        Some(problem)
     }
 
     pub fn loss(&self) -> String {

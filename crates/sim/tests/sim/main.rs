@@ -9,6 +9,7 @@ mod links;
 mod losses;
 mod message_loss;
 mod patches;
+mod power_cuts;
 mod racks;
 mod recovery;
 mod regressions;

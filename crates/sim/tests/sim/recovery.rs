@@ -137,7 +137,7 @@ pub fn keeper_rolled_back(seed: u64, delay: Duration) {
         cluster.sleep(QUIET).await;
         let backup = cluster.machine(2).drive().copy();
         write_to_three(&cluster, &guest, 0, &[0, 1, 2, 3, 4]).await;
-        cluster.machine(2).kill();
+        cluster.machine(2).reboot();
         cluster.machine(2).drive().restore(&backup, true);
         (0..2).for_each(|index| cluster.machine(index).set_extra_latency(delay));
         cluster.start(0);

@@ -8,7 +8,7 @@ use kelpie_sim::run_seed;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{clocks, lineage, recovery, staging};
+use crate::{clocks, lineage, power_cuts, recovery, staging};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
@@ -105,6 +105,11 @@ fn skip_confirmation() {
     script_catches(Rule::SkipConfirmation, WRONG, || take_over_from(Mishap::Paused, 1));
     script_catches(Rule::SkipConfirmation, WRONG, || clocks::read_after_a_stopped_clock(0));
     a_seed_catches(Rule::SkipConfirmation, WRONG);
+}
+
+#[test]
+fn give_up_on_silent_keepers() {
+    script_catches(Rule::GiveUpOnSilentKeepers, WRONG, power_cuts::rollback_and_two_late_nodes);
 }
 
 #[test]

@@ -23,7 +23,11 @@ fn kills_and_power_cuts_leave_a_prefix() {
             // Recovery gets interrupted too.
             while rig.below(2) == 0 {
                 let process = rig.machine.boot();
-                process.spawn(Wal::open(process.rt(), process.env().folder));
+                process.spawn(Wal::open(
+                    process.rt(),
+                    process.env().folder,
+                    process.env().run_dir.marker("wal"),
+                ));
                 rig.world.run_for(Duration::from_micros(rig.below(12_000)));
                 crash(&rig);
             }
@@ -42,7 +46,7 @@ fn what_open_returns_is_durable() {
         let entries = rig.reopen().entries;
         rig.machine.power_cut();
         let again = rig.reopen();
-        assert!(again.entries == entries && !again.damaged, "seed {seed}");
+        assert!(again.entries == entries && !again.is_damaged(), "seed {seed}");
     }
 }
 
@@ -54,7 +58,7 @@ fn a_crash_during_creation_leaves_an_empty_map() {
         rig.drive.wipe();
         for _ in 0..2 {
             let process = rig.machine.boot();
-            process.spawn(Wal::open(process.rt(), process.env().folder));
+            process.spawn(Wal::open(process.rt(), process.env().folder, process.env().run_dir.marker("wal")));
             rig.world.run_for(Duration::from_micros(rig.below(4000)));
             crash(&rig);
         }

@@ -37,8 +37,8 @@ fn one_flipped_bit_costs_at_most_a_body_and_is_reported_exactly_then() {
         rig.drive.flip_bit("wal").unwrap();
         let recovered = rig.reopen();
         assert!(recovered.entries == heads(&rig.model), "seed {seed}");
-        assert_eq!(recovered.damaged, has_lost_something(&rig, &recovered), "seed {seed}");
-        reports += u32::from(recovered.damaged);
+        assert_eq!(recovered.is_damaged(), has_lost_something(&rig, &recovered), "seed {seed}");
+        reports += u32::from(recovered.is_damaged());
     }
     assert!((20..280).contains(&reports), "{reports}");
 }
@@ -66,13 +66,16 @@ fn any_loss_is_reported_until_it_has_been_noted_and_repaired() {
         (0..=rig.below(4)).for_each(|_| vandalise(&rig));
         let recovered = rig.reopen();
         let lost = has_lost_something(&rig, &recovered);
-        assert!(recovered.damaged || !lost, "seed {seed}");
+        assert!(recovered.is_damaged() || !lost, "seed {seed}");
         losses += u32::from(lost);
 
         rig.world.run_for(SECOND * rig.below(3) as u32 / 100);
         rig.machine.power_cut();
         let again = rig.reopen();
-        assert!(again.damaged == recovered.damaged && again.entries == recovered.entries, "seed {seed}");
+        assert!(
+            again.is_damaged() == recovered.is_damaged() && again.entries == recovered.entries,
+            "seed {seed}"
+        );
 
         (0..10).for_each(|log| rig.remove(log, 0, u64::MAX));
         rig.put(key(1, 1), 100_000);
@@ -103,9 +106,9 @@ fn a_bad_sector_is_read_around_and_any_loss_to_it_is_reported() {
         rig.drive.break_sector(name, *offset);
         let recovered = rig.reopen();
         let lost = has_lost_something(&rig, &recovered);
-        assert!(recovered.damaged || !lost, "seed {seed}");
+        assert!(recovered.is_damaged() || !lost, "seed {seed}");
         losses += u32::from(lost);
-        harmless += u32::from(!recovered.damaged);
+        harmless += u32::from(!recovered.is_damaged());
     }
     assert!(losses > 10 && harmless > 10, "{losses} {harmless}");
 }
@@ -116,7 +119,7 @@ fn losing_both_manifests_is_damage() {
     rig.drive.remove_file("wal.a");
     rig.drive.remove_file("wal.b");
     let recovered = rig.reopen();
-    assert!(recovered.damaged && recovered.entries.is_empty());
+    assert!(recovered.is_damaged() && recovered.entries.is_empty());
 }
 
 #[test]
@@ -139,7 +142,7 @@ fn a_damaged_body_stays_damaged_when_it_is_moved() {
     }
     assert_eq!(rig.read(key(0, 1)), Err(ReadError::Damaged));
     let recovered = rig.reopen();
-    assert!(recovered.damaged && recovered.entries == heads(&rig.model));
+    assert!(recovered.is_damaged() && recovered.entries == heads(&rig.model));
     assert_eq!(rig.read(key(0, 1)), Err(ReadError::Damaged));
     rig.check_body(key(0, 2));
 }

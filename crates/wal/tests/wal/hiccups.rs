@@ -57,7 +57,7 @@ fn opening_during_bad_reads_drops_nothing() {
         rig.sync();
         let env = rig.machine.boot().env();
         [Drive::fail_reads, Drive::garble_reads][seed as usize % 2](&rig.drive, 0.4);
-        opened += rig.world.run(Wal::open(env.rt, env.folder)).is_ok() as u32;
+        opened += rig.world.run(Wal::open(env.rt, env.folder, env.run_dir.marker("wal"))).is_ok() as u32;
         rig.drive.mend_reads();
         rig.reopen_and_check();
     }

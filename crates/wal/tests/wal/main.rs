@@ -3,5 +3,6 @@
 mod crashes;
 mod damage;
 mod hiccups;
+mod incarnations;
 mod rig;
 mod space;

@@ -57,7 +57,7 @@ pub struct Rig {
 fn open(world: &World, machine: &Machine) -> (Wal, Recovered) {
     let process = machine.boot();
     let env = process.env();
-    world.run(process.spawn(Wal::open(env.rt, env.folder))).unwrap().unwrap()
+    world.run(process.spawn(Wal::open(env.rt, env.folder, env.run_dir.marker("wal")))).unwrap().unwrap()
 }
 
 impl Rig {
@@ -65,7 +65,7 @@ impl Rig {
         let world = World::new(seed);
         let machine = world.machine("keeper");
         let (wal, recovered) = open(&world, &machine);
-        assert!(recovered.entries.is_empty() && !recovered.damaged);
+        assert!(recovered.entries.is_empty() && !recovered.is_damaged());
         thread_local!(static NOISE: Bytes = kelpie_fake::Random::new(0).bytes(9 << 20).into());
         let (drive, noise) = (machine.drive(), NOISE.with(Bytes::clone));
         let (model, at_open, since_open, synced) = Default::default();
@@ -161,7 +161,7 @@ impl Rig {
 
     pub fn reopen_and_check(&mut self) {
         let recovered = self.reopen();
-        assert!(!recovered.damaged, "seed {}: a crash was taken for damage", self.seed);
+        assert!(!recovered.is_damaged(), "seed {}: a crash was taken for damage", self.seed);
         assert!(
             self.adopt_prefix(&recovered.entries),
             "seed {}: not a prefix with all that was synced",

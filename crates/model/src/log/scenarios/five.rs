@@ -65,7 +65,7 @@ pub const RESEAT_RACE: Scenario = Scenario::new("reseat_race", 5, &[&[&[RESEAT_O
 /// A takeover races with a move, while keepers reboot and roll back.
 pub const MOVE_RACE: Scenario = Scenario::new("move_race", 5, &[&[&[REPLACE_ONE], &[]]])
     .spares(1)
-    .reboots(1)
+    .reboots(2)
     .harms(1)
     .reaching(&[JointInherited, StaleWriterServes, HarmedKeeperSeated]);
 
@@ -117,13 +117,13 @@ pub const WEAK_TWICE: Scenario = Scenario::new("weak_twice", 5, &[&[&[Append]], 
 /// Both rivals may be weak.
 pub const WEAK_RIVALS: Scenario = Scenario::new("weak_rivals", 5, &[&[&[]], &[&[], &[]]])
     .reboots(2)
-    .harms(1)
+    .harms(2)
     .reaching(&[RivalTakeovers, WeakTakeoverServes]);
 
 /// A record, a move and a takeover, while keepers reboot and roll back.
 pub const TAIL_MOVE: Scenario = Scenario::new("tail_move", 5, &[&[&[Append, REPLACE_ONE]], &[&[]]])
     .spares(1)
-    .reboots(1)
+    .reboots(2)
     .harms(1)
     .reaching(&[JointInherited, HarmedKeeperSeated]);
 

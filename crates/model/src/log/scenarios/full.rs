@@ -21,7 +21,7 @@ pub const THREE_REACCEPT: Scenario =
 
 /// The next writer may be the abandoner's successor or a stranger, and so may the one after.
 pub const ABANDON: Scenario = Scenario::new("abandon", 5, &[&[&[Append, Abandon]], &[&[]]])
-    .reboots(1)
+    .reboots(2)
     .harms(1)
     .with_notes()
     .reaching(&[QuorumOverruled, AbandonedCommitted, WeakTakeoverServes]);

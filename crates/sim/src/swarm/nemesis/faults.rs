@@ -63,6 +63,7 @@ impl Nemesis {
         let machine = cluster.machine(index);
         let millis = |choices: &[u64]| Duration::from_millis(*cluster.random().pick(choices));
         match fault {
+            Fault::Kill if cluster.random().chance(0.5) => machine.reboot(),
             Fault::Kill => machine.kill(),
             Fault::Restart => self.start(index),
             Fault::Churn => self.tasks.push(cluster.rt().task(churn(stage))),
@@ -156,7 +157,12 @@ impl Nemesis {
         let Some(backup) = self.backups.get(&index).filter(|_| self.budget.try_harm(index)) else { return };
         tracing::info!("n{index} is rolled back");
         let machine = self.cluster.machine(index);
-        machine.kill();
+        // Without a reboot the run directory gives the rollback away.
+        if self.cluster.random().chance(0.7) {
+            machine.reboot()
+        } else {
+            machine.kill()
+        }
         machine.drive().restore(backup, unaware);
         if unaware {
             self.budget.note_unaware_rollback();

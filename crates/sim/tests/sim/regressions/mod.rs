@@ -8,7 +8,7 @@ mod full;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, NodeState, Refusal};
+use kelpie_front::{CacheMode, Control, DiskCommand, Error, NodeState, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -50,7 +50,7 @@ fn write_back_that_lands_after_its_object_was_freed_is_cleared_away() {
 }
 
 #[test]
-fn a_log_whose_keepers_are_up_but_have_forgotten_it_is_listed_as_stranded() {
+fn a_log_that_two_of_its_four_keepers_have_forgotten_needs_no_operator() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let backups = [2, 3].map(|index| (index, cluster.machine(index).drive().copy()));
         // So that the log gets four keepers, of which two are no majority.
@@ -62,10 +62,7 @@ fn a_log_whose_keepers_are_up_but_have_forgotten_it_is_listed_as_stranded() {
             cluster.machine(*index).drive().restore(backup, false);
         }
         (2..5).for_each(|index| cluster.start(index));
-        cluster.sleep(secs(30)).await;
-        let stranded = cluster.server(4).status().await.unwrap().stranded;
-        assert!(matches!(&stranded[..], [only] if only.starts_with("disk")), "{stranded:?}");
-        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        cluster.until_healthy(secs(30)).await;
         expect_slots(&open(&cluster, "disk").await, 8, 1).await;
     });
 }

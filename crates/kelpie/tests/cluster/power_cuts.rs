@@ -1,0 +1,91 @@
+//! Restarts, reboots and rollbacks: a keeper counts only if it can prove that it forgot nothing.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use crate::harness::*;
+
+/// Longer than any timer that might be mistaken for an answer.
+const LONG_SILENCE: Duration = Duration::from_secs(20);
+
+/// Five nodes, and a write that is saved on n0, n1 and n2 alone. `n0.old` is n0's folder before it.
+fn write_on_three() -> (Cluster, Image) {
+    let mut cluster = Cluster::start(5);
+    let mut image = cluster.fill("vm", MIB);
+    cluster.await_checkpoints();
+    cluster.freeze(&[0]);
+    cluster.shell("cp -a n0 n0.old");
+    cluster.thaw(&[0]);
+    cluster.cut_power(&[3, 4]);
+    let mut client = eventually("the disk to open", || cluster.try_connect(1, "vm"));
+    image.scribble(&mut client, 0, BLOCK);
+    client.flush().unwrap();
+    (cluster, image)
+}
+
+/// Into the same inodes, as when a volume is restored.
+fn roll_back_in_place(cluster: &Cluster) {
+    let is_newer = |path: &std::path::Path| !cluster.path("n0.old").join(path.file_name().unwrap()).exists();
+    cluster.files(0, "").iter().filter(|path| is_newer(path)).for_each(|path| fs::remove_file(path).unwrap());
+    cluster.shell("cp n0.old/* n0/");
+}
+
+/// With n1 and n2 away, nobody who answers has the write.
+fn assert_waits_for_the_other_two(mut cluster: Cluster, image: &Image) {
+    cluster.revive(&[0, 3, 4]);
+    let began = Instant::now();
+    while began.elapsed() < LONG_SILENCE {
+        assert!(cluster.try_connect(3, "vm").is_err(), "the disk was served without its last write");
+    }
+    let names_them = |problem: &serde_json::Value| problem.as_str().unwrap().contains("member remove n1 n2");
+    cluster.await_status("advice", |status| status["problems"].as_array().unwrap().iter().any(names_them));
+    cluster.revive(&[1, 2]);
+    cluster.assert_heals(&[("vm", image)]);
+}
+
+#[test]
+fn after_a_power_cut_one_rollback_and_two_late_nodes_lose_nothing() {
+    let (mut cluster, image) = write_on_three();
+    cluster.cut_power(&[0, 1, 2]);
+    roll_back_in_place(&cluster);
+    assert_waits_for_the_other_two(cluster, &image);
+}
+
+#[test]
+fn a_node_that_is_rolled_back_without_a_reboot_knows_it() {
+    let (mut cluster, image) = write_on_three();
+    cluster.kill(&[0, 1, 2]);
+    roll_back_in_place(&cluster);
+    cluster.revive(&[0]);
+    assert!(cluster.log(0).contains("older than what the last process had synced"));
+    cluster.kill(&[0]);
+    assert_waits_for_the_other_two(cluster, &image);
+}
+
+#[test]
+fn any_number_of_restarts_needs_no_answer_from_a_dead_host() {
+    let mut cluster = Cluster::start(5);
+    let image = cluster.fill("vm", MIB);
+    cluster.destroy(&[3, 4]);
+    cluster.kill(&[0, 1, 2]);
+    // Each of these starts ends before it has told any other node of itself.
+    for _ in 0..40 {
+        cluster.revive(&[0]);
+        cluster.kill(&[0]);
+    }
+    cluster.revive(&[0, 1, 2]);
+    let mut client = eventually("the disk to open", || cluster.try_connect(0, "vm"));
+    assert_same(&client.read_all(), &image, "vm");
+}
+
+#[test]
+fn after_a_power_cut_one_command_gives_up_the_hosts_that_never_return() {
+    let mut cluster = Cluster::start(5);
+    let image = cluster.fill("vm", MIB);
+    cluster.cut_power(&cluster.all());
+    cluster.revive(&[2, 3, 4]);
+    let names_them = |problem: &serde_json::Value| problem.as_str().unwrap().contains("member remove n0 n1");
+    cluster.await_status("advice", |status| status["problems"].as_array().unwrap().iter().any(names_them));
+    cluster.run("member remove n0 n1 --yes");
+    cluster.assert_heals(&[("vm", &image)]);
+}

@@ -1,0 +1,57 @@
+//! Which logs no takeover can have, and whom they wait for. This only informs the operator.
+
+use kelpie_epoch::View;
+use kelpie_types::{LogId, NodeId};
+
+use super::Keeper;
+use super::kept::Kept;
+use crate::answers::{Answers, Obstacle, Trust};
+use crate::roster::{Roster, Seat};
+
+/// What a look at a log's keepers showed of them, when it allowed no takeover. The epoch can't show as
+/// much: it knows nothing of damage, and after a power cut it may itself be waiting.
+pub(super) struct Finding {
+    roster: Roster,
+    lost: Vec<Seat>,
+    unproven: Vec<Seat>,
+}
+
+impl Finding {
+    pub fn of(answers: &Answers) -> Option<Self> {
+        let roster = answers.obstacle().and(answers.roster.clone())?;
+        let those = |trust| roster.all_seats().filter(|&seat| answers.trust(seat) == trust).collect();
+        Some(Self { lost: those(Trust::Lost), unproven: those(Trust::Unproven), roster })
+    }
+}
+
+impl Kept {
+    fn obstacle(&self, view: &View, absent: &[NodeId]) -> Option<Obstacle> {
+        let mine = self.duty.roster.as_ref().filter(|_| self.duty.tenure.is_some())?;
+        let finding = self.finding.as_ref().filter(|finding| finding.roster.stamp >= mine.stamp);
+        let roster = finding.map_or(mine, |finding| &finding.roster);
+        let is_silent = |node| !view.is_up(node) || absent.contains(&node);
+        let is_lost =
+            |seat: Seat| seat.is_given_up(view) || finding.is_some_and(|it| it.lost.contains(&seat));
+        let is_trusted = |seat: Seat| {
+            let is_unproven = !seat.is_current(view) || finding.is_some_and(|it| it.unproven.contains(&seat));
+            !is_silent(seat.node) && !is_lost(seat) && !is_unproven
+        };
+        if !roster.provisional && roster.has_quorum(is_trusted) {
+            return None;
+        }
+        Obstacle::find(self.log, roster, view, is_silent, is_lost)
+    }
+}
+
+impl Keeper {
+    /// Nodes in `absent` are taken to be down.
+    pub(super) fn obstacles(&self, absent: &[NodeId]) -> Vec<(LogId, Obstacle)> {
+        let (logs, view) = (self.logs.borrow(), self.peers.view());
+        logs.values().filter_map(|kept| Some((kept.log, kept.obstacle(&view, absent)?))).collect()
+    }
+
+    /// The logs kept here that no takeover can have.
+    pub fn stranded(&self) -> Vec<LogId> {
+        self.obstacles(&[]).into_iter().map(|(log, _)| log).collect()
+    }
+}
