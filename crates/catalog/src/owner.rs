@@ -102,10 +102,12 @@ impl Catalog {
         }
         let turn = self.turns.borrow_mut().entry(log).or_default().clone();
         // Those who arrive during a takeover share its outcome instead of queueing up for their own.
-        let Ok(_turn) = turn.try_lock() else {
-            drop(turn.lock().await);
+        // Not a salvage, though, which can succeed where that one is bound to fail.
+        let was_busy = turn.try_lock().is_err();
+        let _turn = turn.lock().await;
+        if was_busy && (claim != Claim::Salvage || current().is_some()) {
             return current();
-        };
+        }
         self.take(log, claim).await
     }
 

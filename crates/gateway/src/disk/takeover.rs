@@ -47,10 +47,12 @@ impl Disk {
             return Ok(session);
         }
         // Those who arrive during a takeover share its outcome instead of queueing up for their own.
-        let Ok(_turn) = self.takeover.try_lock() else {
-            drop(self.takeover.lock().await);
+        // Not a salvage, though, which can succeed where that one is bound to fail.
+        let was_busy = self.takeover.try_lock().is_err();
+        let _turn = self.takeover.lock().await;
+        if was_busy && (takeover != Takeover::Salvage || self.live_session().is_some()) {
             return self.live_session().ok_or(self.last_failure.get());
-        };
+        }
         if self.gateway.stopping.get() && self.attachment().is_none() {
             return Err(TakeoverError::Unavailable);
         }
