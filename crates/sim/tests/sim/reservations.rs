@@ -125,6 +125,10 @@ fn a_write_that_was_in_doubt_when_the_log_moved_lands_only_once() {
 
 #[test]
 fn a_lost_cached_write_is_hidden_from_nobody_who_may_rely_on_it() {
+    cached_write_dies_with_its_gateway();
+}
+
+pub fn cached_write_dies_with_its_gateway() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
         guest.write(SLOT, block(1)).await.unwrap();
@@ -136,7 +140,7 @@ fn a_lost_cached_write_is_hidden_from_nobody_who_may_rely_on_it() {
         cluster.sleep(secs(30)).await;
 
         let again = cluster.server(0).open(&export).await.unwrap();
-        assert_eq!(again.flush().await, Err(IoError::WritesLost));
+        assert_eq!(again.flush().await, Err(IoError::WritesLost), "wrong answer");
         assert_eq!(again.read(0, BLOCK).await, Err(IoError::WritesLost));
         drop(again);
         let rebooted = cluster.server(0).open_flushed(&export).await.unwrap();

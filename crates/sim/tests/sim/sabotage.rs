@@ -54,7 +54,6 @@ seeds_catch! {
     checkpoint_on_one_copy: CheckpointOnOneCopy => MISSING,
     drop_surplus_unconfirmed: DropSurplusUnconfirmed => MISSING,
     ignore_snapshot_floor: IgnoreSnapshotFloor => UNREADABLE,
-    hide_lost_writes: HideLostWrites => WRONG,
     ignore_overlap: IgnoreOverlap => WRONG,
     ignore_staging_horizon: IgnoreStagingHorizon => NEEDLESS,
 }
@@ -115,6 +114,11 @@ fn give_up_on_silent_keepers() {
 #[test]
 fn move_without_tail() {
     script_catches(Rule::MoveWithoutTail, WRONG, recovery::two_lost_during_a_move);
+}
+
+#[test]
+fn hide_lost_writes() {
+    script_catches(Rule::HideLostWrites, WRONG, crate::reservations::cached_write_dies_with_its_gateway);
 }
 
 #[test]
