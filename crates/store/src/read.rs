@@ -18,6 +18,8 @@ use crate::{CopyInfo, Export, ReadError, Store, rules};
 
 /// What a block weighs in an export besides its bytes.
 const BLOCK_OVERHEAD: usize = 32;
+/// Roughly what it takes to compare one entry of a map with one pin.
+const ENTRY_NANOSECONDS: usize = 50;
 /// How long a read waits to see damage recorded. The writer may be waiting for the drive itself.
 const RECORDING_WAIT: Duration = Duration::from_millis(100);
 
@@ -55,23 +57,30 @@ impl Store {
     /// Whether some pinned block has been replaced or discarded here.
     pub async fn has_outrun(&self, object: ObjectId, pins: &[Pin]) -> bool {
         let Ok((info, map)) = self.copy(object).await else { return false };
-        pins.iter().any(|pin| {
+        let mut breath = Breath::default();
+        for pin in pins {
             let since = info.coverage.unbroken_since(pin.version);
             let mut known = pin.blocks.iter().filter(|&index| rules::knows(&map, index, since, pin.version));
-            known.any(|index| rules::visible(&map, index, pin.version).is_err())
-        })
+            if known.any(|index| rules::visible(&map, index, pin.version).is_err()) {
+                return true;
+            }
+            breath.spend(ENTRY_NANOSECONDS * map.len().max(BLOCKS_PER_OBJECT)).await;
+        }
+        false
     }
 
     /// For each pin, the blocks that this copy can't vouch for, because of writes that it has missed.
     pub async fn missed(&self, object: ObjectId, pins: &[Pin]) -> Result<Vec<BlockMask>, ReadError> {
         let (info, map) = self.copy(object).await?;
-        let missed = |pin: &Pin| {
+        let (mut all, mut breath) = (Vec::with_capacity(pins.len()), Breath::default());
+        for pin in pins {
             let (since, mut missed) = (info.coverage.unbroken_since(pin.version), BlockMask::default());
             let unknown = pin.blocks.iter().filter(|&index| !rules::knows(&map, index, since, pin.version));
             unknown.for_each(|index| missed.insert(index..index + 1));
-            missed
-        };
-        Ok(pins.iter().map(missed).collect())
+            all.push(missed);
+            breath.spend(ENTRY_NANOSECONDS * map.len().max(BLOCKS_PER_OBJECT)).await;
+        }
+        Ok(all)
     }
 
     /// The blocks from `from` on, in order of index and position, but for those that `except` accounts for.

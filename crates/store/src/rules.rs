@@ -131,8 +131,8 @@ pub fn visible(map: &[Entry], index: u16, version: Position) -> Result<Entry, Re
 /// Whether a copy that has missed nothing after `since`, up to `version`, knows what became of `index` by then.
 /// It does if it has a write from that stretch, or one that has replaced the write of that time.
 pub fn knows(map: &[Entry], index: u16, since: Position, version: Position) -> bool {
-    let mut versions = map[map::range_of(map, index)].iter();
-    since == Position::ZERO || versions.any(|entry| entry.position >= since && entry.floor < version)
+    let settles_it = |entry: &Entry| entry.position >= since && entry.floor < version;
+    since == Position::ZERO || map[map::range_of(map, index)].iter().any(settles_it)
 }
 
 /// Like [`visible`], for a copy that may have missed writes up to `since`. An older block than that may have
