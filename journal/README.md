@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |
 | [nbd-memory](nbd-memory.md), [nbd-backlog](nbd-backlog.md), [queued-requests](queued-requests.md), [deep-queues](deep-queues.md), [vhost-restart](vhost-restart.md) | the front ends |
+| [vm-sockets](vm-sockets.md) | a socket for each VM, and who may come back through it |
 | [api](api.md), [local-cluster](local-cluster.md), [runbook](runbook.md) | operating it |
 
 | Speed and size | |

@@ -20,7 +20,7 @@ pub fn api() -> Result<Option<String>> {
     parsed("KELPIE_API")
 }
 
-/// The secret for management commands.
+/// The cluster's secret, for a node or a command.
 pub fn secret_file() -> Option<PathBuf> {
     value("KELPIE_SECRET_FILE").map(PathBuf::from)
 }

@@ -1,5 +1,6 @@
 //! Fixed newstyle negotiation. It never reads ahead, so no plain text can slip into a TLS session.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
@@ -52,9 +53,17 @@ pub enum Outcome<V> {
     Aborted,
 }
 
+/// The one reservation that a VM's own socket serves.
+pub struct SoleExport<'a> {
+    pub disk: &'a str,
+    pub export: &'a str,
+    pub was_opened: Cell<bool>,
+}
+
 pub struct Handshake<'a, E> {
     pub patience: Patience,
     exports: &'a E,
+    sole: Option<&'a SoleExport<'a>>,
     /// A fleet's list runs to megabytes, so only a few clients are sent one at a time.
     listings: &'a Semaphore,
     no_zeroes: bool,
@@ -67,12 +76,18 @@ pub struct Handshake<'a, E> {
 }
 
 impl<'a, E: Exports> Handshake<'a, E> {
-    pub fn new(exports: &'a E, listings: &'a Semaphore, patience: Duration) -> Self {
+    pub fn new(
+        exports: &'a E,
+        sole: Option<&'a SoleExport<'a>>,
+        listings: &'a Semaphore,
+        patience: Duration,
+    ) -> Self {
         let patience = Patience(patience);
         let replies = Vec::new();
         Self {
             patience,
             exports,
+            sole,
             listings,
             no_zeroes: false,
             structured: false,
@@ -176,35 +191,57 @@ impl<'a, E: Exports> Handshake<'a, E> {
             ClientOption::MetaContext { export, allocation, set } => {
                 self.meta_context(export, allocation, set)
             }
-            ClientOption::Info(export) => match self.exports.describe(export).await {
-                Ok(info) => self.describe(export, info),
-                Err(error) => self.refuse(&error),
-            },
-            ClientOption::Go(export) => match self.exports.open(export).await {
-                Ok(volume) => {
-                    self.describe(export, volume.info());
-                    return Ok(Some(self.opened(volume, export)));
+            ClientOption::Info(name) => {
+                let found = async { self.exports.describe(self.resolve(name)?).await };
+                match found.await {
+                    Ok(info) => self.describe(name, info),
+                    Err(error) => self.refuse(&error),
+                }
+            }
+            ClientOption::Go(name) => match self.open(name).await {
+                Ok((info, opened)) => {
+                    self.describe(name, info);
+                    return Ok(Some(opened));
                 }
                 Err(error) => self.refuse(&error),
             },
-            ClientOption::ExportName(export) => {
-                let volume = self.exports.open(export).await.map_err(Hangup::Refused)?;
-                self.replies = self.size_and_flags(export, volume.info());
+            ClientOption::ExportName(name) => {
+                let (info, opened) = self.open(name).await.map_err(Hangup::Refused)?;
+                self.replies = self.size_and_flags(name, info);
                 self.replies.put_bytes(0, if self.no_zeroes { 0 } else { PADDING_SIZE });
-                return Ok(Some(self.opened(volume, export)));
+                return Ok(Some(opened));
             }
         }
         Ok(None)
     }
 
-    fn opened(&self, volume: E::Volume, export: &str) -> Outcome<E::Volume> {
-        let allocation = self.allocation.as_deref() == Some(export);
+    /// The export that a client means. At a VM's own socket, it needn't know the secret name.
+    fn resolve<'n>(&self, name: &'n str) -> Result<&'n str, Error>
+    where
+        'a: 'n,
+    {
+        match self.sole {
+            None => Ok(name),
+            Some(sole) if ["", sole.disk, sole.export].contains(&name) => Ok(sole.export),
+            Some(_) => Err(Refusal::NoSuchDisk.into()),
+        }
+    }
+
+    async fn open(&self, name: &str) -> Result<(VolumeInfo, Outcome<E::Volume>), Error> {
+        let export = self.resolve(name)?;
+        let volume = self.exports.open(export).await?;
+        self.sole.inspect(|sole| sole.was_opened.set(true));
+        let allocation = self.allocation.as_deref() == Some(name);
         let agreement = Agreement { structured: self.structured, allocation };
-        Outcome::Open { volume, export: export.to_owned(), agreement }
+        Ok((volume.info(), Outcome::Open { volume, export: export.to_owned(), agreement }))
     }
 
     async fn list(&mut self) {
-        match self.exports.names().await {
+        let names = match self.sole {
+            Some(sole) => Ok(vec![sole.disk.to_owned()]),
+            None => self.exports.names().await,
+        };
+        match names {
             Ok(names) => {
                 for name in names {
                     self.reply(
@@ -247,7 +284,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
 
         let access = if info.read_only { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | FAST_ZERO };
         let replies = if self.structured { DONT_FRAGMENT } else { 0 };
-        let sharing = if is_reserved(export) { 0 } else { MULTI_CONN };
+        let sharing = if self.sole.is_some() || is_reserved(export) { 0 } else { MULTI_CONN };
         let flags = HAS_FLAGS | FLUSH | CACHE | sharing | access | replies;
         [&info.size.to_be_bytes()[..], &flags.to_be_bytes()].concat()
     }

@@ -10,14 +10,14 @@ use std::time::Duration;
 use kelpie_front::{Exports, Volume, is_reserved, loggable};
 use kelpie_turns::Polling;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, UnixListener};
+use tokio::net::{TcpListener, UnixListener, UnixStream};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
 use crate::budget::{Account, Budget};
-use crate::handshake::{Encryption, Handshake, Outcome};
+use crate::handshake::{Encryption, Handshake, Outcome, SoleExport};
 use crate::inbox::{Inbox, Spare};
 use crate::overtaking::Roads;
 use crate::socket::Socket;
@@ -118,7 +118,18 @@ impl<E: Exports> Server<E> {
 
     /// Serves one client on any stream, as if it had come through a Unix socket.
     pub async fn serve_stream(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        report("stream", self.converse(stream, Socket::Opaque).await);
+        report("stream", self.converse(stream, Socket::Opaque, None).await);
+    }
+
+    /// Serves one client of a VM's own socket, which leads to this reserved export and to nothing else.
+    /// Says whether the client had the disk, and then ended the connection in good order.
+    pub async fn serve_reserved(&self, stream: UnixStream, disk: &str, export: &str) -> bool {
+        let (socket, sole) =
+            (Socket::Unix(stream.as_raw_fd()), SoleExport { disk, export, was_opened: false.into() });
+        let result = self.converse(stream, socket, Some(&sole)).await;
+        let has_finished = sole.was_opened.get() && matches!(result, Ok(()) | Err(Hangup::Left));
+        report(disk, result);
+        has_finished
     }
 
     /// Stops accepting and reading, answers what is under way, and returns once every volume is dropped.
@@ -161,7 +172,7 @@ impl<E: Exports> Server<E> {
         match accepted {
             Ok((stream, client)) => {
                 let (server, socket) = (self.clone(), kind(stream.as_raw_fd()));
-                spawn_local(async move { report(&client, server.converse(stream, socket).await) });
+                spawn_local(async move { report(&client, server.converse(stream, socket, None).await) });
             }
             Err(error) => {
                 // Most likely the process is out of file descriptors, so free one.
@@ -191,9 +202,11 @@ impl<E: Exports> Server<E> {
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         socket: Socket,
+        sole: Option<&SoleExport<'_>>,
     ) -> Result<(), Hangup> {
         let (seat, mut dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
-        let mut handshake = Handshake::new(&*self.exports, &self.listings, self.options.handshake_time_max);
+        let mut handshake =
+            Handshake::new(&*self.exports, sole, &self.listings, self.options.handshake_time_max);
         let encryption = match (&self.options.tls, socket) {
             (None, _) => Encryption::Unavailable,
             (Some(_), Socket::Tcp(_)) => Encryption::Required,

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use kelpie_front::Exports;
-use tokio::net::UnixListener;
+use kelpie_front::{Exports, OutagePolicy};
+use tokio::net::{UnixListener, UnixStream};
 use tracing::{debug, warn};
 
-use crate::{Hangup, Stop, session};
+use crate::{Stop, Target, session};
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
@@ -22,6 +22,7 @@ pub async fn serve<E: Exports>(
     retired: impl Future,
     stop: Stop,
 ) {
+    let target = Target { name: export.into(), export: export.into(), outage: OutagePolicy::Fail };
     let mut retired = pin!(retired);
     let mut current = pin!(Fuse::terminated());
     loop {
@@ -30,8 +31,8 @@ pub async fn serve<E: Exports>(
             () = &mut current => {}
             accepted = listener.accept() => match accepted {
                 Ok((stream, _)) if current.is_terminated() => {
-                    let session = session::run(exports.clone(), export, stream, stop.clone());
-                    current.set(session.map(|end| report(export, end)).fuse());
+                    let session = serve_client(exports.clone(), target.clone(), stream, stop.clone());
+                    current.set(session.map(drop).fuse());
                 }
                 Ok(_) => warn!(export, "refused a second vhost-user client"),
                 Err(error) => {
@@ -51,9 +52,18 @@ pub async fn serve<E: Exports>(
     }
 }
 
-fn report(export: &str, end: Result<(), Hangup>) {
-    match end {
-        Ok(()) => debug!(export, "a vhost-user client left"),
-        Err(reason) => warn!(export, %reason, "closed a vhost-user connection"),
+/// Serves one QEMU until it leaves, or until `stop`. Says whether the connection ended in good order.
+pub async fn serve_client<E: Exports>(
+    exports: Rc<E>,
+    target: Target,
+    stream: UnixStream,
+    stop: impl Future,
+) -> bool {
+    let name = target.name.clone();
+    let end = session::run(exports, target, stream, stop).await;
+    match &end {
+        Ok(()) => debug!(disk = &*name, "a vhost-user client left"),
+        Err(reason) => warn!(disk = &*name, %reason, "closed a vhost-user connection"),
     }
+    end.is_ok()
 }

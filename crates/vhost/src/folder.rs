@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
 
-use crate::{Stop, accept};
+use crate::{Stop, accept, note_path};
 
 const SUFFIX: &str = ".sock";
 /// No disk's name starts with a dot.
@@ -141,7 +141,15 @@ impl Scan {
 
     fn visit(&mut self, folder: &Path, export: String, known: &Inodes) -> io::Result<()> {
         let path = socket_path(folder, &export);
+        // A reservation's note is made before its socket and removed after it, perhaps during this scan.
+        let is_reserved = || note_path(&path).exists();
+        if is_reserved() {
+            return Ok(());
+        }
         let found = fs::symlink_metadata(&path)?;
+        if is_reserved() {
+            return Ok(());
+        }
         if known.get(&export) == Some(&found.ino()) {
             self.inodes.insert(export, found.ino());
         } else if found.file_type().is_socket() || (found.is_file() && found.len() == 0) {

@@ -70,13 +70,26 @@ impl Records {
 
 pub struct Mark(Rc<MmapRegion>);
 
+/// What a mark says of the writes that its guest has been told of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writes {
+    /// The mark is blank: the guest has just reset the device, or has migrated here.
+    Unknown = 0,
+    Unsaved = 1,
+    Saved = 2,
+}
+
 impl Mark {
-    pub fn is_set(&self) -> bool {
-        self.word().load(Acquire) != 0
+    pub fn get(&self) -> Writes {
+        match self.word().load(Acquire) {
+            0 => Writes::Unknown,
+            2 => Writes::Saved,
+            _ => Writes::Unsaved,
+        }
     }
 
-    pub fn set(&self, on: bool) {
-        self.word().store(on.into(), Release);
+    pub fn set(&self, writes: Writes) {
+        self.word().store(writes as u64, Release);
     }
 
     fn word(&self) -> &AtomicU64 {

@@ -1,6 +1,7 @@
 //! The vhost-user-blk front end: guests' rings are served directly by the node's own thread.
 //!
-//! `folder` gives each wanted disk a socket, and `accept` listens on it. For each QEMU, a thread (`control`)
+//! `folder` gives each wanted disk a socket, and `accept` listens on it; a reservation's socket is the
+//! node's own, which calls [`serve_client`]. For each QEMU, a thread (`control`)
 //! decodes the set-up messages for a task (`session`), which takes `request`s from the `ring`s and runs them.
 //! `inflight` lets a restarted node pick up exactly the requests that its last life left unanswered,
 //! and `unsaved` tells it whether that life may have lost writes that it did answer.
@@ -13,6 +14,7 @@ mod control;
 mod folder;
 mod inflight;
 mod memory;
+mod note;
 mod queued;
 mod request;
 mod resize;
@@ -21,13 +23,28 @@ mod session;
 mod unsaved;
 
 use std::fs::File;
+use std::rc::Rc;
 
 use futures::future::Shared;
+use kelpie_front::OutagePolicy;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 
+pub use accept::serve_client;
 pub use folder::{Folder, FolderError, socket_path};
+pub use note::{note_path, noted_socket};
+
+/// What a socket serves.
+#[derive(Clone)]
+pub struct Target {
+    /// For the log, and the guest's serial number.
+    pub name: Rc<str>,
+    /// What is opened. A reservation's is a secret.
+    pub export: Rc<str>,
+    /// Holds until the disk is attached, and says for itself.
+    pub outage: OutagePolicy,
+}
 
 /// Resolves when the node is stopping.
 type Stop = Shared<oneshot::Receiver<()>>;

@@ -40,9 +40,9 @@ pub struct Request<V> {
     pub volume: Option<Rc<V>>,
     /// Borrowed only between waits, since QEMU may change it at any time.
     pub memory: Rc<RefCell<Memory>>,
-    pub export: Rc<str>,
+    pub disk_name: Rc<str>,
     pub unsaved: Rc<Unsaved>,
-    /// Set if it was seen waiting in its ring.
+    /// Set if it was seen waiting in its ring, and may not wait for ever.
     pub queued_since: Option<Instant>,
     pub outage: Rc<Outage<IoError>>,
     /// For a guest that doesn't know about flushing.
@@ -71,7 +71,7 @@ impl<V: Volume> Request<V> {
             // An error would break the guest, but the node's next life answers what this one doesn't.
             Err(Failure::Volume(IoError::ShuttingDown)) => return Err(Hangup::ShuttingDown),
             Err(failure) => {
-                debug!(export = &*self.export, %failure, "a guest's request failed");
+                debug!(disk = &*self.disk_name, %failure, "a guest's request failed");
                 if matches!(failure, Failure::Unsupported) { VIRTIO_BLK_S_UNSUPP } else { VIRTIO_BLK_S_IOERR }
             }
         };
@@ -85,6 +85,7 @@ impl<V: Volume> Request<V> {
         match result {
             Ok(()) => self.outage.note_success(),
             Err(Failure::Volume(error)) if error.is_timeout() => self.outage.note_timeout(error),
+            Err(Failure::Volume(error)) => self.unsaved.note_failure(error),
             Err(_) => {}
         }
         result
@@ -144,7 +145,7 @@ impl<V: Volume> Request<V> {
 
     /// The guest sees the disk's name as its serial number.
     fn identify(&mut self) -> Result<(), Failure> {
-        let mut id = self.export.as_bytes().to_vec();
+        let mut id = self.disk_name.as_bytes().to_vec();
         id.resize(self.chain.writable.length().min(VIRTIO_BLK_ID_BYTES.into()) as usize, 0);
         Ok(self.chain.writable.write(&self.memory.borrow(), &id)?)
     }

@@ -10,7 +10,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::time::Instant;
 use tracing::warn;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
-use vm_memory::GuestAddress;
+use vm_memory::{Bytes, GuestAddress};
 
 use crate::chain::Chain;
 use crate::config::QUEUE_SIZE_MAX;
@@ -67,6 +67,15 @@ impl Ring {
 
     pub fn is_idle(&self) -> bool {
         self.running == 0 && self.inherited.is_empty()
+    }
+
+    /// Whether a request has been answered on it, here or on another host, since the device was reset.
+    pub fn has_been_used(&self, memory: &Memory) -> bool {
+        const FIRST_ENTRY: u64 = 4;
+        // The index wraps round to zero, but an entry always has the length of a status byte at least.
+        let first_entry = GuestAddress(self.queue.used_ring().wrapping_add(FIRST_ENTRY));
+        let is_blank = || memory.guest.read_obj::<u64>(first_entry).is_ok_and(|entry| entry == 0);
+        self.is_started() && (self.queue.next_used() != 0 || !is_blank())
     }
 
     pub fn start(

@@ -2,18 +2,19 @@
 //!
 //! QEMU reconnects without telling its guest, which would then flush and believe those writes saved.
 //! So a mark in memory that QEMU keeps is set before such a write is answered, and cleared once a flush
-//! has covered them all. A life that finds it set refuses the guest.
+//! has covered them all. `session::history` acts on what the next process finds there.
 
 use std::cell::{Cell, RefCell};
 
 use kelpie_front::{CacheMode, IoError, Volume};
 
-use crate::inflight::Mark;
+use crate::inflight::{Mark, Writes};
 
 #[derive(Default)]
 pub struct Unsaved {
     written: Cell<u64>,
     flushed: Cell<u64>,
+    are_lost: Cell<bool>,
     mark: RefCell<Option<Mark>>,
 }
 
@@ -21,7 +22,7 @@ impl Unsaved {
     /// QEMU brings a blank one when the guest resets the device.
     pub fn keep_in(&self, mark: Mark) {
         if self.any() {
-            mark.set(true);
+            mark.set(Writes::Unsaved);
         }
         self.mark.replace(Some(mark));
     }
@@ -32,20 +33,40 @@ impl Unsaved {
 
     /// An earlier session ended with writes unsaved.
     pub fn inherited(&self) -> bool {
-        !self.any() && self.mark.borrow().as_ref().is_some_and(Mark::is_set)
+        !self.any() && self.marked() == Writes::Unsaved
+    }
+
+    pub fn marked(&self) -> Writes {
+        self.mark.borrow().as_ref().map_or(Writes::Unknown, Mark::get)
+    }
+
+    /// Counts the guest as having unsaved writes until a flush succeeds.
+    pub fn doubt(&self) {
+        self.written.update(|written| written + 1);
+        self.publish();
+    }
+
+    /// The disk has said so, and no flush will succeed until the guest starts afresh.
+    pub fn are_lost(&self) -> bool {
+        self.are_lost.get()
+    }
+
+    pub fn note_failure(&self, error: IoError) {
+        if error == IoError::WritesLost && !self.are_lost.replace(true) {
+            self.doubt();
+        }
     }
 
     /// Call it between a change and its answer.
     pub fn note_change(&self, volume: &impl Volume, fua: bool) {
         if !fua && volume.cache() == CacheMode::Writeback {
-            self.written.update(|written| written + 1);
-            self.publish();
+            self.doubt();
         }
     }
 
     pub async fn flush(&self, volume: &impl Volume) -> Result<(), IoError> {
         let covered = self.written.get();
-        volume.flush().await?;
+        volume.flush().await.inspect_err(|&error| self.note_failure(error))?;
         if covered > self.flushed.get() {
             self.flushed.set(covered);
             self.publish();
@@ -53,9 +74,9 @@ impl Unsaved {
         Ok(())
     }
 
-    fn publish(&self) {
+    pub fn publish(&self) {
         if let Some(mark) = &*self.mark.borrow() {
-            mark.set(self.any());
+            mark.set(if self.any() { Writes::Unsaved } else { Writes::Saved });
         }
     }
 }

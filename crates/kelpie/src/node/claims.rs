@@ -9,6 +9,7 @@ use kelpie_env::Rt;
 use kelpie_os::{DataFolder, HeartbeatSocket, PeerListener, Secret};
 
 use super::settings::Settings;
+use super::sockets::Directories;
 use crate::error::{Context, Error, Result};
 use crate::secret::{read_secret, warn_if_exposed};
 
@@ -19,6 +20,7 @@ pub struct Claims {
     pub heartbeats: HeartbeatSocket,
     pub api: TcpListener,
     pub front_ends: FrontEnds,
+    pub socket_directories: Directories,
 }
 
 /// The ways in for guests.
@@ -50,6 +52,14 @@ impl Claims {
             nbd_options: kelpie_nbd::Options { tls, polling: settings.polling, ..Default::default() },
             vhost: vhost.transpose().map_err(Error::failed)?,
         };
-        Ok(Self { secret, folder, peers, heartbeats, api, front_ends })
+        Ok(Self {
+            secret,
+            folder,
+            peers,
+            heartbeats,
+            api,
+            front_ends,
+            socket_directories: Directories::open(settings)?,
+        })
     }
 }

@@ -7,6 +7,7 @@ mod claims;
 mod joining;
 mod logging;
 mod settings;
+mod sockets;
 mod systemd;
 
 use std::os::unix::process::CommandExt;
@@ -25,6 +26,7 @@ pub use settings::Flags;
 use self::claims::{Claims, FrontEnds};
 use self::joining::Joining;
 use self::settings::Settings;
+use self::sockets::Sockets;
 use crate::error::{Context, Error, Result};
 use crate::secret::api_key;
 use crate::signals::stop_request;
@@ -50,7 +52,12 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     logging::start(settings.log_format)?;
     rt.spawn(crate::allocator::tend(rt.clone()));
 
-    let Claims { secret, folder, peers, heartbeats: socket, api, front_ends } = Claims::take(&rt, &settings)?;
+    let Claims { secret, folder, peers, heartbeats: socket, api, front_ends, socket_directories } =
+        Claims::take(&rt, &settings)?;
+    let exports = Rc::new(Joining::default());
+    let nbd = kelpie_nbd::Server::new(exports.clone(), front_ends.nbd_options.clone());
+    // Before systemd is told, since it then starts the VMs that need these sockets.
+    let sockets = Sockets::start(&settings.name, socket_directories, exports.clone(), nbd.clone());
     let (api, calls) =
         kelpie_api::Server::start(api, api_key(&secret), &settings.name).doing("start the API")?;
     let version = env!("CARGO_PKG_VERSION");
@@ -61,7 +68,6 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 
     let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
     let env = Env { rt: rt.clone(), network: PeerNetwork::new(rt.clone(), &secret), folder, run_dir };
-    let exports = Rc::new(Joining::default());
     let joining = async {
         if settings.rejoin {
             Node::prepare_to_rejoin(&env).await.on("rejoin with", &settings.data)?;
@@ -76,8 +82,9 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
             Err(error) if settings.rejoin && error.is_removal() => return start_again(),
             outcome => outcome.doing("join the cluster")?,
         };
-        rt.spawn(calls.serve(node.clone()));
         exports.finish(node.clone());
+        node.serve_sockets(sockets.clone()).await;
+        rt.spawn(calls.serve(node.clone()));
         tracing::info!(api = %settings.api, "serving");
         tokio::select! {
             () = node.until_removed() => Ok(Ending::Stop),
@@ -91,7 +98,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
             ending = ending => Ok(ending),
         }
     };
-    let (ending, dismissed) = serve_guests(&exports, front_ends, ending).await?;
+    let (ending, dismissed) = serve_guests(&exports, &nbd, &sockets, front_ends, ending).await?;
     let Some(node) = exports.node() else { return dismissed };
     let saved = node.shutdown().await.map_err(Error::failed);
     // `kelpie down` takes a closed API to mean that all is saved.
@@ -108,10 +115,11 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 /// must save their writes either way.
 async fn serve_guests(
     node: &Rc<Joining>,
-    FrontEnds { nbd: listeners, nbd_options, vhost }: FrontEnds,
+    nbd: &Rc<kelpie_nbd::Server<Joining>>,
+    sockets: &Sockets,
+    FrontEnds { nbd: listeners, vhost, .. }: FrontEnds,
     ending: impl Future<Output = Result<Ending>>,
 ) -> Result<(Ending, Result)> {
-    let nbd = kelpie_nbd::Server::new(node.clone(), nbd_options);
     let (keep_vhost, dismissal) = tokio::sync::oneshot::channel::<()>();
     let vhost = vhost.map(|folder| folder.serve(node.clone(), dismissal));
     // Without a folder this ends at once, and it is awaited again below.
@@ -128,7 +136,7 @@ async fn serve_guests(
 
     tracing::info!("stopping, once the requests under way are answered and cached writes are saved");
     drop(keep_vhost);
-    let ((), dismissed) = tokio::join!(nbd.stop(), vhost);
+    let ((), (), dismissed) = tokio::join!(sockets.stop(), nbd.stop(), vhost);
     Ok((ending, dismissed.doing("dismiss the guests")))
 }
 

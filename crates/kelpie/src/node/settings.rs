@@ -59,6 +59,10 @@ pub struct Flags {
     /// Serve disk NAME over vhost-user-blk whenever this folder has a file NAME.sock
     #[arg(long, value_name = "DIR")]
     vhost_dir: Option<PathBuf>,
+    /// Where `disk attach --socket` and `--vhost` may put sockets: in this folder, or one directly inside
+    /// it; may be repeated. They may also be in --vhost-dir, or beside a Unix socket of --nbd
+    #[arg(long, value_name = "DIR")]
+    socket_dir: Vec<Parsed<PathBuf>>,
     /// Any members; may include this node
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Vec<Parsed<HostPort>>,
@@ -112,6 +116,7 @@ pub struct Settings {
     pub nbd: Vec<Endpoint>,
     pub nbd_tls_psk: Option<PathBuf>,
     pub vhost_dir: Option<PathBuf>,
+    pub socket_dirs: Vec<PathBuf>,
     pub join: Vec<String>,
     pub bootstrap: bool,
     pub rejoin: bool,
@@ -142,7 +147,11 @@ impl Flags {
             name: self.name.or(file.name).unwrap_or_else(hostname),
             data: self.data.or(file.data).ok_or(needs("data"))?,
             run_dir: self.run_dir.or(file.run_dir).unwrap_or_else(kelpie_os::default_run_dir),
-            secret_file: common.secret_file.or(file.secret_file).ok_or(needs("secret-file"))?,
+            secret_file: common
+                .secret_file
+                .or_else(environment::secret_file)
+                .or(file.secret_file)
+                .ok_or(needs("secret-file"))?,
             listen,
             advertise: match self.advertise.or(file.advertise) {
                 Some(Parsed(HostPort(address))) => address,
@@ -152,6 +161,7 @@ impl Flags {
             nbd: either(self.nbd, file.nbd),
             nbd_tls_psk: self.nbd_tls_psk.or(file.nbd_tls_psk),
             vhost_dir: self.vhost_dir.or(file.vhost_dir),
+            socket_dirs: either(self.socket_dir, file.socket_dir),
             join,
             // Old objects in a new cluster would pass for those of its disks.
             bootstrap: (self.bootstrap || file.bootstrap) && !rejoin,

@@ -24,4 +24,5 @@ mod returning;
 mod sickness;
 mod slips;
 mod snapshots;
+mod sockets;
 mod voters;

@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use futures::future::Fuse;
 use kelpie_front::Exports;
-use tracing::{error, warn};
+use tracing::warn;
 use vhost::vhost_user::message::VhostUserVirtioFeatures;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::QueueT;
@@ -30,7 +30,8 @@ impl<E: Exports> Session<E> {
             Command::MemoryTable(table) => self.memory.borrow_mut().set_table(table)?,
             Command::Log(log, file) => self.memory.borrow_mut().set_log(log, file)?,
             Command::Inflight(shape, file) => {
-                self.unsaved.keep_in(self.records.insert(Records::map(shape, file)?).mark());
+                let mark = self.records.insert(Records::map(shape, file)?).mark();
+                self.keep_mark(mark);
             }
             Command::Notices(socket) => self.size.notify_on(socket),
             Command::GetSize => return self.tell_size().await,
@@ -44,7 +45,7 @@ impl<E: Exports> Session<E> {
         let bytes = match self.size.known() {
             Some(bytes) => bytes,
             None => {
-                let (exports, export) = (self.exports.clone(), self.export.clone());
+                let (exports, export) = (self.exports.clone(), self.target.export.clone());
                 let mut describing = pin!(exports.describe(&export));
                 self.serve_until(|_, cx| describing.as_mut().poll(cx)).await??.size
             }
@@ -91,22 +92,10 @@ impl<E: Exports> Session<E> {
             let record = self.records.as_ref().map(|all| all.of_queue(index, ring.queue.size()));
             ring.start(&self.memory.borrow(), event_index, record.transpose()?)?;
         }
-        if is_first {
+        if is_first || self.attachment.is_deferred() {
             self.attach();
         }
         Ok(())
-    }
-
-    fn attach(&mut self) {
-        if self.unsaved.inherited() {
-            error!(
-                export = &*self.export,
-                "a guest's unflushed writes may have been lost, so its requests will fail until it reboots"
-            );
-            self.attachment = Attachment::Refused;
-        } else {
-            self.attachment.open(&self.exports, &self.export);
-        }
     }
 
     async fn stop_ring(&mut self, index: usize) -> Result<u16, Hangup> {
@@ -122,7 +111,7 @@ impl<E: Exports> Session<E> {
             if let Some(volume) = self.attachment.volume()
                 && let Err(error) = self.unsaved.flush(&**volume).await
             {
-                warn!(export = &*self.export, %error, "cannot save a migrating guest's writes; keeping its disk");
+                warn!(disk = &*self.target.name, %error, "cannot save a migrating guest's writes; keeping its disk");
             } else {
                 self.attachment = Attachment::Detached;
             }

@@ -1,6 +1,7 @@
 //! One QEMU's connection: serves its guest's rings, and between turns obeys its `commands`.
 
 mod commands;
+mod history;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -11,10 +12,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{Exports, IoError, PATIENCE, Volume, is_snapshot};
+use kelpie_front::{Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
 use kelpie_turns::{Outage, yield_turn};
 use tokio::net::UnixStream;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
+use tracing::warn;
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 
 use crate::attachment::Attachment;
@@ -25,7 +27,7 @@ use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::resize::DiskSize;
 use crate::ring::{Ring, Taken};
 use crate::unsaved::Unsaved;
-use crate::{Hangup, Stop};
+use crate::{Hangup, Target};
 
 /// A guest's requests wait in its own memory once those under way cost this much.
 const COST_MAX: u64 = 8 << 20;
@@ -44,7 +46,7 @@ struct Finished {
 
 struct Session<E: Exports> {
     exports: Rc<E>,
-    export: Rc<str>,
+    target: Target,
     attachment: Attachment<E::Volume>,
     features: u64,
     memory: Rc<RefCell<Memory>>,
@@ -65,17 +67,17 @@ struct Session<E: Exports> {
 
 pub async fn run<E: Exports>(
     exports: Rc<E>,
-    export: &str,
+    target: Target,
     stream: UnixStream,
-    stop: Stop,
+    stop: impl Future,
 ) -> Result<(), Hangup> {
     // Nothing is asked of the cluster yet: in an outage, a guest that reconnects must still get its errors.
-    let mut control = Control::start(stream.into_std()?, is_snapshot(export))?;
+    let mut control = Control::start(stream.into_std()?, is_snapshot(&target.export))?;
     let mut chores = interval(CHORE_PERIOD);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut session = Session {
         exports,
-        export: export.into(),
+        target,
         attachment: Attachment::Detached,
         features: 0,
         memory: Rc::default(),
@@ -105,7 +107,8 @@ pub async fn run<E: Exports>(
     // Whatever is still unanswered is left to the next session.
     session.running.clear();
     session.saving = Fuse::terminated();
-    session.save().await;
+    // Even a disk whose requests wait for ever mustn't keep the node from stopping.
+    let _ = timeout(PATIENCE, session.save()).await;
     end
 }
 
@@ -130,16 +133,20 @@ impl<E: Exports> Session<E> {
             let now = Instant::now();
             self.rings.iter_mut().for_each(|ring| ring.note_queue(&self.memory.borrow(), now));
             // So that a guest that has gone quiet without a flush can outlive the node.
-            if self.unsaved.any() && self.saving.is_terminated() {
+            if self.unsaved.any() && !self.unsaved.are_lost() && self.saving.is_terminated() {
                 self.saving = self.save().fuse();
             }
         }
         let _ = self.saving.poll_unpin(cx);
+        if self.attachment.is_deferred() {
+            self.rings.iter_mut().try_for_each(|ring| ring.await_kick(cx))?;
+            self.attach_if_booting();
+        }
         let drained = if self.attachment.poll_settled(cx) {
             self.rings.iter_mut().try_for_each(|ring| ring.await_kick(cx))?;
             self.take_requests()
         } else {
-            self.take_overdue_requests()
+            self.outage_policy() == OutagePolicy::Wait || self.take_overdue_requests()
         };
         while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx) {
             self.cost -= finished.cost;
@@ -187,6 +194,12 @@ impl<E: Exports> Session<E> {
     fn take_overdue_requests(&mut self) -> bool {
         let limit = COST_MAX.min(self.cost + COST_PER_TURN);
         let is_overdue = |ring: &Ring| ring.queued_since().is_some_and(|since| since.elapsed() >= PATIENCE);
+        if self.rings.iter().any(is_overdue) {
+            warn!(
+                disk = &*self.target.name,
+                "failing a guest's requests, since its disk has yet to be attached"
+            );
+        }
         while let Some(ring) = self.rings.iter().position(is_overdue) {
             if self.cost >= limit {
                 return false;
@@ -212,12 +225,13 @@ impl<E: Exports> Session<E> {
         let cost = COST_PER_REQUEST + PIECE_SIZE_MAX.min(length);
         // A long request's later pieces queue behind its first, and the volume would time each afresh.
         let queued_since = queued_since.or_else(|| (length > PIECE_SIZE_MAX).then(Instant::now));
+        let queued_since = queued_since.filter(|_| self.outage_policy() == OutagePolicy::Fail);
         self.cost += cost;
         let request = Request {
             chain,
             volume: self.attachment.volume().cloned(),
             memory: self.memory.clone(),
-            export: self.export.clone(),
+            disk_name: self.target.name.clone(),
             unsaved: self.unsaved.clone(),
             queued_since,
             outage: self.outage.clone(),
@@ -225,6 +239,10 @@ impl<E: Exports> Session<E> {
         };
         self.running
             .push(Box::pin(async move { Finished { ring, head, cost, written: request.run().await } }));
+    }
+
+    fn outage_policy(&self) -> OutagePolicy {
+        self.attachment.volume().map_or(self.target.outage, |volume| volume.outage())
     }
 
     fn agreed(&self, feature: u32) -> bool {

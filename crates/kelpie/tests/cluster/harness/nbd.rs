@@ -3,6 +3,9 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::time::Duration;
 
 pub use kelpie_nbd_wire::transmission::Command;
@@ -45,6 +48,14 @@ impl Client {
         stream.set_read_timeout(Some(GIVE_UP)).and(stream.set_write_timeout(Some(GIVE_UP))).unwrap();
         let size = kelpie_nbd_wire::client::open(&mut stream, export).map_err(|error| error.to_string())?;
         Ok(Self::over(stream, size as usize))
+    }
+
+    pub fn connect_unix(path: &Path, export: &str) -> Result<Self, String> {
+        let mut stream = UnixStream::connect(path).map_err(|error| error.to_string())?;
+        stream.set_read_timeout(Some(GIVE_UP)).and(stream.set_write_timeout(Some(GIVE_UP))).unwrap();
+        let size = kelpie_nbd_wire::client::open(&mut stream, export).map_err(|error| error.to_string())?;
+        // From here on, only calls that any stream socket has are made.
+        Ok(Self::over(OwnedFd::from(stream).into(), size as usize))
     }
 
     /// For a stream whose handshake is over.

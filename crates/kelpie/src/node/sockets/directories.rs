@@ -1,0 +1,70 @@
+//! Where a reservation's socket may be.
+//!
+//! A command names the path, and the node makes and removes files there with its own rights. So the path
+//! must be in a directory that the node's own configuration names.
+
+use std::fs;
+use std::os::unix::net::SocketAddr;
+use std::path::{Component, Path, PathBuf};
+
+use kelpie_nbd::Endpoint;
+use kelpie_vhost::noted_socket;
+
+use super::SocketError;
+use crate::error::{Context, Result};
+use crate::node::settings::Settings;
+
+/// All its paths are real ones, with no symbolic links.
+pub struct Directories {
+    /// Each `--socket-dir`. Their subdirectories count too, so that each VM can have its own permissions.
+    dedicated: Vec<PathBuf>,
+    /// Those in which the node has its other sockets.
+    shared: Vec<PathBuf>,
+}
+
+impl Directories {
+    /// The node's other sockets must have been made already.
+    pub fn open(settings: &Settings) -> Result<Self> {
+        let real = |path: &Path| {
+            // Joining makes sense of the empty parent of a bare file name.
+            let path = Path::new(".").join(path);
+            fs::create_dir_all(&path).and_then(|()| path.canonicalize()).on("serve sockets in", &path)
+        };
+        let beside_nbd = settings.nbd.iter().filter_map(|endpoint| match endpoint {
+            Endpoint::Unix(path) => path.parent(),
+            Endpoint::Tcp(_) => None,
+        });
+        Ok(Self {
+            dedicated: settings.socket_dirs.iter().map(|path| real(path)).collect::<Result<_>>()?,
+            shared: beside_nbd.chain(settings.vhost_dir.as_deref()).map(real).collect::<Result<_>>()?,
+        })
+    }
+
+    /// The real path of a socket, if the node may serve there.
+    pub(super) fn resolve(&self, path: &Path) -> std::result::Result<PathBuf, SocketError> {
+        let is_plain = path.is_absolute() && path.components().all(|part| part != Component::ParentDir);
+        let (true, Some(parent), Some(name)) = (is_plain, path.parent(), path.file_name()) else {
+            return Err(SocketError::NotPlain);
+        };
+        let parent = parent.canonicalize()?;
+        let is_dedicated = |top: &PathBuf| parent == *top || parent.parent() == Some(top);
+        // Notes, and the vhost folder's unfinished sockets, have such names.
+        let is_hidden = name.as_encoded_bytes().starts_with(b".");
+        if is_hidden || !(self.shared.contains(&parent) || self.dedicated.iter().any(is_dedicated)) {
+            return Err(SocketError::Outside);
+        }
+        let real = parent.join(name);
+        SocketAddr::from_pathname(&real).map(|_| real).map_err(|_| SocketError::TooLong)
+    }
+
+    /// The real path of each socket that has a note. Directories that can't be read have none.
+    pub(super) fn noted_sockets(&self) -> Vec<PathBuf> {
+        let entries = |path: &PathBuf| fs::read_dir(path).into_iter().flatten().flatten();
+        let is_directory = |entry: &fs::DirEntry| entry.file_type().is_ok_and(|kind| kind.is_dir());
+        let nested = self.dedicated.iter().flat_map(entries).filter(is_directory).map(|entry| entry.path());
+        let mut all: Vec<_> = self.dedicated.iter().chain(&self.shared).cloned().chain(nested).collect();
+        all.sort();
+        all.dedup();
+        all.iter().flat_map(entries).filter_map(|entry| noted_socket(&entry.path())).collect()
+    }
+}

@@ -1,0 +1,168 @@
+//! The Unix sockets that each serve one reservation, for `disk attach --socket` and `--vhost`.
+//!
+//! The node says which there should be, through [`Listeners`]. `directories` says where they may be, and
+//! `socket` runs one. Each has a `note` beside it, so that it is back before the node has joined its
+//! cluster, and so that a replaced VM can't come back through it.
+
+mod directories;
+mod note;
+mod socket;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_front::{Error, Exports, GuestSocket, Listeners, OutagePolicy, Refusal};
+use tokio::sync::watch;
+use tracing::{info, warn};
+
+pub use self::directories::Directories;
+use self::note::{Note, Service};
+use self::socket::{Servers, Socket};
+use super::joining::Joining;
+
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+enum SocketError {
+    #[error("the path must be absolute, with no `..`")]
+    NotPlain,
+    #[error("the node doesn't serve from that directory; see its --socket-dir")]
+    Outside,
+    #[error("the path is too long for a socket")]
+    TooLong,
+    #[error("there is a file there that isn't a socket")]
+    NotASocket,
+    #[error("something is listening there already")]
+    InUse,
+    #[error("it is a socket of node {0}")]
+    OtherNode(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub struct Sockets {
+    node_name: String,
+    directories: Directories,
+    servers: Rc<Servers>,
+    /// By real path. One that has been closed stays for as long as it has connections.
+    by_path: RefCell<BTreeMap<PathBuf, Rc<Socket>>>,
+}
+
+impl Sockets {
+    /// Listens again wherever this node's last process did.
+    pub fn start(
+        node_name: &str,
+        directories: Directories,
+        exports: Rc<Joining>,
+        nbd: Rc<kelpie_nbd::Server<Joining>>,
+    ) -> Rc<Self> {
+        let servers = Rc::new(Servers { exports, nbd, stopping: watch::Sender::new(false) });
+        let sockets = Self { node_name: node_name.into(), directories, servers, by_path: RefCell::default() };
+        let sockets = Rc::new(sockets);
+        for path in sockets.directories.noted_sockets() {
+            if let Err(cause) = sockets.recover(&path) {
+                warn!(path = %path.display(), %cause, "cannot serve a VM's socket");
+            }
+        }
+        sockets
+    }
+
+    fn recover(self: &Rc<Self>, path: &Path) -> Result<(), SocketError> {
+        let Some(note) = Note::load(path).filter(|note| note.node == self.node_name) else { return Ok(()) };
+        let socket = self.at(path)?;
+        let Some(service) = note.service else { return Ok(socket.close()?) };
+        socket.listen(service, &self.servers)?;
+        tokio::task::spawn_local(self.clone().close_if_ended(socket));
+        Ok(())
+    }
+
+    /// A node that has lost its data folder won't know to close a socket whose reservation ended meanwhile.
+    async fn close_if_ended(self: Rc<Self>, socket: Rc<Socket>) {
+        let unconfirmed = || socket.service().filter(|_| !socket.is_confirmed.get());
+        while let Some(service) = unconfirmed() {
+            let found = self.servers.exports.describe(&service.export).await;
+            if found == Err(Error::Refused(Refusal::ExportEnded)) && unconfirmed().is_some() {
+                return self.close(&service.socket);
+            }
+            tokio::time::sleep(RECHECK_INTERVAL).await;
+        }
+    }
+
+    fn at(&self, path: &Path) -> Result<Rc<Socket>, SocketError> {
+        let mut by_path = self.by_path.borrow_mut();
+        by_path.retain(|_, socket| Rc::strong_count(socket) > 1);
+        if let Some(socket) = by_path.get(path) {
+            return Ok(socket.clone());
+        }
+        let note = Note::load(path).unwrap_or_else(|| Note::new(&self.node_name));
+        if note.node != self.node_name && note.service.is_some() {
+            return Err(SocketError::OtherNode(note.node));
+        }
+        let socket = Socket::new(path, Note { node: self.node_name.clone(), service: None, ..note });
+        Ok(by_path.entry(path.into()).or_insert(socket).clone())
+    }
+
+    fn try_check(&self, wanted: &GuestSocket) -> Result<(), SocketError> {
+        self.at(&self.directories.resolve(Path::new(&wanted.path))?)?.check_free()
+    }
+
+    fn try_open(&self, service: Service) -> Result<(), SocketError> {
+        let socket = self.at(&self.directories.resolve(Path::new(&service.socket.path))?)?;
+        if socket.service().is_some() && socket.is_confirmed.get() {
+            return Err(SocketError::InUse);
+        }
+        // A recovered socket may be at a path that the reservation has left.
+        self.close_where(|other| other.export == service.export && other.socket != service.socket);
+        socket.listen(service, &self.servers)?;
+        socket.is_confirmed.set(true);
+        Ok(())
+    }
+
+    fn close_where(&self, is_unwanted: impl Fn(&Service) -> bool) {
+        for socket in self.by_path.borrow().values() {
+            let Some(Service { disk, socket: GuestSocket { path, .. }, .. }) =
+                socket.service().filter(&is_unwanted)
+            else {
+                continue;
+            };
+            match socket.close() {
+                Ok(()) => info!(disk, path, "closed a VM's socket"),
+                Err(cause) => warn!(disk, path, %cause, "cannot remove a VM's socket"),
+            }
+        }
+    }
+
+    /// Takes no more clients from the moment that it is called. The future ends when the last vhost-user guest has gone.
+    /// The sockets' files stay, for the next process.
+    pub fn stop(&self) -> impl Future<Output = ()> {
+        self.servers.stopping.send_replace(true);
+        self.servers.stopping.closed()
+    }
+}
+
+impl Listeners for Sockets {
+    fn check(&self, socket: &GuestSocket) -> Result<(), String> {
+        self.try_check(socket).map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
+    fn open(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String> {
+        let service = Service { socket: socket.clone(), disk: disk.into(), export: export.into(), outage };
+        self.try_open(service).map_err(|cause| format!("{}: {cause}", socket.path))?;
+        info!(disk, path = socket.path, "serving a VM's socket");
+        Ok(())
+    }
+
+    fn close(&self, socket: &GuestSocket) {
+        self.close_where(|service| service.socket == *socket);
+    }
+}

@@ -1,0 +1,106 @@
+//! The private file beside a reservation's socket: what it serves, and which processes are connected.
+//!
+//! A VM that uses a socket never sees its secret export name. So if the path is given to a new reservation,
+//! the old VM's QEMU, reconnecting, would look just like the new one. The note outlives the node's process,
+//! and tells the next which processes it cut off. Each may come back only to the export that it had.
+//!
+//! It is never synced. After a power cut those processes are gone, and the node knows what to serve.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use kelpie_front::{GuestSocket, OutagePolicy};
+use kelpie_vhost::note_path;
+use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    /// Nodes on one machine may share a directory.
+    pub node: String,
+    pub service: Option<Service>,
+    pub clients: Vec<Client>,
+}
+
+/// It has no `Debug`, since the export is a secret.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Service {
+    pub socket: GuestSocket,
+    pub disk: String,
+    pub export: String,
+    pub outage: OutagePolicy,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Client {
+    /// Unknown if the node can't see it, as from another container.
+    pub process: Option<Process>,
+    pub export: String,
+    /// Unset if an earlier process of this node had the connection.
+    #[serde(skip)]
+    pub connection: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    pub pid: i32,
+    /// In clock ticks since the boot. It tells this process from a later one with the same id.
+    started: u64,
+}
+
+impl Process {
+    pub fn find(pid: i32) -> Option<Self> {
+        const START_TIME_AFTER_NAME: usize = 19;
+        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        let after_name = String::from_utf8_lossy(stat.rsplit(|&byte| byte == b')').next()?);
+        Some(Self { pid, started: after_name.split_whitespace().nth(START_TIME_AFTER_NAME)?.parse().ok()? })
+    }
+
+    fn is_alive(self) -> bool {
+        Self::find(self.pid) == Some(self)
+    }
+}
+
+impl Note {
+    pub fn new(node: &str) -> Self {
+        Self { node: node.into(), service: None, clients: Vec::new() }
+    }
+
+    /// `None` if there is none that makes sense. Processes that have ended are left out.
+    pub fn load(socket: &Path) -> Option<Self> {
+        let file = open(socket, File::options().read(true)).ok()?;
+        // A crash may have left the end of a longer note behind this one.
+        let mut values = serde_json::Deserializer::from_reader(io::BufReader::new(file)).into_iter();
+        let mut note: Self = values.next()?.ok()?;
+        note.clients.retain(|client| client.process.is_some_and(Process::is_alive));
+        Some(note)
+    }
+
+    /// Removes the file if there is nothing to note.
+    pub fn store(&self, socket: &Path) -> io::Result<()> {
+        if self.service.is_none() && self.clients.is_empty() {
+            return remove_if_present(&note_path(socket));
+        }
+        // In place, because replacing a file makes some filesystems wait for the drive.
+        let (file, text) =
+            (open(socket, File::options().write(true).create(true))?, serde_json::to_vec(self)?);
+        file.write_all_at(&text, 0)?;
+        file.set_len(text.len() as u64)
+    }
+}
+
+/// Refuses whatever another user may have put there.
+fn open(socket: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
+    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+    let file = options.mode(0o600).custom_flags(flags.bits().cast_signed()).open(note_path(socket))?;
+    let found = file.metadata()?;
+    let is_ours = found.is_file() && found.nlink() == 1 && found.uid() == rustix::process::geteuid().as_raw();
+    if is_ours { Ok(file) } else { Err(io::Error::other("the note beside it is not the node's own file")) }
+}
+
+pub fn remove_if_present(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

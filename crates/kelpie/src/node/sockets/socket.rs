@@ -1,0 +1,231 @@
+//! One reservation's socket: making it, deciding whom to let in, and handing them to a front end.
+
+use std::cell::{Cell, RefCell};
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_front::Protocol;
+use rustix::fs::{Access, Mode};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, spawn_local};
+use tracing::warn;
+
+use super::SocketError;
+use super::note::{Client, Note, Process, Service, remove_if_present};
+use crate::node::joining::Joining;
+
+/// A set-group-ID directory gives the socket its group, which is how a VM's user is let in.
+const MODE: u32 = 0o660;
+const BACKLOG: i32 = 16;
+/// Only one can have the disk, but tools may look while it does. A vhost-user socket takes only one.
+const NBD_CONNECTIONS_MAX: usize = 8;
+const ACCEPT_RETRY: Duration = Duration::from_millis(250);
+
+pub struct Servers {
+    pub exports: Rc<Joining>,
+    pub nbd: Rc<kelpie_nbd::Server<Joining>>,
+    /// Each vhost-user connection holds a receiver, so that the last can be waited for. `nbd` waits for its own.
+    pub stopping: watch::Sender<bool>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Rejection {
+    #[error("it has too many connections")]
+    Crowded,
+    #[error("process {0} had an export there that has been ended; stop that VM")]
+    Replaced(i32),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub struct Socket {
+    path: PathBuf,
+    note: RefCell<Note>,
+    /// The node has asked for what it serves. Otherwise that was only found in the note.
+    pub is_confirmed: Cell<bool>,
+    accepting: RefCell<Option<AbortHandle>>,
+    connections_made: Cell<u64>,
+}
+
+impl Socket {
+    pub fn new(path: &Path, note: Note) -> Rc<Self> {
+        Rc::new(Self {
+            path: path.into(),
+            note: note.into(),
+            is_confirmed: Cell::new(false),
+            accepting: RefCell::default(),
+            connections_made: Cell::new(0),
+        })
+    }
+
+    pub fn service(&self) -> Option<Service> {
+        self.note.borrow().service.clone()
+    }
+
+    /// A socket that a dead process left behind is as good as none.
+    pub(super) fn check_free(&self) -> Result<(), SocketError> {
+        let directory = self.path.parent().expect("the path was resolved");
+        rustix::fs::access(directory, Access::WRITE_OK | Access::EXEC_OK).map_err(io::Error::from)?;
+        match fs::symlink_metadata(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error.into()),
+            Ok(found) if !found.file_type().is_socket() => Err(SocketError::NotASocket),
+            Ok(_) if is_abandoned(&self.path)? => Ok(()),
+            Ok(_) => Err(SocketError::InUse),
+        }
+    }
+
+    /// If it is listening already, later clients get the new service.
+    pub(super) fn listen(
+        self: &Rc<Self>,
+        service: Service,
+        servers: &Rc<Servers>,
+    ) -> Result<(), SocketError> {
+        if self.accepting.borrow().is_some() {
+            return Ok(self.change_note(|note| note.service = Some(service))?);
+        }
+        self.check_free()?;
+        // The note comes first, so that the vhost folder never takes the socket for a request of its own.
+        let bound = self.change_note(|note| note.service = Some(service)).and_then(|()| bind(&self.path));
+        let listener = bound.inspect_err(|_| _ = self.close())?;
+        let accepting = spawn_local(self.clone().accept(listener, servers.clone()));
+        self.accepting.replace(Some(accepting.abort_handle()));
+        Ok(())
+    }
+
+    /// Connections that are open stay so.
+    pub fn close(&self) -> io::Result<()> {
+        self.is_confirmed.set(false);
+        self.note.borrow_mut().service = None;
+        if let Some(accepting) = self.accepting.take() {
+            accepting.abort();
+            remove_if_present(&self.path)?;
+        }
+        self.note.borrow().store(&self.path)
+    }
+
+    fn change_note(&self, change: impl FnOnce(&mut Note)) -> io::Result<()> {
+        let mut note = self.note.borrow_mut();
+        change(&mut note);
+        note.store(&self.path)
+    }
+
+    async fn accept(self: Rc<Self>, listener: UnixListener, servers: Rc<Servers>) {
+        let mut stopping = servers.stopping.subscribe();
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                _ = stopping.wait_for(|&is_stopping| is_stopping) => return,
+                accepted = listener.accept() => accepted,
+            };
+            let service = self.service().expect("closing ends this task");
+            let admitted = accepted
+                .map_err(Rejection::from)
+                .and_then(|(stream, _)| self.admit(&stream, &service).map(|connection| (stream, connection)));
+            match admitted {
+                Ok((stream, connection)) => {
+                    let serving = self.clone().serve(stream, connection, service, servers.clone());
+                    spawn_local(serving);
+                }
+                Err(cause) => {
+                    warn!(disk = service.disk, %cause, "refused a client at a VM's socket");
+                    // This also bounds what a client can add to the log.
+                    tokio::time::sleep(ACCEPT_RETRY).await;
+                }
+            }
+        }
+    }
+
+    /// Notes the client before it is served, and returns its connection's number.
+    fn admit(&self, stream: &UnixStream, service: &Service) -> Result<u64, Rejection> {
+        let process = stream.peer_cred()?.pid().and_then(Process::find);
+        let connections_max = match service.socket.protocol {
+            Protocol::Nbd => NBD_CONNECTIONS_MAX,
+            Protocol::Vhost => 1,
+        };
+        let note = self.note.borrow();
+        let is_connected = |client: &&Client| client.connection.is_some() && client.export == service.export;
+        let was_cut_off_from_another = |process: &Process| {
+            let mut cut_off = note.clients.iter().filter(|client| client.connection.is_none());
+            cut_off.any(|client| client.process == Some(*process) && client.export != service.export)
+        };
+        if let Some(replaced) = process.filter(was_cut_off_from_another) {
+            return Err(Rejection::Replaced(replaced.pid));
+        }
+        if note.clients.iter().filter(is_connected).count() >= connections_max {
+            return Err(Rejection::Crowded);
+        }
+        drop(note);
+
+        let connection = self.connections_made.replace(self.connections_made.get() + 1);
+        let client = Client { process, export: service.export.clone(), connection: Some(connection) };
+        let noted = self.change_note(|note| note.clients.push(client));
+        noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
+        Ok(connection)
+    }
+
+    async fn serve(
+        self: Rc<Self>,
+        stream: UnixStream,
+        connection: u64,
+        service: Service,
+        servers: Rc<Servers>,
+    ) {
+        let Service { socket, disk, export, outage } = &service;
+        let has_finished = match socket.protocol {
+            Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export).await,
+            Protocol::Vhost => {
+                let target = kelpie_vhost::Target {
+                    name: disk[..].into(),
+                    export: export[..].into(),
+                    outage: *outage,
+                };
+                let mut stopping = servers.stopping.subscribe();
+                let stop = stopping.wait_for(|&is_stopping| is_stopping);
+                kelpie_vhost::serve_client(servers.exports.clone(), target, stream, stop).await
+            }
+        };
+        // The client is being cut off, and will try to come back.
+        if *servers.stopping.borrow() {
+            return;
+        }
+        let noted = self.change_note(|note| {
+            let own = note.clients.iter().position(|client| client.connection == Some(connection));
+            let Client { process, .. } = note.clients.remove(own.expect("it was noted"));
+            if has_finished {
+                note.clients.retain(|other| other.connection.is_some() || other.process != process);
+            }
+        });
+        if let Err(cause) = noted {
+            warn!(disk, %cause, "cannot note that a client has left a VM's socket");
+        }
+    }
+}
+
+fn new_socket() -> io::Result<OwnedFd> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    Ok(rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?)
+}
+
+fn is_abandoned(path: &Path) -> io::Result<bool> {
+    Ok(rustix::net::connect(new_socket()?, &SocketAddrUnix::new(path)?) == Err(Errno::CONNREFUSED))
+}
+
+fn bind(path: &Path) -> io::Result<UnixListener> {
+    let socket = new_socket()?;
+    remove_if_present(path)?;
+    // The file starts with the socket's mode, less the umask, so it is never open to more than it should be.
+    rustix::fs::fchmod(&socket, Mode::from_raw_mode(MODE))?;
+    rustix::net::bind(&socket, &SocketAddrUnix::new(path)?)?;
+    fs::set_permissions(path, Permissions::from_mode(MODE))?;
+    rustix::net::listen(&socket, BACKLOG)?;
+    UnixListener::from_std(socket.into())
+}

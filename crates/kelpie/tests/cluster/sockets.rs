@@ -1,0 +1,153 @@
+//! A reservation's own socket: where it may be, what it serves, and when it comes and goes.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+
+use crate::harness::nbd::{Client, EIO};
+use crate::harness::*;
+
+/// The disks `vm` and `other`. Nodes n0 and n1 share `sockets`, and n0 has `vhost` and `nbd` too.
+fn start() -> (Cluster, TempDir) {
+    let (mut cluster, top) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
+    fs::create_dir(top.path().join("nbd")).unwrap();
+    [0, 1]
+        .into_iter()
+        .for_each(|node| cluster.set_flag(node, "socket-dir", top.path().join("sockets").display()));
+    cluster.set_flag(0, "vhost-dir", top.path().join("vhost").display());
+    cluster.set_flag(0, "nbd", format!("unix:{}", top.path().join("nbd/all").display()));
+    let cluster = cluster.launch();
+    cluster.run("disk create vm --size 4M");
+    cluster.run("disk create other --size 4M");
+    (cluster, top)
+}
+
+fn attach(cluster: &Cluster, path: &Path, flags: &str) -> String {
+    cluster.attach("vm", 0, &format!("--socket {} {flags}", path.display()))
+}
+
+fn files(directory: &Path) -> Vec<PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn a_socket_serves_its_reservation_and_nothing_else_until_it_is_detached() {
+    let (cluster, top) = start();
+    cluster.run("snapshot create vm@then");
+    let others = cluster.attach("other", 0, "");
+    // In the vhost folder, a socket of this name would otherwise stand for the disk `other`.
+    for path in ["sockets/vm", "vhost/other.sock", "nbd/vm"].map(|path| top.path().join(path)) {
+        let before = files(path.parent().unwrap());
+        let (export, data) = (attach(&cluster, &path, ""), pattern(BLOCK));
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o660);
+        Client::connect_unix(&path, "").unwrap().write(0, &data).unwrap();
+        for name in ["vm", &export] {
+            assert_eq!(Client::connect_unix(&path, name).unwrap().read(0, BLOCK).unwrap(), data);
+        }
+        for name in ["other", "vm@then", &others] {
+            assert!(Client::connect_unix(&path, name).is_err(), "it serves {name}");
+        }
+        let listing =
+            cluster.shell(&format!("nbdinfo --list 'nbd+unix://?socket={}'", path.display())).stdout;
+        assert!(listing.contains(r#"export="vm""#) && listing.matches("export=").count() == 1, "{listing}");
+        assert!(!listing.contains(&export) && !cluster.log(0).contains(&export));
+
+        cluster.run("disk detach vm --node n0");
+        assert!(!path.exists());
+        until("its note to go too", || files(path.parent().unwrap()), |now| *now == before);
+    }
+}
+
+#[test]
+fn a_path_outside_the_nodes_directories_or_in_use_is_refused_and_reserves_nothing() {
+    let (cluster, top) = start();
+    let at = |path: &str| top.path().join(path);
+    ["outside", "sockets/one/two", "vhost/inner"]
+        .iter()
+        .for_each(|path| fs::create_dir_all(at(path)).unwrap());
+    symlink(at("outside"), at("sockets/escape")).unwrap();
+    symlink(at("outside/target"), at("sockets/link")).unwrap();
+    fs::write(at("sockets/precious"), "precious").unwrap();
+    let _stranger = UnixListener::bind(at("sockets/live")).unwrap();
+    cluster.attach("other", 1, &format!("--socket {}", at("sockets/taken").display()));
+
+    let too_long = format!("sockets/{}", "x".repeat(108));
+    let outside =
+        ["outside/s", "sockets/../outside/s", "sockets/escape/s", "sockets/one/two/s", "vhost/inner/s"];
+    let unusable = ["sockets/missing/s", "sockets/.s", "sockets", &too_long];
+    let occupied =
+        ["sockets/link", "sockets/precious", "sockets/live", "sockets/taken", "sockets/one", "nbd/all"];
+    for path in outside.iter().chain(&unusable).chain(&occupied) {
+        for flag in ["socket", "vhost"] {
+            let line = format!("disk attach vm --node n0 --{flag} {}", at(path).display());
+            cluster.try_run(&line).exits(1).says("socket");
+        }
+    }
+    assert!(cluster.run("disk show vm")["reservation"].is_null() && files(&at("outside")).is_empty());
+    assert_eq!(fs::read(at("sockets/precious")).unwrap(), b"precious");
+    attach(&cluster, &at("sockets/one/s"), "");
+    Client::connect_unix(&at("sockets/one/s"), "").unwrap().flush().unwrap();
+}
+
+#[test]
+fn a_socket_comes_back_whatever_its_node_has_lost_unless_it_was_detached_meanwhile() {
+    let (mut cluster, top) = start();
+    let (path, data) = (top.path().join("vhost/other.sock"), pattern(BLOCK));
+    attach(&cluster, &path, "--owner vm");
+    Client::connect_unix(&path, "").unwrap().write(0, &data).unwrap();
+    for (loses_folder, loses_sockets) in [(false, false), (false, true), (true, false), (true, true)] {
+        if loses_folder {
+            cluster.destroy(&[0])
+        } else {
+            cluster.kill(&[0])
+        }
+        if loses_sockets {
+            // As /run is by a reboot.
+            fs::remove_dir_all(path.parent().unwrap()).unwrap();
+        }
+        cluster.revive(&[0]);
+        let mut client = eventually("the socket", || Client::connect_unix(&path, ""));
+        assert_eq!(client.read(0, BLOCK).unwrap(), data);
+        drop(client);
+        cluster.await_ok();
+    }
+    for loses_folder in [false, true] {
+        attach(&cluster, &path, "--owner vm");
+        if loses_folder {
+            cluster.destroy(&[0])
+        } else {
+            cluster.stop(0)
+        }
+        cluster.run("disk detach vm --node n0 --force");
+        cluster.revive(&[0]);
+        until("the socket to go", || files(path.parent().unwrap()), Vec::is_empty);
+        cluster.await_ok();
+    }
+}
+
+#[test]
+fn a_socket_is_back_before_its_node_has_joined() {
+    let (mut cluster, top) = start();
+    let path = top.path().join("sockets/vm");
+    attach(&cluster, &path, "");
+    cluster.freeze(&[1, 2, 3, 4]);
+    cluster.destroy(&[0]);
+    cluster.spawn(0);
+    eventually("the socket", || UnixStream::connect(&path));
+}
+
+#[test]
+fn a_path_can_be_given_to_a_new_vm_while_the_old_one_is_still_connected() {
+    let (cluster, top) = start();
+    let path = top.path().join("sockets/vm");
+    attach(&cluster, &path, "--owner old");
+    let mut old = Client::connect_unix(&path, "").unwrap();
+    old.write(0, &[1; BLOCK]).unwrap();
+    attach(&cluster, &path, "--owner new --force");
+    let mut new = Client::connect_unix(&path, "").unwrap();
+    assert_eq!(old.write(0, &[2; BLOCK]), Err(EIO));
+    assert_eq!(new.read(0, BLOCK).unwrap(), [1; BLOCK]);
+}
