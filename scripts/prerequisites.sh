@@ -32,13 +32,23 @@ candidate_version() {
     LC_ALL=C apt-cache policy "$1" | awk '/Candidate:/ { print $2 }'
 }
 
+# Asks on the terminal. With none to ask on, only KELPIE_ALLOW_DOWNGRADES=yes agrees.
+may_downgrade() {
+    local answer=${KELPIE_ALLOW_DOWNGRADES:-}
+    echo "QEMU's packages must all have one version, so $1 would be downgraded from $2 to $3." >&2
+    if [ -z "$answer" ] && [ -t 0 ]; then read -rp "Go ahead? [y/N] " answer; fi
+    case $answer in y | Y | yes) return ;; esac
+    echo "Nothing was installed. Install the rest of QEMU at $2 yourself, or set KELPIE_ALLOW_DOWNGRADES=yes." >&2
+    return 1
+}
+
 # Installs those of the named packages that are missing.
 install_packages() {
     if ! command -v apt-get >/dev/null; then
         echo "This is not Debian, so install the equivalents of these yourself: $*" >&2
         return
     fi
-    local package missing=() options=(--yes --quiet --no-install-recommends -o DPkg::Lock::Timeout=600)
+    local package missing=() options=(--yes --quiet --no-install-recommends --no-remove -o DPkg::Lock::Timeout=600)
     for package; do is_installed "$package" || missing+=("$package"); done
     [ ${#missing[@]} -gt 0 ] || return 0
 
@@ -46,11 +56,14 @@ install_packages() {
     as_root apt-get update --quiet || return
     # QEMU's packages must all have one version, and a backport of some may be here already.
     if [[ " ${missing[*]} " =~ \ (qemu-[a-z0-9-]+)\  ]]; then
-        local version
+        local version installed
         version=$(candidate_version "${BASH_REMATCH[1]}")
         for package in qemu-utils qemu-block-extra; do
-            if is_installed $package; then
-                missing+=("$package=$version")
+            is_installed $package || continue
+            missing+=("$package=$version")
+            installed=$(dpkg-query --show --showformat='${Version}' $package)
+            if dpkg --compare-versions "$installed" gt "$version"; then
+                may_downgrade $package "$installed" "$version" || return
                 options+=(--allow-downgrades)
             fi
         done
