@@ -51,7 +51,11 @@ pub fn finish(cluster: &Cluster, vm: Vm) {
     assert_eq!(vm.run(COMPLAINTS), "");
     let synced = synced(&vm);
     drop(vm);
-    until("the guest to have left", || cluster.run("disk show vm"), |disk| disk["attached_to"].is_null());
+    let disk =
+        until("the guest to have left", || cluster.run("disk show vm"), |disk| disk["attached_to"].is_null());
+    for part in disk["reservation"]["nodes"].as_array().into_iter().flatten() {
+        cluster.run(&format!("disk detach vm --node {}", part["node"]));
+    }
     assert_sound(cluster, "vm", &synced);
 }
 

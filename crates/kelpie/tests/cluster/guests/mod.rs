@@ -1,10 +1,15 @@
 //! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
+//!
+//! Those in this file open their disks by name, and the others have reservations.
 
 mod files;
+mod migration;
+mod reserved;
 mod vm;
+mod waiting;
 
 use std::os::unix::fs::FileTypeExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tempfile::TempDir;
@@ -14,41 +19,87 @@ use crate::harness::*;
 
 const GATEWAY: usize = 0;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum FrontEnd {
+    /// Over TCP.
     Nbd,
+    /// At a reservation's own socket.
+    NbdSocket,
     Vhost,
 }
 
-/// Five nodes and the disk `vm`. The sockets' folder is apart from the cluster's, as their paths must be short.
-fn start(cache: &str) -> (Cluster, TempDir) {
-    let (mut cluster, sockets) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
+/// Five nodes. The sockets' folder is apart from the cluster's, as their paths must be short.
+fn plan(flags: &[(&'static str, &str)]) -> (Cluster, TempDir) {
+    let (mut cluster, sockets) = (Cluster::plan(5, flags), tempfile::tempdir().unwrap());
     for node in [0, 1] {
         cluster.set_flag(node, "vhost-dir", sockets.path().join(node.to_string()).display());
     }
+    (cluster, sockets)
+}
+
+/// Five nodes and the disk `vm`.
+fn start(cache: &str) -> (Cluster, TempDir) {
+    let (cluster, sockets) = plan(&[]);
     let cluster = cluster.launch();
     files::create_disk(&cluster, cache);
     (cluster, sockets)
 }
 
+fn others(cluster: &Cluster) -> Vec<usize> {
+    cluster.all().into_iter().filter(|&node| node != GATEWAY).collect()
+}
+
+fn socket_path(cluster: &Cluster, node: usize) -> PathBuf {
+    Path::new(cluster.flag(node, "vhost-dir")).join("vm.sock")
+}
+
+/// Each method returns QEMU's arguments for the disk, through this node.
 impl FrontEnd {
-    /// QEMU's arguments for the disk, through this node.
+    /// By its bare name.
     fn disk(self, cluster: &Cluster, node: usize) -> String {
+        if self == Self::Vhost {
+            let path = socket_path(cluster, node);
+            if !path.exists() {
+                std::fs::write(&path, "").unwrap();
+            }
+            until("a socket", || path.metadata().unwrap().file_type(), FileTypeExt::is_socket);
+        }
+        self.arguments(cluster, node, "vm")
+    }
+
+    fn attach(self, cluster: &Cluster, node: usize, flags: &str) -> String {
+        self.reserve(cluster, node, &format!("disk attach vm --node n{node} {flags}"))
+    }
+
+    fn migrate(self, cluster: &Cluster, node: usize) -> String {
+        self.reserve(cluster, node, &format!("disk migrate vm --to n{node}"))
+    }
+
+    fn reserve(self, cluster: &Cluster, node: usize, command: &str) -> String {
+        let path = socket_path(cluster, node);
+        let grant = cluster.run(&match self {
+            Self::Nbd => command.into(),
+            Self::NbdSocket => format!("{command} --socket {}", path.display()),
+            Self::Vhost => format!("{command} --vhost {}", path.display()),
+        });
+        self.arguments(cluster, node, grant["export"].as_str().unwrap())
+    }
+
+    fn arguments(self, cluster: &Cluster, node: usize, export: &str) -> String {
+        let path = socket_path(cluster, node);
+        let (path, (host, port)) = (path.display(), cluster.flag(node, "nbd").split_once(':').unwrap());
+        let nbd = |server: String| {
+            format!(
+                "-blockdev driver=nbd,node-name=vm,{server},discard=unmap,reconnect-delay=600 \
+                 -device virtio-blk-pci,drive=vm"
+            )
+        };
         match self {
             Self::Nbd => {
-                let (host, port) = cluster.flag(node, "nbd").split_once(':').unwrap();
-                format!(
-                    "-blockdev driver=nbd,node-name=vm,export=vm,server.type=inet,server.host={host},\
-                     server.port={port},discard=unmap,reconnect-delay=600 -device virtio-blk-pci,drive=vm"
-                )
+                nbd(format!("export={export},server.type=inet,server.host={host},server.port={port}"))
             }
+            Self::NbdSocket => nbd(format!("server.type=unix,server.path={path}")),
             Self::Vhost => {
-                let path = Path::new(cluster.flag(node, "vhost-dir")).join("vm.sock");
-                if !path.exists() {
-                    std::fs::write(&path, "").unwrap();
-                }
-                until("a socket", || path.metadata().unwrap().file_type(), FileTypeExt::is_socket);
-                let path = path.display();
                 format!("-chardev socket,id=vm,path={path},reconnect=1 -device vhost-user-blk-pci,chardev=vm")
             }
         }
@@ -136,7 +187,7 @@ fn gets_errors_until_an_outage_is_over(restart: impl FnOnce(&mut Cluster)) {
         "cat /sys/block/vda/size /sys/block/vda/ro",
     );
     let before = vm.run(&format!("{read} status=none && {facts}"));
-    let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != GATEWAY).collect();
+    let others = others(&cluster);
     cluster.freeze(&others);
     restart(&mut cluster);
     vm.run(&format!("! {read}"));
@@ -175,7 +226,7 @@ fn a_writeback_guest_outlives_a_restart_but_is_told_of_lost_writes() {
     let before = written();
     vm.run("(while dd if=/dev/zero of=/dev/vda bs=4k count=9999 oflag=direct status=none; do :; done) &");
     until("the guest to write", written, |&now| now > before + MIB);
-    let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != GATEWAY).collect();
+    let others = others(&cluster);
     cluster.freeze(&others);
     std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.kill(&[GATEWAY]);

@@ -102,12 +102,50 @@ impl Vm {
 
     #[track_caller]
     pub fn migrate_to(&self, destination: &Self) {
-        // However slow this machine is, the guest mustn't be able to dirty its memory faster for ever.
-        self.command("migrate-set-parameters", json!({"downtime-limit": 5000}));
+        self.begin_migration(destination);
+        self.finish_migration(destination);
+    }
+
+    /// Copies memory so slowly that the guest goes on running here.
+    #[track_caller]
+    pub fn begin_migration(&self, destination: &Self) {
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 100_000, "downtime-limit": 1}));
         self.command("migrate", destination.migration_address());
-        let ended = |state: &Value| state["status"] == "completed" || state["status"] == "failed";
-        let state = until("the migration to end", || self.command("query-migrate", json!({})), ended);
-        assert_eq!(state["status"], "completed", "{state}");
+        self.await_migration_status(&["active"]);
+    }
+
+    #[track_caller]
+    pub fn finish_migration(&self, destination: &Self) {
+        // However slow this machine is, the guest mustn't be able to dirty its memory faster for ever.
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 128 << 20, "downtime-limit": 5000}));
+        for side in [self, destination] {
+            let state = side.await_migration_status(&["completed", "failed"]);
+            assert_eq!(state["status"], "completed", "{state}");
+        }
+    }
+
+    #[track_caller]
+    pub fn cancel_migration(&self) {
+        self.command("migrate_cancel", json!({}));
+        self.await_migration_status(&["cancelled"]);
+    }
+
+    #[track_caller]
+    fn await_migration_status(&self, wanted: &[&str]) -> Value {
+        let is_wanted = |state: &Value| wanted.iter().any(|status| state["status"] == *status);
+        until(
+            &format!("the migration to be {wanted:?}"),
+            || self.command("query-migrate", json!({})),
+            is_wanted,
+        )
+    }
+
+    /// Resets the machine, in the same QEMU.
+    #[track_caller]
+    pub fn reboot(&self) {
+        self.command("set-action", json!({"reboot": "reset"}));
+        self.command("system_reset", json!({}));
+        self.read_until("<<ready>>");
     }
 }
 

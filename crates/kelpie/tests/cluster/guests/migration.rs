@@ -1,0 +1,137 @@
+//! Stock QEMU moves a busy guest with a reservation between two nodes, and meets trouble at every step.
+
+use serde_json::json;
+
+use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
+use super::vm::Vm;
+use super::{files, start};
+use crate::harness::*;
+
+/// How far a migration has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    /// `disk migrate` has been run.
+    Allowed,
+    /// The destination's QEMU is running, and has connected.
+    Awaited,
+    /// The guest runs at the source while its memory is being copied.
+    Copying,
+    /// The guest is paused, and all of it is at the destination, which has yet to run it.
+    Copied,
+    /// The guest runs at the destination, and the source's QEMU is still there.
+    Resumed,
+}
+
+const STEPS: [Step; 5] = [Step::Allowed, Step::Awaited, Step::Copying, Step::Copied, Step::Resumed];
+
+/// Moves the guest from node `from` to the other of n0 and n1. After each step `goes_on` may make
+/// trouble, and says whether to carry on. Returns the QEMU that has the guest in the end.
+fn migrate(
+    cluster: &mut Cluster,
+    front_end: FrontEnd,
+    (source, from): (Vm, usize),
+    mut goes_on: impl FnMut(&mut Cluster, Step, Option<&Vm>) -> bool,
+) -> Vm {
+    let to = 1 - from;
+    let disk = front_end.migrate(cluster, to);
+    let destination = 'steps: {
+        if !goes_on(cluster, Step::Allowed, Some(&source)) {
+            break 'steps None;
+        }
+        let destination = Vm::await_migration(&format!("{disk} -S"));
+        if !goes_on(cluster, Step::Awaited, Some(&source)) {
+            break 'steps None;
+        }
+        source.begin_migration(&destination);
+        if !goes_on(cluster, Step::Copying, Some(&source)) {
+            source.cancel_migration();
+            break 'steps None;
+        }
+        source.finish_migration(&destination);
+        if !goes_on(cluster, Step::Copied, None) {
+            drop(destination);
+            source.command("cont", json!({}));
+            break 'steps None;
+        }
+        destination.command("cont", json!({}));
+        assert!(goes_on(cluster, Step::Resumed, Some(&destination)), "it is too late to go back");
+        Some(destination)
+    };
+    let (vm, left, stays) = match destination {
+        Some(destination) => {
+            drop(source);
+            (destination, from, to)
+        }
+        None => (source, to, from),
+    };
+    cluster.run(&format!("disk detach vm --node n{left}"));
+    files::await_progress(&vm);
+    let disk = cluster.run("disk show vm");
+    let nodes: Vec<_> =
+        disk["reservation"]["nodes"].as_array().unwrap().iter().map(|part| &part["node"]).collect();
+    assert!(nodes == [&json!(format!("n{stays}"))] && disk["attached_to"] == *nodes[0], "{disk}");
+    vm
+}
+
+fn busy_guest(cluster: &Cluster, front_end: FrontEnd) -> Vm {
+    let vm = Vm::boot(&front_end.attach(cluster, 0, ""));
+    files::start_load(&vm);
+    vm
+}
+
+/// It is abandoned at each step at which it can be, and then goes there and back.
+fn is_abandoned_at_each_step(front_end: FrontEnd, cache: &str) {
+    let (mut cluster, _sockets) = start(cache);
+    let mut vm = busy_guest(&cluster, front_end);
+    let abandoned = STEPS[..4].iter().map(|&last| (0, Some(last)));
+    for (from, last) in abandoned.chain([(0, None), (1, None)]) {
+        vm = migrate(&mut cluster, front_end, (vm, from), |_, step, running| {
+            running.into_iter().for_each(files::await_progress);
+            Some(step) != last
+        });
+    }
+    files::finish(&cluster, vm);
+}
+
+#[test]
+fn a_migration_over_nbd_can_be_abandoned_at_each_step_or_finished() {
+    is_abandoned_at_each_step(Nbd, "writeback");
+}
+
+#[test]
+fn a_migration_over_vhost_can_be_abandoned_at_each_step_or_finished() {
+    is_abandoned_at_each_step(Vhost, "writeback");
+}
+
+fn survives_restarts_at_each_step(front_end: FrontEnd, cache: &str, end: fn(&mut Cluster, usize)) {
+    let (mut cluster, _sockets) = start(cache);
+    let vm = busy_guest(&cluster, front_end);
+    let vm = migrate(&mut cluster, front_end, (vm, 0), |cluster, step, running| {
+        // QEMU 7.2 never sets a vhost-user device up again if its back end, whosever that is, goes away
+        // while the guest isn't running there. So a QEMU that is waiting for the guest can't be put to that.
+        let destination_waits = !matches!(step, Step::Allowed | Step::Resumed);
+        let nodes: &[usize] = if front_end == Vhost && destination_waits { &[0] } else { &[0, 1] };
+        for &node in nodes {
+            end(cluster, node);
+            cluster.revive(&[node]);
+            running.into_iter().for_each(files::await_progress);
+        }
+        true
+    });
+    files::finish(&cluster, vm);
+}
+
+#[test]
+fn a_migration_over_nbd_survives_a_crash_of_each_node_at_each_step() {
+    survives_restarts_at_each_step(Nbd, "writethrough", |cluster, node| cluster.kill(&[node]));
+}
+
+#[test]
+fn a_writeback_migration_over_nbd_sockets_survives_a_restart_of_each_node_at_each_step() {
+    survives_restarts_at_each_step(NbdSocket, "writeback", Cluster::stop);
+}
+
+#[test]
+fn a_migration_over_vhost_survives_a_crash_of_the_source_at_each_step() {
+    survives_restarts_at_each_step(Vhost, "writethrough", |cluster, node| cluster.kill(&[node]));
+}

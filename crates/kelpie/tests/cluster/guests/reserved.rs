@@ -1,0 +1,180 @@
+//! A VM with a reservation: its node restarts, it loses cached writes, or it is replaced.
+
+use std::time::Duration;
+
+use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
+use super::vm::Vm;
+use super::{GATEWAY, files, others, start};
+use crate::harness::*;
+
+fn only_pauses_when_its_node_restarts(front_end: FrontEnd) {
+    let (mut cluster, _sockets) = start("writethrough");
+    let vm = Vm::boot(&front_end.attach(&cluster, GATEWAY, ""));
+    files::start_load(&vm);
+    let restarts: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.stop(GATEWAY),
+        |cluster| cluster.kill(&[GATEWAY]),
+        |cluster| cluster.destroy(&[GATEWAY]),
+    ];
+    for restart in restarts {
+        restart(&mut cluster);
+        cluster.try_run("disk export vm stolen").exits(1).says("reserved");
+        cluster.revive(&[GATEWAY]);
+        files::await_progress(&vm);
+    }
+    if front_end == Vhost {
+        assert_eq!(vm.run("cat /sys/block/vda/serial; echo"), "vm");
+    }
+    files::finish(&cluster, vm);
+}
+
+#[test]
+fn over_its_own_nbd_socket_a_guest_only_pauses_when_its_node_restarts() {
+    only_pauses_when_its_node_restarts(NbdSocket);
+}
+
+#[test]
+fn over_its_own_vhost_socket_a_guest_only_pauses_when_its_node_restarts() {
+    only_pauses_when_its_node_restarts(Vhost);
+}
+
+/// Writes the first block full of one letter, for ever, whatever errors it gets.
+fn scribble(vm: &Vm, letter: char) {
+    vm.run(&format!(
+        "head -c 4096 /dev/zero | tr '\\0' {letter} >/tmp/block; touch /tmp/written; \
+         (while :; do dd if=/tmp/block of=/dev/vda bs=4k oflag=direct conv=fsync 2>/dev/null && \
+         echo >>/tmp/written; usleep 20000; done) &"
+    ));
+    until("the guest to write", || written(vm), |&count| count > 0);
+}
+
+fn written(vm: &Vm) -> usize {
+    vm.run("wc -l </tmp/written").parse().unwrap()
+}
+
+/// The old VM outlives its node, and keeps reconnecting while the new one comes and goes at `new_node`.
+fn a_replaced_vm_never_writes_again(front_end: FrontEnd, new_node: usize) {
+    // QEMU's longest pause between tries, for as long as this test lasts.
+    let reconnection = Duration::from_secs(if front_end == Vhost { 3 } else { 17 });
+    let (mut cluster, _sockets) = start("writethrough");
+    let old = Vm::boot(&front_end.attach(&cluster, GATEWAY, "--owner old"));
+    scribble(&old, 'o');
+    cluster.kill(&[GATEWAY]);
+    cluster.run("disk detach vm --node n0 --force");
+    let written_before = written(&old);
+    cluster.revive(&[GATEWAY]);
+
+    // On the same node it also has the same socket, if it has one.
+    let disk = front_end.attach(&cluster, new_node, "--owner new");
+    std::thread::sleep(Duration::from_secs(3));
+    let new = Vm::boot(&disk);
+    new.run("head -c 4096 /dev/zero | tr '\\0' n | dd of=/dev/vda bs=4k iflag=fullblock conv=fsync");
+    cluster.kill(&[new_node]);
+    drop(new);
+    cluster.revive(&[new_node]);
+    std::thread::sleep(reconnection);
+    cluster.run(&format!("disk detach vm --node n{new_node}"));
+    assert_eq!(cluster.connect(2, "vm").read(0, BLOCK).unwrap(), [b'n'; BLOCK]);
+
+    assert!(cluster.log(GATEWAY).contains("refused a client"), "the old VM never tried to come back");
+    assert_eq!(written(&old), written_before);
+}
+
+#[test]
+fn a_replaced_qemu_that_reconnects_over_tcp_never_writes_again() {
+    a_replaced_vm_never_writes_again(Nbd, 1);
+}
+
+#[test]
+fn a_replaced_qemu_cannot_come_back_through_its_successors_nbd_socket() {
+    a_replaced_vm_never_writes_again(NbdSocket, GATEWAY);
+}
+
+#[test]
+fn a_replaced_qemu_cannot_come_back_through_its_successors_vhost_socket() {
+    a_replaced_vm_never_writes_again(Vhost, GATEWAY);
+}
+
+#[test]
+fn a_vhost_guest_that_is_replaced_while_it_runs_gets_only_errors() {
+    let (cluster, _sockets) = start("writethrough");
+    let old = Vm::boot(&Vhost.attach(&cluster, GATEWAY, "--owner old"));
+    old.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
+    let new = Vm::boot(&Vhost.attach(&cluster, GATEWAY, "--owner new --force"));
+    new.run("echo new | dd of=/dev/vda conv=fsync");
+    old.run(
+        "! dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct && ! dd if=/dev/vda count=1 iflag=direct",
+    );
+    assert_eq!(new.run("dd if=/dev/vda bs=4k count=1 iflag=direct status=none | head -1"), "new");
+}
+
+/// Kills the gateway while it has writes that it has answered and can't save.
+fn lose_writes(cluster: &mut Cluster, vm: &Vm) {
+    let written = || cluster.metric(GATEWAY, "guest_written_bytes_total");
+    let before = written();
+    // It stays open, since Linux flushes a device when it is closed.
+    vm.run(
+        "exec 9</dev/vda; (while [ ! -e /tmp/enough ] && \
+            dd if=/dev/zero of=/dev/vda bs=4k count=999 oflag=direct status=none; do :; done) &",
+    );
+    until("the guest to write", written, |&now| now > before + MIB);
+    cluster.freeze(&others(cluster));
+    vm.run("touch /tmp/enough");
+    cluster.kill(&[GATEWAY]);
+    cluster.thaw(&cluster.all()[1..]);
+}
+
+const ALL_FAIL: &str = "wait; ! sync /dev/vda && ! dd if=/dev/vda of=/dev/null count=1 iflag=direct";
+
+/// Returns the VM once it has been told, and its disk's arguments.
+fn outlives_a_restart_but_not_a_loss(cluster: &mut Cluster, front_end: FrontEnd) -> (Vm, String) {
+    let disk = front_end.attach(cluster, GATEWAY, "");
+    let vm = Vm::boot(&disk);
+    files::start_load(&vm);
+    cluster.stop(GATEWAY);
+    cluster.revive(&[GATEWAY]);
+    files::await_progress(&vm);
+    vm.run("touch /tmp/stop; wait; umount /mnt");
+
+    lose_writes(cluster, &vm);
+    cluster.revive(&[GATEWAY]);
+    vm.run(ALL_FAIL);
+    // Reconnecting once more makes no difference.
+    cluster.stop(GATEWAY);
+    cluster.revive(&[GATEWAY]);
+    vm.run(ALL_FAIL);
+    (vm, disk)
+}
+
+#[test]
+fn a_qemu_that_reconnects_over_nbd_never_gets_a_flush_answered_over_a_lost_write() {
+    let (mut cluster, _sockets) = start("writeback");
+    outlives_a_restart_but_not_a_loss(&mut cluster, Nbd);
+    assert_eq!(cluster.run("disk show vm")["reservation"]["writes_lost"], true);
+}
+
+#[test]
+fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_reboots() {
+    let (mut cluster, _sockets) = start("writeback");
+    let (vm, disk) = outlives_a_restart_but_not_a_loss(&mut cluster, Vhost);
+    let works = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct conv=fsync";
+    vm.reboot();
+    vm.run(works);
+
+    lose_writes(&mut cluster, &vm);
+    drop(vm);
+    cluster.revive(&[GATEWAY]);
+    Vm::boot(&disk).run(works);
+}
+
+#[test]
+fn migrating_does_not_hide_a_loss_from_a_vhost_guest() {
+    let (mut cluster, _sockets) = start("writeback");
+    let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
+    lose_writes(&mut cluster, &vm);
+    cluster.revive(&[GATEWAY]);
+    vm.run("wait");
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    vm.migrate_to(&destination);
+    destination.run(ALL_FAIL);
+}
