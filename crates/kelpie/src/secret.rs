@@ -19,7 +19,7 @@ pub fn print() -> Result {
         && FileType::from_raw_mode(status.st_mode).is_file()
     {
         // If the file isn't ours to change, the node that reads it will warn.
-        let _ = fchmod(&stdout, Mode::from_raw_mode(status.st_mode) - Mode::RWXO);
+        let _ = fchmod(&stdout, Mode::from_raw_mode(status.st_mode) - Mode::RWXG - Mode::RWXO);
     }
     output::write(format_args!("{}\n", Secret::generate().reveal()))
 }
@@ -42,7 +42,7 @@ pub fn api_key(secret: &Secret) -> Key {
 
 /// Not a refusal: container runtimes mount secrets this way, in a folder that is private.
 pub fn warn_if_exposed(path: &Path) {
-    if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o006 != 0) {
-        tracing::warn!(file = %path.display(), "any user of this machine can read or change this key; run chmod o= on it");
+    if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o066 != 0) {
+        tracing::warn!(file = %path.display(), "other users of this machine can read or change this key; run chmod go= on it");
     }
 }

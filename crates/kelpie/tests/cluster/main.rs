@@ -18,6 +18,7 @@ mod membership;
 mod migration;
 mod operations;
 mod outages;
+mod package;
 mod power_cuts;
 mod reservations;
 mod returning;

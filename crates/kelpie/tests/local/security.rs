@@ -158,16 +158,35 @@ fn the_secret_stays_in_its_own_private_file() {
 fn a_new_secret_is_kept_from_other_users_and_an_exposed_one_is_named() {
     let cluster = Cluster::new();
     let path = cluster.path("key");
-    let expose = || fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    let expose = |mode| fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
     let file = fs::File::create(&path).unwrap();
-    expose();
+    expose(0o644);
     assert!(cluster.command("secret").stdout(file).status().unwrap().success());
-    assert_eq!(mode(&path) & 0o777, 0o640);
+    assert_eq!(mode(&path) & 0o777, 0o600);
     // With nothing to join, it ends at once.
     let node = "node --data data --secret-file key --listen 127.0.0.1:0 --api 127.0.0.1:0";
     assert!(!cluster.run(1, node).contains("chmod"));
-    expose();
-    assert!(cluster.run(1, node).contains("chmod"));
+    for mode in [0o604, 0o640] {
+        expose(mode);
+        assert!(cluster.run(1, node).contains("chmod"));
+    }
+}
+
+#[test]
+fn a_node_takes_its_secret_file_from_a_flag_or_else_the_environment_or_else_its_configuration() {
+    let cluster = Cluster::new();
+    fs::write(cluster.path("config"), "secret-file = 'from-config'").unwrap();
+    let node = "node --config config --data data --listen 127.0.0.1:0 --api 127.0.0.1:0";
+    let cases = [
+        ("", "", "from-config"),
+        ("", "from-variable", "from-variable"),
+        (" --secret-file from-flag", "from-variable", "from-flag"),
+    ];
+    for (flag, variable, missing) in cases {
+        let output = cluster.command(&format!("{node}{flag}")).env("KELPIE_SECRET_FILE", variable).output();
+        let complaint = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(complaint.contains(missing), "{complaint}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::fmt::Debug;
 use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
-pub use commands::number;
+pub use commands::{Outcome, number};
 pub use data::{Image, assert_same, compare, pattern};
 pub use load::Load;
 

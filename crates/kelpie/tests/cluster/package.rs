@@ -1,0 +1,175 @@
+//! What a QEMU's user can reach on a host that is set up as the package and the documents say.
+//!
+//! The host is a mount namespace with its own /etc, /var/lib and /run, and real users. There is no systemd
+//! in it, so the test does what the unit asks of systemd.
+
+use std::process::{Child, Command};
+
+use crate::harness::*;
+
+const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
+const UNIT: &str = include_str!("../../../../packaging/kelpie.service");
+const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const GUIDE: &str = include_str!("../../../../docs/guests.md");
+const SOCKETS: &str = "/var/lib/kelpie-sockets";
+
+fn unit(key: &str) -> &'static str {
+    UNIT.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix('=')).unwrap()
+}
+
+/// The indented block of commands that contains `words`.
+fn commands(page: &'static str, words: &str) -> &'static str {
+    page.split("\n\n").find(|block| block.starts_with("    ") && block.contains(words)).unwrap()
+}
+
+/// Ends with the test.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+struct Host<'a> {
+    cluster: &'a Cluster,
+    namespace: Process,
+}
+
+impl<'a> Host<'a> {
+    fn new(cluster: &'a Cluster) -> Self {
+        let holder = Command::new("setpriv")
+            .args("--pdeathsig KILL unshare --mount sleep infinity".split(' '))
+            .spawn();
+        let host = Self { cluster, namespace: Process(holder.unwrap()) };
+        // The mounts below must not be made before the namespace is, or they would be the machine's.
+        let program = || std::fs::read_to_string(format!("/proc/{}/comm", host.namespace.0.id())).unwrap();
+        until("the namespace", program, |program| program == "sleep\n");
+        host.run(
+            "mount -t tmpfs -o mode=755 run /run; mount -t tmpfs -o mode=755 lib /var/lib
+             cp -a /etc /run/etc; mount --bind /run/etc /etc; rm -rf /etc/kelpie
+             mkdir /run/bin; touch /run/bin/kelpie; mount --bind $KELPIE /run/bin/kelpie",
+        );
+        host
+    }
+
+    fn enter(&self) -> String {
+        format!("nsenter --target {} --mount", self.namespace.0.id())
+    }
+
+    fn try_run(&self, script: &str) -> Outcome {
+        let (path, api) = (self.cluster.path("script"), self.cluster.flag(0, "api"));
+        std::fs::write(&path, format!("export PATH=/run/bin:$PATH KELPIE_API={api}\n{script}\n")).unwrap();
+        let outcome = self.cluster.try_shell(&format!("{} sh -e {}", self.enter(), path.display()));
+        Outcome { line: script.into(), ..outcome }
+    }
+
+    #[track_caller]
+    fn run(&self, script: &str) -> Outcome {
+        self.try_run(script).exits(0)
+    }
+
+    fn try_as(&self, user: &str, command: &str) -> Outcome {
+        self.try_run(&format!("LC_ALL=C setpriv --reuid {user} --regid {user} --init-groups {command}"))
+    }
+
+    #[track_caller]
+    fn assert_denied(&self, user: &str, command: &str) {
+        let outcome = self.try_as(user, command).says("Permission denied");
+        assert_ne!(outcome.code, Some(0), "{outcome:#?}");
+    }
+
+    /// As the package and the runbook do, but with the running cluster's secret.
+    fn install(&self) {
+        let secret = format!("cat {}", self.cluster.path("secret").display());
+        let make_secret = commands(RUNBOOK, "kelpie secret |").lines().next().unwrap();
+        self.run(&format!("install -D -m 644 {PACKAGING}/kelpie.toml /etc/kelpie/kelpie.toml"));
+        self.run(&format!(
+            "{PACKAGING}/postinst configure; {}",
+            make_secret.replace("kelpie secret", &secret)
+        ));
+    }
+
+    /// `flags` keep it off the machine's real ports.
+    fn start_service(&self, flags: &str) -> Process {
+        let (user, group) = (unit("User"), unit("Group"));
+        for (kind, top) in [("StateDirectory", "/var/lib"), ("RuntimeDirectory", "/run")] {
+            let (mode, name) = (unit(&format!("{kind}Mode")), unit(kind));
+            self.run(&format!("install -d -o {user} -g {group} -m {mode} {top}/{name}"));
+        }
+        let (umask, start) = (unit("UMask"), unit("ExecStart").replace("/usr/bin", "/run/bin"));
+        let as_user = format!("setpriv --reuid {user} --regid {group} --init-groups --pdeathsig KILL");
+        let log = self.cluster.path("store1.log");
+        let line =
+            format!("umask {umask}; exec {} {as_user} {start} {flags} 2>{}", self.enter(), log.display());
+        Process(Command::new("sh").args(["-c", &line]).spawn().unwrap())
+    }
+}
+
+#[test]
+fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
+    let mut cluster = Cluster::plan(3, &[]);
+    if cluster.try_shell("test $(id -u) = 0 && unshare --mount setpriv --reuid 4242 true").code != Some(0) {
+        return eprintln!("SKIPPED: making users in a mount namespace takes root");
+    }
+    cluster = cluster.launch();
+    let spare = cluster.plan_node();
+    let host = Host::new(&cluster);
+    host.install();
+    // Even a user who may open every disk by name has no power over the cluster.
+    host.run("adduser --system --group --no-create-home tools; adduser tools kelpie");
+    host.assert_denied("tools", "cat /etc/kelpie/secret");
+
+    let (listen, api, join) =
+        (cluster.flag(spare, "listen"), cluster.flag(spare, "api"), cluster.flag(0, "listen"));
+    let _node = host
+        .start_service(&format!("--name store1 --host store1 --listen {listen} --api {api} --join {join}"));
+    eventually("the node to join", || {
+        host.try_run(&format!("kelpie --api {api} disk list")).code.filter(|&code| code == 0).ok_or(())
+    });
+    let log = std::fs::read_to_string(cluster.path("store1.log")).unwrap();
+    assert!(!log.contains("run directory") && !log.contains("chmod"), "{log}");
+    assert!(
+        unit("ExecStart").contains("--run-dir /run/kelpie/") && unit("RuntimeDirectoryPreserve") == "yes"
+    );
+
+    host.run("getent group kvm || addgroup --system kvm");
+    host.run("for disk in web1 web2 spare; do kelpie disk create $disk --size 4M; done; kelpie snapshot create web1@then");
+    let set_up = commands(GUIDE, "adduser --system");
+    host.run(set_up);
+    host.run(&set_up.replace("web1", "web2").replace("--vhost", "--socket"));
+
+    let over_vhost = format!(
+        "sh -c 'echo quit | qemu-system-x86_64 -S -nodefaults -display none -monitor stdio \
+         -chardev socket,id=vda,path={SOCKETS}/web1/vda.sock -device vhost-user-blk-pci,chardev=vda'"
+    );
+    let over_nbd = |socket: &str, name: &str| {
+        format!("qemu-io -rf raw 'nbd+unix:///{name}?socket={socket}' -c 'read 0 4k'")
+    };
+    let second = format!("{SOCKETS}/web2/vda.sock");
+    host.try_as("vm-web1", &over_vhost).exits(0);
+    host.try_as("vm-web2", &over_nbd(&second, "")).exits(0);
+    host.try_as("tools", &over_nbd("/run/kelpie/nbd.sock", "spare")).exits(0);
+
+    host.assert_denied("vm-web2", &over_vhost);
+    host.assert_denied("vm-web1", &over_nbd(&second, ""));
+    for name in ["web1", "web1@then", "spare"] {
+        host.try_as("vm-web2", &over_nbd(&second, name)).exits(1).says("no such disk");
+        host.assert_denied("vm-web2", &over_nbd("/run/kelpie/nbd.sock", name));
+    }
+    host.assert_denied("vm-web1", &format!("touch {SOCKETS}/web1/mine"));
+    host.assert_denied("vm-web1", &format!("touch {SOCKETS}/mine"));
+    let private = format!("/etc/kelpie/secret /var/lib/kelpie /run/kelpie {SOCKETS}");
+    let files = host.run(&format!("find {private} -type f")).stdout;
+    assert!(files.contains("vda.sock.reserved") && files.contains("/var/lib/kelpie/"), "{files}");
+    for user in ["vm-web1", "tools"] {
+        files.lines().for_each(|file| host.assert_denied(user, &format!("head -c 1 {file}")));
+        host.assert_denied(user, "kelpie disk delete spare");
+    }
+
+    // Earlier releases had the secret open to the group, and QEMU in that group.
+    host.run("chown root:kelpie /etc/kelpie/secret; chmod 640 /etc/kelpie/secret");
+    host.run(&format!("{PACKAGING}/postinst configure"));
+    host.assert_denied("tools", "cat /etc/kelpie/secret");
+    host.try_as("kelpie", "cat /etc/kelpie/secret").exits(0);
+}
