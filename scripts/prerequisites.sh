@@ -102,6 +102,8 @@ prepare_to_boot_guests() {
 
 prepare_to_test() {
     prepare_to_build
+    # With no terminal this is CI, whose machine is there to be set up for the tests.
+    [ -t 0 ] || local KELPIE_ALLOW_DOWNGRADES=${KELPIE_ALLOW_DOWNGRADES:-yes}
     install_packages "${TEST_PACKAGES[@]}"
     fetch_package_lists
     unpack_promtool
