@@ -175,6 +175,14 @@ impl Agenda {
         })
     }
 
+    /// Where the nodes are that have asked to be listed.
+    pub fn applicants(&self) -> impl Iterator<Item = Address> {
+        self.petitions.values().filter_map(|petition| match &petition.wish {
+            Wish::Announce(entry) => Some(entry.address.clone()),
+            Wish::Order { .. } | Wish::Advance => None,
+        })
+    }
+
     /// The order to carry out next. One that gives nodes up goes first, since the voters may need it to decide.
     ///
     /// There is one order to an epoch, and none made before the last: a late repeat must not undo it.

@@ -21,6 +21,7 @@ mod probes;
 mod quorum;
 mod refounding;
 mod rejoin;
+mod relay;
 mod round;
 mod seats;
 mod spread;

@@ -17,6 +17,7 @@ use crate::folder::{Record, Saver};
 use crate::heartbeats::{Findings, Inbox, Plan};
 use crate::ledger::{Delta, Ledger};
 use crate::probes::Links;
+use crate::relay::Unanswered;
 use crate::wire::{Answer, Ask, Envelope, Sender};
 use crate::{Config, SERVICE};
 
@@ -67,6 +68,7 @@ pub struct Node {
     pub moved: RefCell<BTreeMap<NodeId, Address>>,
     /// The last node of another, established cluster that called.
     pub foreign_caller: Cell<Option<Address>>,
+    pub unanswered: RefCell<Unanswered>,
 
     // To and from the heartbeats.
     pub plan: watch::Sender<Option<Plan>>,
@@ -153,10 +155,7 @@ impl Node {
         body: Ask,
         limit: Duration,
     ) -> Result<Envelope<Answer>, NetError> {
-        let lane = body.lane();
-        let request = codec::encode(&(SERVICE, Envelope { from: self.sender(), body }));
-        let call = self.env.network.call(to, lane, request.into());
-        let reply = self.env.rt.timeout(limit, call).await.unwrap_or(Err(NetError::Unreachable))?;
+        let reply = self.send(to, body, limit).await?;
         let reply: Envelope<Answer> = codec::decode(&reply).map_err(|_| NetError::Unreachable)?;
         self.met(&reply.from);
         Ok(reply)
@@ -236,6 +235,7 @@ impl Node {
             Ask::Probe { call_back, .. } => {
                 Answer::Probed(!call_back || self.send_probe(from.node, &from.address, false).await)
             }
+            Ask::Relay { to, request } => self.relay(&to, request).await,
             Ask::Vote { epoch, voter, step } => self.take_step(&from.address, epoch, voter, step).await,
         }
     }

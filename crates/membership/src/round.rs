@@ -15,10 +15,13 @@ use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
 use crate::ledger::{Delta, Ledger};
 use crate::node::{CALL_LIMIT, Node};
 use crate::quorum::{Vote, could_be_quorum, is_quorum};
-use crate::wire::{Answer, Ask};
+use crate::wire::{Answer, Ask, Envelope};
 
 /// For calls that wait for a sync.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often a step is sent to a voter that doesn't answer. All the copies fit in the shortest step.
+const COPIES_MAX: u32 = 4;
+const RESEND_INTERVAL: Duration = CALL_LIMIT.checked_div(COPIES_MAX).unwrap();
 
 /// The voters without whom no epoch can be decided.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -200,6 +203,18 @@ impl Round {
 }
 
 impl Node {
+    /// A round may need every voter's answer to each of its steps, so one lost message mustn't end it.
+    async fn ask_repeatedly(self: &Rc<Self>, at: &Address, ask: Ask) -> Option<Envelope<Answer>> {
+        let mut copies = FuturesUnordered::new();
+        for _ in 0..COPIES_MAX {
+            copies.push(self.ask(at, ask.clone(), SYNC_TIMEOUT));
+            if let Ok(Ok(reply)) = self.env.rt.timeout(RESEND_INTERVAL, copies.select_next_some()).await {
+                return Some(reply);
+            }
+        }
+        copies.filter_map(|reply| std::future::ready(reply.ok())).next().await
+    }
+
     async fn call_voter(
         self: &Rc<Self>,
         ledger: &Ledger,
@@ -213,7 +228,7 @@ impl Node {
             (self.sender(), answer)
         } else {
             let ask = Ask::Vote { epoch, voter: voter.id, step: step.clone() };
-            let Ok(reply) = self.ask(at, ask, SYNC_TIMEOUT).await else { return Reply::Silent };
+            let Some(reply) = self.ask_repeatedly(at, ask).await else { return Reply::Silent };
             (reply.from, reply.body)
         };
         match answer {

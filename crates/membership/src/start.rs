@@ -112,6 +112,7 @@ impl Node {
             history: RefCell::default(),
             next_fetch: Cell::default(),
             moved: RefCell::default(),
+            unanswered: RefCell::default(),
             plan,
             inbox: Cell::new(Some(inbox)),
             findings: RefCell::default(),

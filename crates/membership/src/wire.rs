@@ -50,6 +50,11 @@ pub enum Ask {
         call_back: bool,
         padding: Bytes,
     },
+    /// An encoded call, to be passed on.
+    Relay {
+        to: Address,
+        request: Bytes,
+    },
     /// A step of the Paxos instance that decides what follows `epoch`.
     Vote {
         epoch: Stamp,
@@ -59,6 +64,11 @@ pub enum Ask {
 }
 
 impl Ask {
+    /// The others say something about the direct link, or about the sender's side of a partition.
+    pub fn may_be_relayed(&self) -> bool {
+        matches!(self, Self::Fetch | Self::Wish(_) | Self::Vote { .. })
+    }
+
     pub fn lane(&self) -> Lane {
         if matches!(self, Self::Probe { .. }) { Lane::Probe } else { Lane::Control }
     }
@@ -97,6 +107,8 @@ pub enum Answer {
     Noted,
     /// Whether the call back got through, if one was asked for.
     Probed(bool),
+    /// The encoded reply, if the relay got one.
+    Relayed(Option<Bytes>),
     Refused(String),
     Vote {
         incarnation: Incarnation,

@@ -140,7 +140,6 @@ fn weather_out(seed: u64, weather: Weather) {
             storm.strike();
         }
         storm.cluster.world.heal();
-        storm.cluster.world.set_conditions(Conditions::default());
         storm.revive();
         storm.cluster.settle(secs(45));
         storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());

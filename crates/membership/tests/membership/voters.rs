@@ -185,3 +185,21 @@ fn a_voter_gives_up_its_round_once_another_has_decided_the_epoch() {
         assert!(took < Duration::from_millis(500), "seed {seed}: the next order took {took:?}");
     }
 }
+
+/// The only way between the two that remember is through a node that isn't a member yet.
+#[test]
+fn three_voters_admit_an_emptied_one_across_a_broken_link() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::formed(seed, 3);
+        let [emptied, one, other] = [0, 1, 2].map(|offset| (seed as usize + offset) % 3);
+        cluster.world.cut_one_way(cluster.machine(one), cluster.machine(other));
+        wipe(&cluster, emptied);
+        cluster.run_for(secs(seed));
+        if seed % 2 == 0 {
+            cluster.machine(emptied).set_address("elsewhere:1");
+        }
+        cluster.start(emptied);
+        cluster.settle(secs(30));
+        assert_eq!(cluster.voters().len(), 3);
+    }
+}

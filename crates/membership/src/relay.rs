@@ -1,0 +1,102 @@
+//! Sending a call to another node, and by way of a third as well while the direct link seems broken.
+//!
+//! With three voters, a decision needs them all. If one is emptied and the link between the other two is
+//! broken, the only way between them is through the emptied one, which isn't a member until they have decided.
+//! So `peers` can't help, and any node that has an epoch of this cluster passes these calls on.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::select_ok;
+use kelpie_env::{Address, Lane, NetError};
+use kelpie_epoch::State;
+use kelpie_types::codec;
+use tokio::sync::oneshot;
+
+use crate::SERVICE;
+use crate::node::Node;
+use crate::wire::{Answer, Ask, Envelope};
+
+/// No call that may be relayed waits for longer.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Few nodes are called, so this many are reached only if addresses keep changing.
+const UNANSWERED_MAX: usize = 1024;
+
+/// The addresses at which the last direct call failed.
+pub type Unanswered = BTreeSet<Address>;
+
+impl Node {
+    /// Gives the encoded reply.
+    pub async fn send(self: &Rc<Self>, to: &Address, body: Ask, limit: Duration) -> Result<Bytes, NetError> {
+        let (lane, may_be_relayed) = (body.lane(), body.may_be_relayed());
+        let request = self.encode(body);
+        if !may_be_relayed {
+            return self.transmit(to, lane, request, limit).await;
+        }
+        let relay = self.unanswered.borrow().contains(to).then(|| self.draw_relay(to)).flatten();
+        let direct = self.transmit_and_note(to, request.clone(), limit);
+        let Some(relay) = relay else { return direct.await };
+        let relayed =
+            self.transmit_and_note(&relay, self.encode(Ask::Relay { to: to.clone(), request }), limit);
+        let relayed = relayed.map(|reply| match codec::decode(&reply?) {
+            Ok(Envelope { body: Answer::Relayed(Some(reply)), .. }) => Ok(reply),
+            _ => Err(NetError::Unreachable),
+        });
+        Ok(select_ok([direct.boxed_local(), relayed.boxed_local()]).await?.0)
+    }
+
+    /// Passes a request on, always directly, so that none can go round in circles.
+    pub async fn relay(&self, to: &Address, request: Bytes) -> Answer {
+        Answer::Relayed(self.transmit(to, Lane::Control, request, RELAY_TIMEOUT).await.ok())
+    }
+
+    fn encode(&self, body: Ask) -> Bytes {
+        codec::encode(&(SERVICE, Envelope { from: self.sender(), body }))
+    }
+
+    async fn transmit(
+        &self,
+        to: &Address,
+        lane: Lane,
+        request: Bytes,
+        limit: Duration,
+    ) -> Result<Bytes, NetError> {
+        let call = self.env.network.call(to, lane, request.into());
+        self.env.rt.timeout(limit, call).await.unwrap_or(Err(NetError::Unreachable))
+    }
+
+    /// The call has a task of its own, so that its outcome is noted even if the caller stops waiting.
+    fn transmit_and_note(
+        self: &Rc<Self>,
+        to: &Address,
+        request: Bytes,
+        limit: Duration,
+    ) -> impl Future<Output = Result<Bytes, NetError>> + use<> {
+        let ((sender, receiver), node, to) = (oneshot::channel(), self.clone(), to.clone());
+        self.env.rt.spawn(async move {
+            let reply = node.transmit(&to, Lane::Control, request, limit).await;
+            let mut unanswered = node.unanswered.borrow_mut();
+            if reply.is_ok() {
+                unanswered.remove(&to);
+            } else if unanswered.insert(to) && unanswered.len() > UNANSWERED_MAX {
+                unanswered.clear();
+            }
+            let _ = sender.send(reply);
+        });
+        receiver.map(|reply| reply.unwrap_or(Err(NetError::Unreachable)))
+    }
+
+    /// A member, or a node that is asking to be one. Those that have lately answered are the likelier.
+    fn draw_relay(&self, to: &Address) -> Option<Address> {
+        let ledger = self.ledger();
+        let members = ledger.members.iter().filter(|member| member.state != State::Out);
+        let mut possible: Vec<_> = members.map(|member| self.address_of(member)).collect();
+        possible.extend(self.agenda.borrow().applicants());
+        possible.retain(|address| address != to && *address != self.config.address);
+        let draw = || possible.get(self.env.rt.random() as usize % possible.len().max(1)).cloned();
+        draw().filter(|address| !self.unanswered.borrow().contains(address)).or_else(draw)
+    }
+}
