@@ -5,7 +5,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | The design | |
 |---|---|
 | [write-path](write-path.md) | a log on any three of five keepers, then write-back |
-| [seats-and-moves](seats-and-moves.md) | a restarted keeper is a stranger to be seated |
+| [seats-and-moves](seats-and-moves.md) | a keeper that may have forgotten is a stranger to be seated |
+| [silent-keepers](silent-keepers.md) | no timer stands in for a keeper's answer |
 | [snapshots](snapshots.md) | versions of blocks and layers of objects, with no copying |
 | [recovery](recovery.md) | pushed by whoever has the data |
 | [lost-data](lost-data.md) | noticing objects that have no copy |

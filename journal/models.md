@@ -10,6 +10,9 @@ cargo run --release -p kelpie-model --example deep    # the scenarios that are t
 cargo run --release -p kelpie-model --example deep -- weak_takeover ProvisionalRoster    # a short trace
 ```
 
+The log's rules for trusting keepers have [changed since](silent-keepers.md), and that entry has the model's present figures. The switches
+`RefusalEndsTakeover`, `WeakHearsThree` and `BudgetCoversOldRosters` below went with the old rules.
+
 ## What was wrong
 
 Each was suspected while reading the documents to model them, then confirmed by a counterexample. All are
@@ -61,7 +64,7 @@ in that a takeover hands out no writer before START. Notes are on only in their 
 
 Each was removed alone, in the scenarios named.
 
-- Briefing a seat before sending it records (`three_move_race`).
+- Briefing a seat before sending it records (`stale_writer`).
 - Needing the new set for commits before the final roster is sent, since the copying step waits for those
   records anyway (`inherited_move`).
 - Needing both sets between sending the final roster and its being stored (the same).

@@ -26,5 +26,6 @@ record. Hence *provisional* rosters. We also first let a move end in either of i
 above that a three-host cluster could then be stuck for good if its newcomer restarted again. A move can now change its
 destination instead.
 
-**Beyond the design.** A folder remembers its recent lives and the inode numbers of its files. One that is visibly a copy
-never counts towards the majority that goes on after a wait. That costs nothing and narrows the window.
+**Since then.** A folder used to remember its recent lives and the inode numbers of its files, and a takeover went on after 8 s with
+a majority that looked right. That lost writes, and [is gone](silent-keepers.md). A seat now names an incarnation, which outlasts a
+restart of the process, so only a reboot is a move.

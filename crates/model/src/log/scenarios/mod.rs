@@ -248,7 +248,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
 
 /// Rules whose removal has done no harm, with a scenario that gives it the chance.
 pub const HARMLESS: &[(Rule, Scenario)] = &[
-    (Rule::BriefBeforeRecords, THREE_MOVE_RACE),
+    (Rule::BriefBeforeRecords, STALE_WRITER),
     (Rule::CommitInNewSet, INHERITED_MOVE),
     (Rule::BothSetsUntilFinalStored, INHERITED_MOVE),
     (Rule::InstallOutranksRetirement, THREE_MOVE_BACK),
