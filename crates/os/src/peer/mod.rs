@@ -26,10 +26,10 @@ const LANES: [Lane; 5] = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair, 
 /// The ALPN name, which tells the server the wire version and the lane.
 fn protocol_name(lane: Lane) -> &'static [u8] {
     match lane {
-        Lane::Control => b"kelpie/4/control",
-        Lane::Guest => b"kelpie/4/guest",
-        Lane::Bulk => b"kelpie/4/bulk",
-        Lane::Repair => b"kelpie/4/repair",
-        Lane::Probe => b"kelpie/4/probe",
+        Lane::Control => b"kelpie/5/control",
+        Lane::Guest => b"kelpie/5/guest",
+        Lane::Bulk => b"kelpie/5/bulk",
+        Lane::Repair => b"kelpie/5/repair",
+        Lane::Probe => b"kelpie/5/probe",
     }
 }
