@@ -3,7 +3,8 @@
 **The problem.** Outside testing lost one of two racks. 17 of 24 disks stopped, and `accept-loss` then lost saved writes. Nothing had warned of it.
 
 **Why disks stop.** Five keepers over two racks put three in one, and no placement can do better. Objects already had a copy in each rack. So this is warned of: a rack is critical
-if the other racks, counted at two hosts each at most, can't seat three keepers, or don't hold three of the voters. A test checks that against real placement for all 256 layouts of up to four racks of up to three hosts.
+if some log could have fewer than three keepers outside it, or if fewer than three voters are. A test checks that against real placement for all 256 layouts of up to four racks of up to three hosts.
+It caught the first formula, which counted the other racks at two hosts each, and so blamed a small rack beside a large one.
 A cluster with no rack labels makes no claim about racks, and gets no warning.
 
 **Why writes were lost.** An append goes to the three fastest keepers, and those tend to be in the gateway's rack. In the simulator, with six hosts and the far rack 0.2 ms slower, the first disk that was read after `accept-loss` had gone back a write.

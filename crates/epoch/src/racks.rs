@@ -1,16 +1,13 @@
 //! Whether the cluster could lose a whole rack.
 //!
 //! Placement spreads five keepers, and five voters, as evenly over the racks as it can, and three of each must be
-//! left. A rack gets a third only once every other rack has two, or has run out of hosts.
+//! left.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kelpie_types::{COPIES, KEEPERS, NodeId};
 
 use crate::{Epoch, State};
-
-/// How many of five keepers or voters can be lost.
-const SPARE: usize = KEEPERS - COPIES;
 
 /// The worst that losing a rack would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,11 +32,14 @@ impl Epoch {
         if hosts.keys().all(|rack| rack.is_empty()) {
             return Vec::new();
         }
+        // Racks take turns, for as long as they have hosts. Any rack may be the one to get the last seat.
+        let seated_after = |turns: usize| hosts.values().map(|hosts| hosts.len().min(turns)).sum::<usize>();
+        let seats = seated_after(KEEPERS).min(KEEPERS);
+        let turns = (1..KEEPERS).find(|&turns| seated_after(turns) >= seats).unwrap_or(KEEPERS);
         let loss_of = |rack: &str| {
-            let elsewhere =
-                || hosts.iter().filter(|(other, _)| **other != rack).map(|(_, hosts)| hosts.len());
-            let hosts_left: usize = elsewhere().sum();
-            let keepers_left: usize = elsewhere().map(|hosts| hosts.min(SPARE)).sum();
+            let elsewhere = hosts.iter().filter(|(other, _)| **other != rack);
+            let hosts_left: usize = elsewhere.map(|(_, hosts)| hosts.len()).sum();
+            let keepers_left = seats - hosts[rack].len().min(turns);
             let voters = self.voters.iter().filter_map(|&voter| self.member(voter));
             let voters_left = voters.filter(|voter| voter.rack != rack).count();
             match hosts_left {

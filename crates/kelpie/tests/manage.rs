@@ -277,7 +277,9 @@ fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
 fn a_removal_that_could_not_be_shown_to_be_harmless_lists_its_disks_and_needs_yes() {
     let rig = Rig::new();
     rig.node.state().stakes.unexamined = vec![kelpie_front::DiskRef { name: None, id: 259 }];
-    assert!(rig.run(1, "member remove a b").contains("the disk with id 259"));
+    let refusal = rig.command("member remove a b").output().unwrap();
+    assert_eq!(refusal.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&refusal.stdout).contains("the disk with id 259"));
     assert_eq!(rig.node.state().administered, []);
     assert!(rig.run(0, "member remove a b --yes").contains("the disk with id 259"));
     let removal = ClusterCommand::Remove { nodes: vec!["a".into(), "b".into()], yes: true };
