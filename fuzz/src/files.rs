@@ -71,7 +71,7 @@ impl Sample {
         crc_fast::set_blind(input.forged);
         let (original, world) = (&self.0[usize::from(input.forged)], World::new(2));
         let machine = world.machine("n0:1");
-        machine.drive().restore(&original.image, true);
+        machine.drive().restore(&original.image);
         let process = machine.boot();
         for (page, harm) in input.harms.iter().take(8) {
             world.run(original.suffer(&process.env(), original.page(*page), harm));

@@ -39,8 +39,6 @@ pub trait File {
     /// Gives a range's space back. It then reads as zeros; the size stays.
     fn punch(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;
     fn truncate(&self, size: u64) -> Local<'static, Result<(), FileError>>;
-    /// Differs between a file and a copy of it, where the file system can tell.
-    fn fingerprint(&self) -> u64;
 }
 
 /// A flat folder that this process alone has open.

@@ -192,9 +192,6 @@ impl std::ops::Deref for View {
 pub struct Identity {
     pub node: NodeId,
     pub life: Life,
-    /// The recent lives that this very folder went through, newest first. Empty if the folder is
-    /// known to be a copy. A life that isn't here may have made promises that the folder lacks.
-    pub lineage: Vec<Life>,
 }
 
 /// The newest epoch that this node knows, and a way to wait for the next.

@@ -87,7 +87,7 @@ impl Device {
 
 /// A copy of a folder, as `cp` would have seen it.
 #[derive(Clone, Default)]
-pub struct DriveImage(BTreeMap<String, (u64, Contents)>);
+pub struct DriveImage(BTreeMap<String, Contents>);
 
 /// A handle on a drive that holds one folder. It starts empty and healthy, with room for 1 TiB.
 #[derive(Clone)]
@@ -149,17 +149,13 @@ impl Drive {
     pub fn copy(&self) -> DriveImage {
         let directory = self.0.directory.borrow();
         let files = directory.cached.iter().map(|(name, inode)| (name.clone(), inode.borrow()));
-        DriveImage(files.map(|(name, inode)| (name, (inode.fingerprint, inode.cached.clone()))).collect())
+        DriveImage(files.map(|(name, inode)| (name, inode.cached.clone())).collect())
     }
 
-    /// Replaces the folder, durably. Kill the process first. With `same_fingerprints` it is like a
-    /// rollback of the whole volume, which nothing on the machine can detect.
-    pub fn restore(&self, image: &DriveImage, same_fingerprints: bool) {
-        let mut names = Names::new();
-        for (name, (fingerprint, contents)) in &image.0 {
-            let fingerprint = if same_fingerprints { *fingerprint } else { self.0.executor.random.u64() };
-            names.insert(name.clone(), Inode::shared(fingerprint, contents.clone()));
-        }
+    /// Replaces the folder, durably, and leaves no sign of it on the drive. Kill the process first.
+    pub fn restore(&self, image: &DriveImage) {
+        let names: Names =
+            image.0.iter().map(|(name, contents)| (name.clone(), Inode::shared(contents.clone()))).collect();
         self.0.directory.replace(Directory::holding(names));
     }
 
@@ -177,7 +173,7 @@ impl Drive {
     /// Creates or replaces a file, durably, padding it with zeros to a whole number of pages.
     pub fn write_file(&self, name: &str, mut bytes: Vec<u8>) {
         bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
-        let inode = Inode::shared(self.0.executor.random.u64(), Contents::default());
+        let inode = Inode::shared(Contents::default());
         inode.borrow_mut().edit(0, Edit::write(0, vec![bytes.into()]));
         inode.borrow_mut().sync_before(1);
         self.0

@@ -117,8 +117,7 @@ impl Folder for Mount {
         let name = name.to_owned();
         self.perform(0, move |mount, _| {
             let inode = mount.find(&name).unwrap_or_else(|_| {
-                let fingerprint = mount.device.executor.random.u64();
-                let inode = Inode::shared(fingerprint, Contents::default());
+                let inode = Inode::shared(Contents::default());
                 mount.change(Renaming { from: None, to: Some((name, inode.clone())) });
                 inode
             });
@@ -236,9 +235,5 @@ impl File for OpenFile {
 
     fn truncate(&self, size: u64) -> Outcome<()> {
         self.edit(0, Edit::Truncate(aligned(0, size).end))
-    }
-
-    fn fingerprint(&self) -> u64 {
-        self.inode.borrow().fingerprint
     }
 }

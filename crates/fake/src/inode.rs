@@ -17,7 +17,6 @@ struct Pending {
 }
 
 pub(crate) struct Inode {
-    pub fingerprint: u64,
     pub cached: Contents,
     durable: Contents,
     /// What leads from `durable` to `cached`.
@@ -25,9 +24,8 @@ pub(crate) struct Inode {
 }
 
 impl Inode {
-    pub fn shared(fingerprint: u64, contents: Contents) -> SharedInode {
-        let inode =
-            Self { fingerprint, cached: contents.clone(), durable: contents, pending: VecDeque::new() };
+    pub fn shared(contents: Contents) -> SharedInode {
+        let inode = Self { cached: contents.clone(), durable: contents, pending: VecDeque::new() };
         Rc::new(RefCell::new(inode))
     }
 

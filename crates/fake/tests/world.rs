@@ -174,7 +174,7 @@ fn a_drive_fills_fails_rots_and_rolls_back() {
     let (drive, folder) = (machine.drive(), machine.boot().env().folder);
     let page = || vec![Bytes::from(vec![7; 4096])];
     drive.set_capacity(3 * 4096);
-    let fingerprint = world.run(async {
+    world.run(async {
         let file = folder.open("file").await.unwrap();
         file.reserve(0, 3 * 4096).await.unwrap();
         file.write(0, page()).await.unwrap();
@@ -184,18 +184,11 @@ fn a_drive_fills_fails_rots_and_rolls_back() {
         file.write_synced(3 * 4096, page()).await.unwrap();
         drive.fail_syncs(1.0);
         assert!(matches!(file.sync().await, Err(FileError::Failed(_))));
-        file.fingerprint()
     });
     let (image, before) = (drive.copy(), drive.read_file("file").unwrap());
     let (_, offset) = drive.flip_bit("fi").unwrap();
     assert_eq!((drive.read_file("file").unwrap()[offset as usize] ^ 7).count_ones(), 1);
-    for same in [true, false] {
-        machine.kill();
-        drive.restore(&image, same);
-        let file = world.run(machine.boot().env().folder.open("file")).unwrap();
-        assert_eq!(
-            (file.fingerprint() == fingerprint, drive.read_file("file").unwrap()),
-            (same, before.clone())
-        );
-    }
+    machine.kill();
+    drive.restore(&image);
+    assert_eq!(drive.read_file("file").unwrap(), before);
 }

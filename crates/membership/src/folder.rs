@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, Address, Env, File, FileError, Folder, Rt, Signal, Witness};
-use kelpie_types::{ClusterId, Incarnation, Life, NodeId, codec, crc32c};
+use kelpie_types::{ClusterId, Incarnation, NodeId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::StartError;
@@ -30,8 +30,6 @@ const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     pub node: NodeId,
-    /// The lives that this folder went through, newest first.
-    pub lives: Vec<Life>,
     pub ledger: Rc<Ledger>,
     pub acceptor: Acceptor,
     /// A node of the cluster that this one is to join, having given up its own. It is kept until then.
@@ -42,20 +40,13 @@ impl Record {
     /// Of an empty folder.
     pub fn blank(rt: &Rt) -> Self {
         let ledger = Rc::new(Ledger::blank(ClusterId::default()));
-        Self {
-            node: NodeId(rt.random()),
-            lives: Vec::new(),
-            ledger,
-            acceptor: Acceptor::default(),
-            abandoned_for: None,
-        }
+        Self { node: NodeId(rt.random()), ledger, acceptor: Acceptor::default(), abandoned_for: None }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
     serial: u64,
-    fingerprints: [u64; 2],
     record: Record,
 }
 
@@ -111,7 +102,7 @@ pub struct Saver {
 }
 
 impl Saver {
-    /// Also gives the newest record, or a blank one. A copied folder's lives are left out.
+    /// Also gives the newest record, or a blank one.
     pub async fn open(env: &Env) -> Result<(Self, Record), StartError> {
         let (rt, folder) = (&env.rt, &*env.folder);
         let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
@@ -134,13 +125,9 @@ impl Saver {
         }
         let (first, serial, found, record) = match copies.into_iter().max_by_key(|(.., stored)| stored.serial)
         {
-            Some((index, digest, Stored { serial, fingerprints, mut record })) => {
+            Some((index, digest, Stored { serial, record })) => {
                 // After a kill the newest copy may exist only in the page cache.
                 files[index].sync().await?;
-                if fingerprints[index] != files[index].fingerprint() {
-                    tracing::warn!("the data folder is a copy, so it may be out of date");
-                    record.lives.clear();
-                }
                 (1 - index, serial, Some(digest), record)
             }
             // The second file is touched only once the first is durable.
@@ -169,8 +156,7 @@ impl Saver {
 
     /// Gives the bytes to write, once the marker expects them.
     fn begin_write(&self, record: Record) -> Bytes {
-        let fingerprints = [self.files[0].fingerprint(), self.files[1].fingerprint()];
-        let payload = codec::encode(&Stored { serial: self.requested.get(), fingerprints, record });
+        let payload = codec::encode(&Stored { serial: self.requested.get(), record });
         self.marker.begin_write(Digest::of(&payload));
         frame(FORMAT, &payload)
     }

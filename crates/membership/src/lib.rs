@@ -67,7 +67,7 @@ pub struct Config {
 pub struct Membership(Rc<Node>);
 
 impl Membership {
-    /// Loads or creates the folder's identity, and durably begins a new life. Sends nothing.
+    /// Loads or creates the folder's identity, and begins a new life. Sends nothing.
     ///
     /// `erase_logs` runs only if the last process [gave up its cluster](Self::until_abandoned).
     pub async fn open(
@@ -116,14 +116,6 @@ impl Membership {
     /// Says that the peer at `from` has this epoch, which is fetched if it is news. Cheap to repeat.
     pub fn heard_of(&self, number: u64, from: &Address) {
         self.0.heard_of(number, from);
-    }
-
-    /// Says that the folder is damaged: later starts won't claim to remember this life or earlier ones.
-    pub fn forget_lineage(&self) -> impl Future<Output = ()> + use<> {
-        let node = self.0.clone();
-        node.remembered.borrow_mut().clear();
-        node.saver.request();
-        async move { node.saver.settled().await }
     }
 
     /// While unfit, the node asks to be down. That is granted as long as three hosts stay up.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::{Address, Env, Instant, NetError, Signal};
 use kelpie_epoch::{Identity, Member, State, View};
-use kelpie_types::{Life, NodeId, codec};
+use kelpie_types::{NodeId, codec};
 use tokio::sync::watch;
 
 use crate::acceptor::Acceptor;
@@ -52,8 +52,6 @@ pub struct Node {
 
     // What the folder keeps.
     pub saver: Saver,
-    /// The lineage of the next start.
-    pub remembered: RefCell<Vec<Life>>,
     pub ledger: RefCell<Rc<Ledger>>,
     pub acceptor: RefCell<Acceptor>,
     pub abandoned_for: RefCell<Option<Address>>,
@@ -95,7 +93,6 @@ impl Node {
     pub fn record(&self) -> Record {
         Record {
             node: self.identity.node,
-            lives: self.remembered.borrow().clone(),
             ledger: self.ledger(),
             acceptor: self.acceptor.borrow().clone(),
             abandoned_for: self.abandoned_for.borrow().clone(),

@@ -21,7 +21,6 @@ use crate::node::{Node, Phase};
 use crate::refounding::open_folder;
 use crate::wire::{Sender, Wish};
 
-const LINEAGE_KEPT: usize = 32;
 const RETRY: Duration = Duration::from_millis(250);
 /// How long a founder waits for join addresses that don't answer, in case they are starting too.
 const FOUNDER_PATIENCE: Duration = Duration::from_secs(1);
@@ -82,15 +81,13 @@ impl Node {
         mut config: Config,
         erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
     ) -> Result<(Rc<Self>, Heartbeats), StartError> {
-        let (saver, Record { node, lives, ledger, acceptor, abandoned_for }) =
-            open_folder(&env, erase_logs).await?;
+        let (saver, Record { node, ledger, acceptor, abandoned_for }) = open_folder(&env, erase_logs).await?;
         if let Some(address) = &abandoned_for {
             config.join.push(address.clone());
             config.bootstrap = false;
         }
         let life = Life(env.rt.random());
-        let remembered = [life].into_iter().chain(lives.iter().copied()).take(LINEAGE_KEPT).collect();
-        let identity = Identity { node, life, lineage: lives };
+        let identity = Identity { node, life };
         let (heartbeats, plan, inbox) = Heartbeats::new(&identity, config.address.clone());
         let mut agenda = Agenda::new(config.repair_after);
         agenda.follow(&ledger, env.rt.now());
@@ -103,7 +100,6 @@ impl Node {
             fit: Cell::new(true),
             changed: Signal::default(),
             saver,
-            remembered: RefCell::new(remembered),
             ledger: RefCell::new(ledger),
             acceptor: RefCell::new(acceptor),
             abandoned_for: RefCell::new(abandoned_for),

@@ -111,17 +111,13 @@ fn space_is_taken_and_given_back() {
 }
 
 #[test]
-fn a_rename_keeps_the_fingerprint_and_a_copy_does_not() {
+fn files_are_renamed_listed_and_removed() {
     on_each_engine(async |_, folder, path| {
-        let fingerprint = async |name| folder.open(name).await.unwrap().fingerprint();
-        let original = fingerprint("b").await;
-        assert_ne!(fingerprint("c").await, original);
+        for name in ["a", "b", "c"] {
+            folder.open(name).await.unwrap();
+        }
         folder.rename("b", "c").await.unwrap();
         folder.sync().await.unwrap();
-        assert_eq!(fingerprint("c").await, original);
-        std::fs::copy(path.join("c"), path.join("a")).unwrap();
-        assert_ne!(fingerprint("a").await, original);
-
         std::fs::create_dir(path.join("lost+found")).unwrap();
         assert_eq!(folder.list().await.unwrap(), ["a", "c"]);
         folder.remove("a").await.unwrap();

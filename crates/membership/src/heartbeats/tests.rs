@@ -28,7 +28,7 @@ struct Rig {
 impl Rig {
     /// Node `index` of three.
     fn new(index: u64, life: u64) -> Self {
-        let identity = Identity { node: NodeId(index), life: Life(life), lineage: Vec::new() };
+        let identity = Identity { node: NodeId(index), life: Life(life) };
         let (link, _, inbox) = Heartbeats::new(&identity, "a:1".into());
         let plan = Plan::new(&Ledger::sample(3, 1), identity.node, &kelpie_fake::World::new(1).rt());
         let tap = Rc::new(Tap::default());

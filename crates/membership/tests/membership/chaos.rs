@@ -95,7 +95,7 @@ impl Storm {
             }
             6..=8 if self.weather != Weather::Silence => {
                 self.cluster.machine(forgetful).kill();
-                self.cluster.machine(forgetful).drive().restore(&self.copies[forgetful], self.below(4) > 0);
+                self.cluster.machine(forgetful).drive().restore(&self.copies[forgetful]);
                 self.cluster.start(forgetful);
             }
             9 => self.copies[forgetful] = self.cluster.machine(forgetful).drive().copy(),

@@ -25,7 +25,7 @@ fn an_incarnation_ends_with_a_reboot_or_a_lost_record_and_not_with_the_process()
     assert_eq!(restart(&mut cluster, 1), first, "the other file had the record");
 
     cluster.machine(1).kill();
-    cluster.machine(1).drive().restore(&copy, true);
+    cluster.machine(1).drive().restore(&copy);
     let second = restart(&mut cluster, 1);
     cluster.machine(1).reboot();
     let third = restart(&mut cluster, 1);
@@ -65,7 +65,7 @@ fn rolled_back_voters_wait_for_the_one_that_remembers() {
             } else {
                 cluster.machine(index).reboot()
             }
-            cluster.machine(index).drive().restore(&copy, true);
+            cluster.machine(index).drive().restore(&copy);
             cluster.start(index);
         }
         [d, e].iter().for_each(|&index| cluster.machine(index).set_isolated(false));

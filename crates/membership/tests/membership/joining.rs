@@ -62,7 +62,7 @@ fn a_second_live_node_with_one_name_is_refused() {
         let twin = cluster.add();
         cluster.hosts[twin].config.name = "n3".into();
         if copied {
-            cluster.machine(twin).drive().restore(&cluster.machine(3).drive().copy(), false);
+            cluster.machine(twin).drive().restore(&cluster.machine(3).drive().copy());
         }
         cluster.start(twin);
         cluster.run_for(secs(3));
@@ -101,25 +101,14 @@ fn two_clusters_never_merge() {
 }
 
 #[test]
-fn the_lineage_lasts_through_restarts_but_not_through_copying_or_damage() {
+fn an_identity_outlasts_damage_to_one_file_but_not_to_both() {
     let mut cluster = Cluster::formed(1, 3);
-    let restart = |cluster: &mut Cluster| {
-        cluster.start(1);
-        cluster.settle(secs(3));
-        cluster.membership(1).identity().clone()
-    };
-    let first = cluster.membership(1).identity().clone();
-    let second = restart(&mut cluster);
+    let node = cluster.id(1);
     cluster.machine(1).kill();
     cluster.machine(1).drive().flip_bit("member").expect("there are files");
-    let third = restart(&mut cluster);
-    assert_eq!((third.node, third.lineage), (first.node, vec![second.life, first.life]));
-
-    cluster.machine(1).kill();
-    cluster.machine(1).drive().restore(&cluster.machine(1).drive().copy(), false);
-    assert_eq!(restart(&mut cluster).lineage, []);
-    cluster.world.run(cluster.membership(1).forget_lineage());
-    assert_eq!(restart(&mut cluster).lineage, []);
+    cluster.start(1);
+    cluster.settle(secs(3));
+    assert_eq!(cluster.id(1), node);
 
     cluster.machine(1).kill();
     ["member-a", "member-b"].iter().for_each(|name| cluster.machine(1).drive().flip_bit_at(name, 25));

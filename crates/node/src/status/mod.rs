@@ -106,6 +106,7 @@ impl Node {
         if scope == Scope::Everything && view.losses.is_grave() {
             problems.push(roll.loss());
         }
+        problems.extend(roll.waits(&stranded));
         problems.extend(roll.absences());
         problems.extend(roll.shortcomings());
         Status {

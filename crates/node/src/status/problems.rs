@@ -38,17 +38,9 @@ impl RollCall<'_> {
 
     fn stranded_logs(&self, stranded: &Stranded) -> Option<String> {
         let count = Some(stranded.logs.len()).filter(|&count| count > 0)?;
-        // While agreement is halted, a node that keepers take to be down may be answering.
-        let unheard = || self.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member);
-        let mut awaited: Vec<_> =
-            unheard().filter(|it| stranded.awaited.contains(&it.id)).map(|it| &*it.name).collect();
-        awaited.sort_unstable();
         let mut problem = format!("{count} logs can't be taken over, so their disks are stopped");
-        if !awaited.is_empty() {
-            let (list, arguments) = (awaited.join(", "), awaited.join(" "));
-            problem += &format!(
-                ". They wait to hear from {list}; if those hosts are gone for good, run `kelpie member remove {arguments}`"
-            );
+        if let Some(names) = name_some(self.missing_keepers(stranded)) {
+            problem += &format!(". They wait to hear from {names}");
         }
         if stranded.has_lost_too_many {
             problem += ". Three or more keepers of some are silent or lost, so giving those up can lose saved \
@@ -88,7 +80,6 @@ impl RollCall<'_> {
             name_some(down())
                 .map(|names| format!("down: {names}; new writes still get three copies, but {risk}")),
             name_some(self.silent()).map(|names| format!("not answering: {names}")),
-            self.wait_for_voters(),
             view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
         ];
         problems.into_iter().flatten().chain(self.sicknesses(State::Down, "down")).collect()
@@ -101,17 +92,31 @@ impl RollCall<'_> {
         members.filter_map(describe).take(SENTENCES_MAX).collect()
     }
 
-    fn wait_for_voters(&self) -> Option<String> {
-        let mut names: Vec<_> = self.missing_voters().map(|member| member.name.as_str()).collect();
-        names.sort_unstable();
-        let remedy = match self.awaited.as_ref().filter(|_| !names.is_empty())?.can_be_removed {
-            true => format!("run `kelpie member remove {}`", names.join(" ")),
-            false => "see `kelpie cluster accept-loss`".into(),
-        };
-        let names = names.join(", ");
-        Some(format!(
-            "agreement on epochs waits for {names}; bring them back or, if they are gone for good, {remedy}"
-        ))
+    /// While agreement is halted, a node that keepers take to be down may be answering.
+    fn missing_keepers<'a>(&'a self, stranded: &'a Stranded) -> impl Iterator<Item = &'a Member> {
+        let unheard = self.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member);
+        unheard.filter(|member| stranded.awaited.contains(&member.id))
+    }
+
+    /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
+    pub fn waits(&self, stranded: &Stranded) -> Vec<String> {
+        let voters = name_some(self.missing_voters());
+        let is_beyond_removal =
+            voters.is_some() && self.awaited.as_ref().is_some_and(|it| !it.can_be_removed);
+        let missing = self.missing_voters().chain(self.missing_keepers(stranded));
+        let names = Vec::from_iter(missing.map(|member| member.name.as_str()).collect::<BTreeSet<_>>());
+        let remedy = (!names.is_empty()).then(|| {
+            let command = match is_beyond_removal {
+                true => "see `kelpie cluster accept-loss`".into(),
+                false => format!("run `kelpie member remove {}`", names.join(" ")),
+            };
+            format!("bring back the nodes that are waited for or, if they are gone for good, {command}")
+        });
+        voters
+            .map(|names| format!("agreement on epochs waits for {names}"))
+            .into_iter()
+            .chain(remedy)
+            .collect()
     }
 
     /// Work that is outstanding, or held up, on the nodes that answered.

@@ -123,8 +123,4 @@ impl File for DataFile {
     fn truncate(&self, size: u64) -> Outcome<()> {
         self.run(move |stored| stored.truncate(size))
     }
-
-    fn fingerprint(&self) -> u64 {
-        self.stored.fingerprint
-    }
 }

@@ -6,7 +6,6 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use kelpie_env::FileError;
@@ -22,7 +21,6 @@ const ZEROING_STEP: u64 = 1 << 20;
 pub struct Stored {
     file: fs::File,
     pub direct: bool,
-    pub fingerprint: u64,
     size: AtomicU64,
     _folder_lock: Arc<fs::File>,
 }
@@ -39,10 +37,7 @@ impl Stored {
         // Neighbouring blocks belong to other objects, so reading ahead would be waste.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         let metadata = file.metadata()?;
-        // Not the device's number, which can change at a reboot.
-        let born = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        let fingerprint = metadata.ino().rotate_left(32) ^ born.map_or(0, |born| born.as_nanos() as u64);
-        Ok(Self { file, direct, fingerprint, size: metadata.len().into(), _folder_lock: folder_lock })
+        Ok(Self { file, direct, size: metadata.len().into(), _folder_lock: folder_lock })
     }
 
     pub fn size(&self) -> u64 {

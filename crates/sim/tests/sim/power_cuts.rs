@@ -50,7 +50,7 @@ pub fn rollback_and_two_late_nodes() {
         Cluster::simulate(seed, Layout::of(5), async |cluster| {
             let before = write_on_three(&cluster).await;
             (0..rebooted).for_each(|index| cluster.machine(index).power_cut());
-            cluster.machine(0).drive().restore(&before, true);
+            cluster.machine(0).drive().restore(&before);
             expect_wait_for_the_other_two(&cluster).await;
         });
     }
@@ -82,7 +82,7 @@ fn a_power_cut_from_which_all_return_needs_no_operator_despite_two_losses() {
         Cluster::simulate(seed, Layout::of(5), async |cluster| {
             let before = write_on_three(&cluster).await;
             cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
-            cluster.machine(0).drive().restore(&before, true);
+            cluster.machine(0).drive().restore(&before);
             cluster.destroy(1);
             cluster.nodes().for_each(|index| cluster.start(index));
             expect_second_write(&cluster).await;
@@ -116,7 +116,7 @@ fn three_keepers_that_know_that_they_were_rolled_back_serve_nothing() {
         guest.write(0, block(2)).await.unwrap();
         for (index, image) in before.iter().enumerate() {
             cluster.machine(index).kill();
-            cluster.machine(index).drive().restore(image, true);
+            cluster.machine(index).drive().restore(image);
         }
         cluster.nodes().for_each(|index| cluster.start(index));
         cluster.sleep(secs(60)).await;

@@ -138,7 +138,7 @@ pub fn keeper_rolled_back(seed: u64, delay: Duration) {
         let backup = cluster.machine(2).drive().copy();
         write_to_three(&cluster, &guest, 0, &[0, 1, 2, 3, 4]).await;
         cluster.machine(2).reboot();
-        cluster.machine(2).drive().restore(&backup, true);
+        cluster.machine(2).drive().restore(&backup);
         (0..2).for_each(|index| cluster.machine(index).set_extra_latency(delay));
         cluster.start(0);
         cluster.start(2);

@@ -134,9 +134,6 @@ impl File for Metered<Rc<dyn File>> {
     fn truncate(&self, size: u64) -> Done {
         self.0.truncate(size)
     }
-    fn fingerprint(&self) -> u64 {
-        self.0.fingerprint()
-    }
 }
 
 /// This process's user and system seconds, on all threads.

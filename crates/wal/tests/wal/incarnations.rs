@@ -34,7 +34,7 @@ fn a_rollback_of_one_frame_is_damage_even_if_a_reboot_follows_its_discovery() {
     rig.put(key(1, 1), 100);
     rig.sync();
     rig.machine.kill();
-    rig.drive.restore(&before, true);
+    rig.drive.restore(&before);
     for _ in 0..2 {
         let recovered = rig.reopen();
         assert!(recovered.is_incomplete && recovered.incarnation != first);
@@ -49,14 +49,14 @@ fn another_history_of_the_same_length_proves_nothing() {
     let mut histories = Vec::new();
     for _ in 0..2 {
         rig.machine.reboot();
-        rig.drive.restore(&fork, true);
+        rig.drive.restore(&fork);
         let incarnation = rig.reopen().incarnation;
         rig.put(key(1, 1), 100);
         rig.sync();
         histories.push((rig.drive.copy(), incarnation));
     }
     rig.machine.kill();
-    rig.drive.restore(&histories[0].0, true);
+    rig.drive.restore(&histories[0].0);
     let incarnation = rig.reopen().incarnation;
     assert!(histories.iter().all(|&(_, earlier)| earlier != incarnation));
 }

@@ -163,7 +163,7 @@ impl Nemesis {
         } else {
             machine.kill()
         }
-        machine.drive().restore(backup, unaware);
+        machine.drive().restore(backup);
         if unaware {
             self.budget.note_unaware_rollback();
             self.stage.work.borrow_mut().unaware_rollbacks += 1;

@@ -41,7 +41,7 @@ fn a_founder_restored_to_its_first_folder_does_not_outrank_the_real_catalog() {
         }
 
         cluster.machine(0).kill();
-        cluster.machine(0).drive().restore(&alone, false);
+        cluster.machine(0).drive().restore(&alone);
         cluster.machine(0).set_isolated(true);
         cluster.start(0);
         while cluster.try_server(0).is_none() {

@@ -59,7 +59,7 @@ fn a_log_that_two_of_its_four_keepers_have_forgotten_needs_no_operator() {
         write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 8, 1).await;
         for (index, backup) in &backups {
             cluster.machine(*index).kill();
-            cluster.machine(*index).drive().restore(backup, false);
+            cluster.machine(*index).drive().restore(backup);
         }
         (2..5).for_each(|index| cluster.start(index));
         cluster.until_healthy(secs(30)).await;
