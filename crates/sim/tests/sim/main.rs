@@ -4,6 +4,7 @@ mod clocks;
 mod confirming;
 mod drives;
 mod failover;
+mod fleet;
 mod lineage;
 mod links;
 mod losses;
