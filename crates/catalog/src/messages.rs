@@ -24,7 +24,8 @@ impl Call for Request {
     type Reply = Option<Answer>;
 
     fn is_well_formed(&self) -> bool {
-        let has_good_names = match &self.query {
+        let is_valid = match &self.query {
+            Query::Change(Change::Salvaged) => false,
             Query::Change(Change::Reserve(draft)) => {
                 let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
                 parent.chain([&draft.name]).all(|name| check_name(name).is_ok())
@@ -35,7 +36,7 @@ impl Call for Request {
             }
             _ => true,
         };
-        has_good_names && codec::size(&self.query) <= QUERY_SIZE_MAX
+        is_valid && codec::size(&self.query) <= QUERY_SIZE_MAX
     }
 }
 
@@ -69,7 +70,9 @@ pub(crate) enum Change {
         listing: Listing,
     },
     Unlist(DiskId),
-    /// The command with this ticket has met a limit, so no other try of it may publish its disk.
+    /// Records before this may have been lost. Only a shard's own writer logs it.
+    Salvaged,
+    /// The command with this ticket is refused, so no other try of it may publish its disk.
     Refuse {
         name: String,
         ticket: u64,

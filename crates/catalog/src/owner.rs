@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Bound, Rt, Signal, race};
 use kelpie_epoch::{State, View};
-use kelpie_log::{Deposed, Payload, Replay, Writer};
+use kelpie_log::{Deposed, Payload, Replay, Unreplayable, Writer};
 use kelpie_types::{LogId, NodeId, Position, codec};
 
 use crate::messages::{Answer, Change, Query, Request};
@@ -66,12 +67,18 @@ impl Owned {
     }
 }
 
-fn replay(Replay { state, records, .. }: Replay) -> Shard {
-    let mut shard: Shard = codec::decode(&state).expect("a committed checkpoint decodes");
-    for (_, payload) in records {
-        shard.apply(&codec::decode::<Change>(&payload.head).expect("a committed record decodes"));
+fn replay(log: LogId, Replay { state, records, .. }: Replay, rt: &Rt) -> Result<Shard, Unreplayable> {
+    let mut shard: Shard = codec::decode(&state).map_err(Unreplayable::UnknownCheckpoint)?;
+    if !shard.is_possible(log) {
+        return Err(Unreplayable::ImpossibleCheckpoint);
     }
-    shard
+    for (position, payload) in records {
+        shard.apply(
+            &codec::decode(&payload.head).map_err(|cause| Unreplayable::UnknownRecord(position, cause))?,
+        );
+    }
+    Unreplayable::check_size(&shard, rt)?;
+    Ok(shard)
 }
 
 impl Catalog {
@@ -112,15 +119,24 @@ impl Catalog {
     }
 
     async fn take(self: &Rc<Self>, log: LogId, claim: Claim) -> Option<Rc<Owned>> {
-        let (writer, contents) = match claim {
+        let (writer, mut contents) = match claim {
             Claim::Takeover => self.logs.take_over(log).await.ok()?,
             Claim::Salvage => self.logs.salvage(log).await.ok()?,
         };
-        let mut shard = replay(contents);
         if claim == Claim::Salvage {
-            shard.skip_ids();
-            writer.checkpoint(writer.last(), codec::encode(&shard), true).await.ok()?;
+            // As a record, so that it is there even for a release that can replay what this one can't.
+            let payload = Payload { head: codec::encode(&Change::Salvaged), body: Bytes::new() };
+            contents.records.push((writer.append(payload.clone()), payload));
+            writer.commit(writer.last()).await.ok()?;
         }
+        let shard = match replay(log, contents, self.peers.rt()) {
+            Ok(shard) => shard,
+            Err(cause) => {
+                tracing::error!("catalog shard {} is stopped, because {cause}", log.0);
+                self.logs.stop(log, writer, cause);
+                return None;
+            }
+        };
         let owned = Rc::new(Owned {
             newest: Cell::new(writer.last()),
             writer,
@@ -156,7 +172,11 @@ impl Catalog {
             let pause = Duration::from_secs_f64(state.len() as f64 / CHECKPOINT_BYTES_PER_SECOND);
             // Always with chores, so that a shard has an owner ready before anybody needs one.
             if owned.writer.commit(through).await.is_err()
-                || owned.writer.checkpoint(through, state, true).await.is_err()
+                || owned
+                    .writer
+                    .checkpoint(through, garbled(Rule::GarbleShardCheckpoints, state), true)
+                    .await
+                    .is_err()
             {
                 return;
             }

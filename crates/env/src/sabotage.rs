@@ -49,6 +49,12 @@ pub enum Rule {
     UnpacedRecovery,
     /// Heartbeats queue behind data.
     SharedHeartbeatPath,
+    /// A disk's writer logs records that no node can decode.
+    GarbleDiskRecords,
+    /// The same for its checkpoints.
+    GarbleDiskCheckpoints,
+    /// The same for a catalog shard's checkpoints.
+    GarbleShardCheckpoints,
 }
 
 /// Whether `rule` is to be broken: it was given to `set` on this thread, or is named in the
@@ -66,6 +72,11 @@ pub fn broken(rule: Rule) -> bool {
 #[inline(always)]
 pub const fn broken(_: Rule) -> bool {
     false
+}
+
+/// `encoded`, or if the rule is broken, bytes that are no encoding of anything.
+pub fn garbled(rule: Rule, encoded: bytes::Bytes) -> bytes::Bytes {
+    if broken(rule) { bytes::Bytes::from_static(&[u8::MAX; 16]) } else { encoded }
 }
 
 /// Chooses the rules to break on this thread.

@@ -160,6 +160,10 @@ pub enum Refusal {
         "this name's part of the catalog has {limit} disks, which is the limit; delete some, or choose another name"
     )]
     TooManyDisks { limit: u64 },
+    #[error(
+        "the disk is stopped, because {cause}; it needs the release that wrote it, or `kelpie disk delete --with-snapshots`"
+    )]
+    Stopped { cause: String },
     #[error("the disk is {size} bytes, and can only grow")]
     WouldShrink { size: u64 },
     #[error("the offset is past the end of the disk, which is {size} bytes")]

@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use disk::Disk;
-pub use disk::StagingPolicy;
+pub use disk::{SEEN_WHILE_STOPPED, StagingPolicy};
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::Rt;

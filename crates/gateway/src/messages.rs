@@ -84,13 +84,15 @@ pub(crate) struct Yield {
     pub cut_off: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Yielded {
     /// It has no hold on the log, or no longer.
     Gone,
     InUse,
     /// The asker's attachment has ended.
     Superseded,
+    /// The disk is stopped.
+    Refused(Refusal),
 }
 
 impl Call for Yield {

@@ -119,6 +119,11 @@ impl Gateway {
     pub async fn release(&self, parent: DiskId, clone: DiskId, deadline: Instant) -> Result<(), Error> {
         match self.act(parent, 0, 0, Action::Release { clone }, deadline).await {
             Err(Error::Refused(Refusal::NoSuchDisk)) => Ok(()),
+            // Callers try again until the hold is lifted, and this answer won't change soon.
+            stopped @ Err(Error::Refused(Refusal::Stopped { .. })) => {
+                self.rt().sleep_until(deadline).await;
+                stopped
+            }
             outcome => outcome,
         }
     }

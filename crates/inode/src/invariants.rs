@@ -3,10 +3,10 @@
 //! Whatever comes from outside is tested by these first, and refused. The code that relies on them then
 //! asserts the same, which only a bug of this node's can trip.
 
-use kelpie_front::{check_name, check_size};
-use kelpie_types::{BlockMask, Position, Slot, codec};
+use kelpie_front::{DISK_SIZE_MAX, check_name, check_size};
+use kelpie_types::{BLOCK_SIZE, BlockMask, Position, Slot, codec};
 
-use crate::{Action, Application, Meta, Page, ReservationChange, Verdict};
+use crate::{Action, Application, Meta, Op, Page, ReservationChange, Step, Verdict};
 
 /// More than any with a valid owner and path takes, and far less than a log record may.
 const RESERVATION_CHANGE_SIZE_MAX: usize = 2 << 10;
@@ -48,10 +48,13 @@ impl Meta {
     }
 
     /// Whether this can be the state after the records up to `position`.
-    pub(crate) fn is_possible_at(&self, position: Position) -> bool {
+    pub fn is_possible_at(&self, position: Position) -> bool {
         let snapshots_are_in_order =
             self.snapshots.is_sorted_by(|older, newer| older.position < newer.position);
-        let none_is_from_the_future = self.snapshots.last().is_none_or(|newest| newest.position <= position);
+        let own_roots = self.roots().filter(|root| root.disk == self.disk).map(|root| root.birth);
+        let mut positions =
+            own_roots.chain(self.snapshots.last().map(|newest| newest.position)).chain(self.salvaged);
+        let none_is_from_the_future = positions.all(|past| past <= position);
         let hidden_ones_are_held = self.snapshots.iter().all(|it| !it.hidden || !it.holds.is_empty());
         let deletion_hid_them = !self.deleted || self.visible_snapshots().next().is_none();
         let roots_are_roots = self.roots().all(|root| root.slot == Slot::ROOT);
@@ -60,6 +63,33 @@ impl Meta {
             && hidden_ones_are_held
             && deletion_hid_them
             && roots_are_roots
+            && self.reservation.as_ref().is_none_or(|held| (1..=2).contains(&held.parts.len()))
+            && self.has_part(self.attached.and_then(|attached| attached.part))
+    }
+
+    /// Whether a writer in this state could have logged the record.
+    pub fn may_be_followed_by(&self, step: &Step) -> bool {
+        let within_a_disk =
+            |block: u64, count: u64| block.saturating_add(count) <= DISK_SIZE_MAX / BLOCK_SIZE as u64;
+        match &step.op {
+            &Op::Write { block, .. } => {
+                step.body.len().is_multiple_of(BLOCK_SIZE)
+                    && within_a_disk(block, (step.body.len() / BLOCK_SIZE) as u64)
+            }
+            _ if !step.body.is_empty() => false,
+            &Op::Zero { block, count, .. } => within_a_disk(block, count),
+            &Op::Staged { block, count, birth, .. } => {
+                within_a_disk(block, count.into()) && birth >= Position::FIRST_STAGED
+            }
+            &Op::Attach { part, .. } => self.has_part(part),
+            Op::Unflushed | Op::Flushed => self.attached.is_some(),
+            Op::Act { action, .. } => action.is_well_formed() && self.allows(action),
+            Op::Detach | Op::ClearWritesLost => true,
+        }
+    }
+
+    fn has_part(&self, part: Option<Position>) -> bool {
+        part.is_none_or(|part| self.reservation.as_ref().is_some_and(|held| held.part(part).is_some()))
     }
 }
 

@@ -14,6 +14,7 @@ mod owner;
 mod poll;
 mod record;
 mod roster;
+mod stopped;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ use kelpie_types::{Life, NodeId};
 pub use owner::Unanswered;
 use record::Generation;
 pub use record::{Mark, Payload};
+pub use stopped::{Stopped, Unreplayable};
 use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};
 pub use writer::{Deposed, Writer};
@@ -61,6 +63,7 @@ struct Inner {
     owner_hints: Hints<NodeId>,
     abandoned: Hints<Abandonment>,
     writers: Writers,
+    stopped: stopped::StoppedLogs,
     confirmer: Rc<Confirmer>,
     hedges: Cell<u64>,
     rounds: Cell<u64>,
@@ -71,6 +74,7 @@ impl Logs {
         let inner = Rc::new(Inner {
             confirmer: Confirmer::start(peers.clone()),
             writers: Writers::default(),
+            stopped: Default::default(),
             peers,
             life,
             round: Cell::new(0),

@@ -2,11 +2,26 @@
 
 use kelpie_env::Lane;
 use kelpie_peers::{Call, Kind};
-use kelpie_types::{LogId, NodeId, Position};
+use kelpie_types::{KEEPERS, LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Generation, Mark, Record};
 use crate::roster::{Roster, Seat, Stamp};
+
+/// No round or position gets this far by counting. One that did would overflow at whoever next took the log.
+const COUNT_MAX: u64 = 1 << 62;
+/// A keeper holds heads in memory, and files each with some fields of its own.
+const HEAD_SIZE_MAX: usize = kelpie_wal::HEAD_SIZE_MAX / 2;
+/// A salvage in the middle of a move makes one set of two, and that set may then move too.
+const SEATS_MAX: usize = 3 * KEEPERS;
+
+fn is_in_range(generation: Generation) -> bool {
+    generation.round < COUNT_MAX
+}
+
+fn is_storable(roster: &Roster) -> bool {
+    is_in_range(roster.stamp.generation) && roster.sets().map(|set| set.len()).sum::<usize>() <= SEATS_MAX
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Refusal {
@@ -60,6 +75,10 @@ pub(crate) struct Held {
 impl Call for Ask {
     const KIND: Kind = Kind::Ask;
     type Reply = Standing;
+
+    fn is_well_formed(&self) -> bool {
+        self.fence.is_none_or(is_in_range)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +91,10 @@ pub(crate) struct Install {
 impl Call for Install {
     const KIND: Kind = Kind::Install;
     type Reply = Result<Seat, Refusal>;
+
+    fn is_well_formed(&self) -> bool {
+        is_in_range(self.stamp.generation)
+    }
 }
 
 /// Who is speaking, about which log, to which seat.
@@ -81,6 +104,8 @@ pub(crate) struct Authority {
     pub generation: Generation,
     pub seat: Seat,
 }
+
+const CONTROL_CHECKPOINT_MAX: usize = 256 << 10;
 
 /// Brings a seat up to date on all but records.
 #[derive(Serialize, Deserialize)]
@@ -93,6 +118,17 @@ pub(crate) struct Brief {
 impl Call for Brief {
     const KIND: Kind = Kind::Brief;
     type Reply = Result<(), Refusal>;
+
+    /// A checkpoint of megabytes would fill the control lane's queue by itself.
+    fn lane(&self) -> Lane {
+        let is_bulky = self.mark.as_ref().is_some_and(|mark| mark.state.len() > CONTROL_CHECKPOINT_MAX);
+        if is_bulky { Lane::Bulk } else { Lane::Control }
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let mark_is_in_range = self.mark.as_ref().is_none_or(|mark| mark.through().0 < COUNT_MAX);
+        is_in_range(self.authority.generation) && is_storable(&self.roster) && mark_is_in_range
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +155,12 @@ impl Call for Append {
             Errand::Commit => Lane::Guest,
             Errand::Copy => Lane::Bulk,
         }
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let fits =
+            |record: &Record| record.payload.head.len() <= HEAD_SIZE_MAX && record.position.0 < COUNT_MAX;
+        is_in_range(self.authority.generation) && self.records.iter().all(fits)
     }
 }
 
@@ -198,4 +240,8 @@ pub(crate) enum Dismiss {
 impl Call for Dismiss {
     const KIND: Kind = Kind::Dismiss;
     type Reply = ();
+
+    fn is_well_formed(&self) -> bool {
+        !matches!(self, Self::Retire(_, roster) if !is_storable(roster))
+    }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_env::Instant;
 use kelpie_epoch::Nodes;
-use kelpie_peers::Call;
+use kelpie_peers::{Call, CallError};
 use kelpie_types::{LogId, NodeId};
 
 use crate::answers::Trust;
@@ -64,12 +64,18 @@ impl Logs {
             };
             let patience = deadline - self.rt().now();
             let call = self.peers().call_while_alive(owner, request.clone(), patience, OWNER_SILENCE);
-            if let Ok(Some(reply)) = call.await {
+            let outcome = call.await;
+            if let Ok(Some(reply)) = outcome {
                 self.0.owner_hints.remember(log, owner);
                 return Ok(reply);
             }
             // An owner that is deposed halfway says "not me" too.
             unanswered.maybe_done = true;
+            if matches!(outcome, Err(CallError::Busy)) {
+                // It hasn't failed, and looking for another would only add to the load.
+                self.rt().sleep(self.rt().jitter(PAUSE_MAX)).await;
+                continue;
+            }
             self.0.owner_hints.take(log);
             failed = Some(owner);
             if hint.is_none() {

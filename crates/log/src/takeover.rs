@@ -17,8 +17,7 @@ use crate::roster::{Roster, Seat, Stamp};
 use crate::writer::{Inheritance, Writer};
 use crate::{Logs, PATIENCE};
 
-const RECALL_BYTES: u32 = 1 << 20;
-const RECALLS_AT_ONCE: usize = 8;
+const RECALLS_AT_ONCE: usize = 32;
 const RECALL_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +27,8 @@ pub enum TakeoverError {
     HasWriter { node: NodeId, cut_off: bool },
     #[error("too few of the log's keepers answered")]
     Unavailable,
+    #[error("this node has the log, and can't replay it")]
+    Stopped,
 }
 
 /// Everything that the log holds, all of it committed.
@@ -88,6 +89,9 @@ impl Logs {
     }
 
     async fn attempt(&self, log: LogId, mode: Mode) -> Result<(Writer, Replay), TakeoverError> {
+        if self.stopped(log).is_some() {
+            return Err(TakeoverError::Stopped);
+        }
         // It could only keep the log from a node that is able to write it.
         if self.peers().view().sickness(self.peers().me()) == Some(Sickness::Network) {
             return Err(TakeoverError::Unavailable);
@@ -158,14 +162,7 @@ impl Logs {
     }
 
     async fn fetch_records(&self, log: LogId, prefix: Vec<Wanted>) -> Result<Vec<Record>, TakeoverError> {
-        let mut weight = 0;
-        let chunks = prefix.chunk_by(|_, next| {
-            weight += next.held.weight;
-            let fits = weight < RECALL_BYTES;
-            weight = if fits { weight } else { 0 };
-            fits
-        });
-        let chunks: Vec<_> = chunks.collect();
+        let chunks = self.peers().batches(&prefix, |wanted| wanted.held.weight as usize);
         stream::iter(chunks)
             .map(|chunk| self.fetch_chunk(log, chunk))
             .buffered(RECALLS_AT_ONCE)

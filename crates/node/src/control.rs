@@ -6,7 +6,7 @@ use kelpie_front::{
     Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status,
     Ticket, VolumeInfo, check_name, check_size, is_reserved,
 };
-use kelpie_gateway::{Handle, Settle};
+use kelpie_gateway::{Handle, SEEN_WHILE_STOPPED, Settle};
 use kelpie_inode::{Action, Pages, Reservation};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
@@ -73,6 +73,9 @@ impl Control for Node {
                 Ok(description) => {
                     (ticket.disk, ticket.disk_seen) = (Some(found.id), description.meta.recent.count())
                 }
+                Err(Error::Refused(Refusal::Stopped { .. })) => {
+                    (ticket.disk, ticket.disk_seen) = (Some(found.id), SEEN_WHILE_STOPPED)
+                }
                 // It was being deleted, and by now the catalog knows, unless a salvage has made it forget.
                 Err(Error::Refused(Refusal::NoSuchDisk)) => {
                     self.catalog.unlist(DiskId(found.id), deadline).await.map_err(|_| Error::Unavailable)?;
@@ -89,9 +92,14 @@ impl Control for Node {
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
         let action = match command {
-            DiskCommand::Create { size, cache } => return self.create(name, size, cache, ticket).await,
+            DiskCommand::Create { size, cache } => {
+                return self
+                    .settle_creation(name, ticket, self.create(name, size, cache, ticket).await)
+                    .await;
+            }
             DiskCommand::Clone { parent, snapshot, cache } => {
-                return self.create_clone(name, &parent, &named(snapshot)?, cache, ticket).await;
+                let outcome = self.create_clone(name, &parent, &named(snapshot)?, cache, ticket).await;
+                return self.settle_creation(name, ticket, outcome).await;
             }
             DiskCommand::Flatten => return self.gateway.flatten(disk?, deadline).await,
             DiskCommand::Resize { size } => check_size(size).map(|()| Action::Resize { size })?,

@@ -74,17 +74,26 @@ impl Node {
         }
     }
 
-    /// It may be an earlier try of this very command that took the last place. Then the command is done,
-    /// or must be kept from finishing later.
-    async fn refuse_at_limit(
+    /// Makes a refusal final. An earlier try of this very command may have taken the last place, or got its
+    /// hold before the snapshot was deleted. Then the command is done, or must be kept from finishing later.
+    pub(crate) async fn settle_creation(
         &self,
         name: &str,
         ticket: Ticket,
-        limit: Refusal,
-        deadline: Instant,
-    ) -> Result<bool, Error> {
-        let is_done = self.catalog.refuse(name, ticket, deadline).await?;
-        if is_done { Ok(true) } else { Err(limit.into()) }
+        outcome: Result<(), Error>,
+    ) -> Result<(), Error> {
+        let may_have_a_rival = matches!(
+            outcome,
+            Err(Error::Refused(
+                Refusal::TooManyDisks { .. }
+                    | Refusal::TooManyClones { .. }
+                    | Refusal::NoSuchDisk
+                    | Refusal::NoSuchSnapshot
+                    | Refusal::Stopped { .. }
+            ))
+        );
+        let is_done = may_have_a_rival && self.catalog.refuse(name, ticket, self.deadline()).await?;
+        if is_done { Ok(()) } else { outcome }
     }
 
     /// One try, under an id of its own: a log must never be created twice. `false` means try again.
@@ -98,12 +107,7 @@ impl Node {
         if ticket.disk.is_some() {
             return Err(Refusal::NameTaken.into());
         }
-        let disk = match self.catalog.reserve(draft.clone(), deadline).await {
-            Err(Error::Refused(limit)) => {
-                return self.refuse_at_limit(&draft.name, ticket, limit, deadline).await;
-            }
-            reserved => reserved?,
-        };
+        let disk = self.catalog.reserve(draft.clone(), deadline).await?;
         let created = async {
             let state = codec::encode(&prepare(disk).await?);
             self.logs.create(disk.into(), state).await.map_err(|_| Error::Unavailable)
@@ -114,9 +118,6 @@ impl Node {
         };
         let _ = self.catalog.abandon(disk, deadline).await;
         match error {
-            Error::Refused(limit @ Refusal::TooManyClones { .. }) => {
-                self.refuse_at_limit(&draft.name, ticket, limit, deadline).await
-            }
             Error::Refused(refusal) if refusal != Refusal::Superseded => Err(refusal.into()),
             _ => {
                 self.rt().sleep(RETRY).await;

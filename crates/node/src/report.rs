@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const SECOND_PATIENCE: Duration = Duration::from_millis(400);
 /// How many of the busiest disks are named.
 pub(crate) const BUSIEST: usize = 10;
+/// How many stopped logs are named, by one node and by a status.
+pub(crate) const STOPPED_MAX: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -38,6 +40,8 @@ pub(crate) struct NodeReport {
     pub holder: HolderReport,
     pub keeper: KeeperReport,
     pub shards: Vec<LogId>,
+    /// Some of the logs that it can't replay, and why.
+    pub stopped: Vec<(LogId, String)>,
     pub problems: Vec<String>,
     pub harmed_disks: Vec<String>,
     pub has_unreported_damage: bool,
@@ -67,6 +71,7 @@ impl Node {
             holder: self.holder.report(),
             keeper: self.keeper.report(&request.absent),
             shards: self.catalog.served(),
+            stopped: self.logs.list_stopped(STOPPED_MAX),
             problems,
             relayed,
             harmed_disks: self.harmed_disks.borrow().clone(),

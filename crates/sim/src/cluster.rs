@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::abortable;
-use kelpie_env::{Local, Rt, Service};
+use kelpie_env::{Bounds, Local, Rt, Service};
 use kelpie_fake::{Machine, Process, Random, World};
 use kelpie_front::{Control, DiskCommand, Error, Health, Status};
 use kelpie_node::{Config, Node, ShutdownError, StagingPolicy, StartError};
@@ -28,6 +28,7 @@ pub struct Layout {
     pub cache_size: u64,
     pub staging: StagingPolicy,
     pub repair_after: Duration,
+    pub bounds: Bounds,
 }
 
 impl Layout {
@@ -40,6 +41,7 @@ impl Layout {
             cache_size: 8 << 20,
             staging: StagingPolicy::default(),
             repair_after: Duration::from_secs(600),
+            bounds: Bounds::STANDARD,
         }
     }
 }
@@ -139,6 +141,7 @@ impl Cluster {
     /// Starts a cluster, waits until it is healthy, and runs `script` on it.
     pub fn simulate<T>(seed: u64, layout: Layout, script: impl AsyncFnOnce(Rc<Self>) -> T) -> T {
         let world = World::new(seed);
+        world.set_bounds(layout.bounds);
         logging::follow(Some(world.clone()));
         let (members, agreement_halted) = Default::default();
         let cluster = Rc::new(Self { world: world.clone(), layout, members, agreement_halted });

@@ -29,6 +29,11 @@ pub enum Novelty {
 }
 
 impl Recent {
+    /// As if `count` commands had been carried out and forgotten.
+    pub fn after(count: u64) -> Self {
+        Self { count, last: VecDeque::new() }
+    }
+
     pub fn count(&self) -> u64 {
         self.count
     }

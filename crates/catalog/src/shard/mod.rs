@@ -88,6 +88,27 @@ impl Shard {
         }
     }
 
+    /// Whether changes could have made this of the new shard of `log`. The assertions here rely on that.
+    pub fn is_possible(&self, log: LogId) -> bool {
+        let can_count_on = shard_of_disk(self.next) == log && self.next.0 < u64::MAX / 2;
+        let ids_were_handed_out =
+            self.entries.keys().all(|&disk| disk < self.next && shard_of_disk(disk) == log);
+        let listed = || self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Listed);
+        let names_are_of_the_listed = listed().count() == self.names.len()
+            && listed().all(|(disk, entry)| self.names.get(&entry.summary.name) == Some(disk));
+        let mut in_doubt = self.in_doubt.clone();
+        in_doubt.sort_by_key(|ids| ids.start);
+        let is_unaccounted_for = |ids: &Range<DiskId>| {
+            !ids.is_empty() && ids.end <= self.next && self.entries.range(ids.clone()).next().is_none()
+        };
+        let doubts_are_apart = in_doubt.is_sorted_by(|one, next| one.end <= next.start);
+        can_count_on
+            && ids_were_handed_out
+            && names_are_of_the_listed
+            && doubts_are_apart
+            && in_doubt.iter().all(is_unaccounted_for)
+    }
+
     pub fn answer(&mut self, query: &Query) -> Answer {
         let summary = |disk| self.entries[disk].summary();
         match query {
@@ -135,6 +156,7 @@ impl Shard {
             Change::Refuse { ref name, ticket, seen } => {
                 return Answer::Published(self.refuse(name, ticket, seen));
             }
+            Change::Salvaged => self.skip_ids(),
             Change::Abandon(disk) => self.abandon(disk),
             Change::Update(disk, ref listing) => self.update(disk, listing),
             Change::Bury(disk) => self.bury(disk),
@@ -252,7 +274,7 @@ impl Shard {
     }
 
     /// Moves on past any id that lost records may have handed out.
-    pub fn skip_ids(&mut self) {
+    fn skip_ids(&mut self) {
         let skipped = self.next..DiskId(self.next.0 + IDS_SKIPPED * ID_STRIDE);
         self.next = skipped.end;
         self.in_doubt.push(skipped);

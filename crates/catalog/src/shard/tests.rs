@@ -51,6 +51,7 @@ proptest! {
             }
             let before: Vec<_> = disks.iter().map(|&disk| shard.fate(disk)).collect();
             shard.apply(&change);
+            prop_assert!(shard.is_possible(LogId(0)));
             for (&disk, before) in disks.iter().zip(before) {
                 let after = shard.fate(disk);
                 match before {

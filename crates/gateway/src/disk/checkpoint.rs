@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::sabotage::{Rule, broken, garbled};
 use kelpie_env::{Instant, Signal, yield_now};
 use kelpie_holder::{Space, Terms};
 use kelpie_inode::{Folded, Op, Step, Suspect, fold};
@@ -139,7 +139,9 @@ impl Session {
         suspects
             .extend(steps.iter().filter_map(|step| step.inherited_staging(meta.disk)).map(Suspect::whole));
         let has_chores = meta.has_chores();
-        self.writer.checkpoint(through, codec::encode(&meta), has_chores).await?;
+        self.writer
+            .checkpoint(through, garbled(Rule::GarbleDiskCheckpoints, codec::encode(&meta)), has_chores)
+            .await?;
 
         self.move_base(Base { meta, through }, &steps, began);
         self.sweeper.add(&self.rt, suspects, retired);

@@ -77,6 +77,9 @@ impl Disk {
         pass: Option<Pass>,
     ) -> Result<Client, Setback> {
         let _arrival = Arrival::begin(self);
+        if self.attachment().is_none() {
+            session.admit_command().await.map_err(|_| Setback::Delay)?;
+        }
         if self.defer_to_gateway(session).await.is_err() || session.writer.is_deposed() {
             return Err(Setback::Delay);
         }

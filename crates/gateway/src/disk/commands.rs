@@ -23,7 +23,15 @@ impl Gateway {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Reply> {
         // The lowest ids are the catalog's logs, which must never be taken over as a disk.
         let disk = self.disk(LogId::from(request.disk).disk()?);
-        let session = disk.acquire().await.ok()?;
+        let mut session = disk.acquire().await;
+        if let Some(stopped) = disk.stopped() {
+            let deleted = self.rt().timeout(PATIENCE, disk.delete_stopped(&stopped, &request.command)).await;
+            if let Err(refusal) = deleted.ok()?? {
+                return Some(Reply::Refused(refusal));
+            }
+            session = disk.acquire().await;
+        }
+        let session = session.ok()?;
         session.last_use.set(self.rt().now());
         let work = async {
             match request.command {

@@ -13,6 +13,7 @@ use kelpie_peers::CallError;
 use kelpie_types::NodeId;
 
 use super::session::Session;
+use super::stopped::refusal;
 use super::{Disk, SHUTDOWN_PATIENCE};
 use crate::Gateway;
 use crate::messages::{Reclaim, Yield, Yielded};
@@ -89,6 +90,13 @@ impl Gateway {
 
     pub(crate) async fn give_way(self: Rc<Self>, _: NodeId, request: Yield) -> Yielded {
         let disk = self.disk(request.disk);
+        if let Some(stopped) = disk.stopped() {
+            if request.resuming.is_none() {
+                return Yielded::Refused(refusal(&stopped));
+            }
+            // It may well be able to replay what it wrote itself.
+            stopped.writer.close().await;
+        }
         let Some(session) = disk.live_session() else { return Yielded::Gone };
         let outcome = async {
             let attached = session.head.borrow().attached.map(|attached| attached.id);

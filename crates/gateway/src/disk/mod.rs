@@ -7,7 +7,9 @@
 //! | For                     | See                                              |
 //! |-------------------------|--------------------------------------------------|
 //! | getting and keeping it  | `takeover`, `handover`, `inherit`, `salvage`     |
-//! | guests                  | `client`, `read`, `write`, `staging`, `brake`    |
+//! | a log that is unusable  | `stopped`                                        |
+//! | guests                  | `client`, `read`, `write`, `staging`           |
+//! | bounding memory         | `brake`, `surcharge`                             |
 //! | a VM that has reserved it | `reserved`                                     |
 //! | operators               | `commands`, `flatten`                            |
 //! | work in the background  | `checkpoint`, `sweep`, `chores`                  |
@@ -26,6 +28,7 @@ mod reserved;
 mod salvage;
 mod session;
 mod staging;
+mod stopped;
 mod surcharge;
 mod sweep;
 mod takeover;
@@ -44,6 +47,7 @@ use kelpie_types::DiskId;
 pub(crate) use reserved::Connection;
 use session::Session;
 pub use staging::StagingPolicy;
+pub use stopped::SEEN_WHILE_STOPPED;
 pub(crate) use write::Data;
 use write::Writes;
 

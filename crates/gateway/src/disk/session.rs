@@ -5,15 +5,17 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Instant, Rt, Signal, race};
 use kelpie_inode::{Action, Meta, Op, Step};
-use kelpie_log::{Deposed, Payload, Replay, Writer};
+use kelpie_log::{Deposed, Payload, Writer};
 use kelpie_types::{Position, codec};
 
 use super::brake::Brake;
 use super::checkpoint::Schedule;
 use super::chores::Told;
 use super::staging::Stager;
+use super::stopped::Contents;
 use super::surcharge::Surcharges;
 use super::sweep::Sweeper;
 use crate::Gateway;
@@ -87,8 +89,7 @@ pub(super) fn weight(step: &Step) -> u64 {
 }
 
 impl Session {
-    pub fn new(gateway: &Gateway, writer: Writer, replay: Replay) -> Rc<Self> {
-        let meta: Meta = codec::decode(&replay.state).expect("a committed checkpoint decodes");
+    pub fn new(gateway: &Gateway, writer: Writer, Contents { base, steps }: Contents) -> Rc<Self> {
         let (rt, now) = (gateway.rt().clone(), gateway.rt().now());
         let session = Self {
             writer,
@@ -96,8 +97,8 @@ impl Session {
             cache_round: Cell::new(0),
             began: now,
             last_use: Cell::new(now),
-            head: RefCell::new(meta.clone()),
-            base: RefCell::new(Rc::new(Base { meta, through: replay.through })),
+            head: RefCell::new(base.meta.clone()),
+            base: RefCell::new(Rc::new(base)),
             tail: RefCell::default(),
             dirty: RefCell::default(),
             share: gateway.budget.share(),
@@ -117,16 +118,15 @@ impl Session {
             told: Told::default(),
             rt,
         };
-        for (position, Payload { head, body }) in replay.records {
-            let op = codec::decode(&head).expect("a committed record decodes");
-            session.take_in(Step { position, op, body }, Answer::OnCommit);
-        }
+        steps.into_iter().for_each(|step| session.take_in(step, Answer::OnCommit));
         Rc::new(session)
     }
 
     pub fn append(&self, op: Op, body: Bytes, answer: Answer) -> Position {
         let logged = if matches!(op, Op::Staged { .. }) { Bytes::new() } else { body.clone() };
-        let position = self.writer.append(Payload { head: codec::encode(&op), body: logged });
+        let position = self
+            .writer
+            .append(Payload { head: garbled(Rule::GarbleDiskRecords, codec::encode(&op)), body: logged });
         if answer == Answer::AtOnce {
             self.last_acknowledged.set(position);
         }

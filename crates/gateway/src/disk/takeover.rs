@@ -10,6 +10,7 @@ use kelpie_log::TakeoverError;
 use kelpie_types::{DiskId, NodeId};
 
 use super::session::Session;
+use super::stopped::{Contents, refusal};
 use super::{DEPARTURE_WAIT, Disk, RETRY, RETRY_MAX};
 use crate::Gateway;
 use crate::messages::{Yield, Yielded};
@@ -76,7 +77,14 @@ impl Disk {
         };
         let (writer, replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
         self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
-        let session = Session::new(&self.gateway, writer, replay);
+        let session = match Contents::decode(self.id, replay, self.gateway.rt()) {
+            Ok(contents) => Session::new(&self.gateway, writer, contents),
+            Err(cause) => {
+                self.stop(writer, cause, takeover == Takeover::Salvage);
+                self.last_failure.set(TakeoverError::Stopped);
+                return Err(TakeoverError::Stopped);
+            }
+        };
         if takeover == Takeover::Salvage {
             session.note_salvage();
         }
@@ -135,6 +143,9 @@ impl Disk {
         let (writer, cut_off) = match self.acquire().await {
             Ok(session) => return Ok(session),
             Err(TakeoverError::HasWriter { node, cut_off }) => (node, cut_off),
+            Err(TakeoverError::Stopped) => {
+                return Err(self.stopped().map_or(Setback::Delay, |it| Setback::Refused(refusal(&it))));
+            }
             Err(TakeoverError::Unavailable) => {
                 let fate = gateway.catalog.fate(self.id, gateway.rt().now() + RETRY_MAX).await;
                 return Err(if fate == Ok(Fate::Dead) { Setback::Deleted } else { Setback::Delay });
@@ -154,6 +165,7 @@ impl Disk {
         match reply {
             Ok(Yielded::Gone) => self.acquire().await.map_err(|_| Setback::Delay),
             Ok(Yielded::InUse) => Err(Setback::InUse(writer)),
+            Ok(Yielded::Refused(refusal)) => Err(Setback::Refused(refusal)),
             Ok(Yielded::Superseded) => Err(Setback::Superseded),
             Err(_) => Err(Setback::Delay),
         }

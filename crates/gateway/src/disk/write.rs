@@ -150,7 +150,8 @@ impl Client {
             if session.admit(&self.disk.gateway, bytes).await.is_ok()
                 && (answer == Answer::OnCommit
                     || session.writer.was_recently_confirmed()
-                    || session.writer.confirm().await.is_ok())
+                    // Every write that was let in meanwhile has waited too, and they mustn't all pass the bound together.
+|| (session.writer.confirm().await.is_ok() && session.share.fullness() < 1.0))
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
             {

@@ -1,11 +1,13 @@
 //! Guests, operators and peers that ask for more than a node can give. See docs/bounds.md.
 
 use std::fs;
+use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kelpie_api::{Client, ClientError, Key};
-use kelpie_env::{Bounds, Lane, Network};
+use kelpie_env::{Address, Bounds, Lane, Local, NetError, Network, Rt};
 use kelpie_front::{CacheMode, DiskCommand, Ticket};
 use kelpie_os::{PeerNetwork, Secret};
 use kelpie_types::{ClusterId, Coverage, DiskId, NodeId, ObjectId, Position, Slot, codec};
@@ -19,6 +21,40 @@ const RESET_PEAK: &str = "5";
 
 fn secret(cluster: &Cluster) -> Secret {
     Secret::parse(&fs::read_to_string(cluster.path("secret")).unwrap()).unwrap()
+}
+
+/// Something that has the cluster's secret, and calls nodes as no node would.
+struct Impostor {
+    network: Rc<PeerNetwork>,
+    addresses: Vec<Address>,
+}
+
+struct Identity {
+    address: Address,
+    cluster: ClusterId,
+    node: NodeId,
+}
+
+impl Impostor {
+    fn new(rt: &Rt, cluster: &Cluster) -> Self {
+        let addresses = cluster.all().into_iter().map(|node| cluster.flag(node, "listen").into()).collect();
+        Self { network: PeerNetwork::new(rt.clone(), &secret(cluster)), addresses }
+    }
+
+    /// Any reply of the membership protocol begins with its sender's cluster, epoch and id.
+    async fn identify(&self, node: usize) -> Identity {
+        let address = self.addresses[node].clone();
+        let reply = self.network.call(&address, Lane::Control, vec![0].into()).await.unwrap();
+        let ((cluster, _, node), _) =
+            codec::decode_prefix::<(Option<ClusterId>, [u64; 2], NodeId)>(&reply).unwrap();
+        Identity { address, cluster: cluster.unwrap(), node }
+    }
+
+    fn call(&self, to: &Identity, kind: u8, body: &[u8]) -> Local<'static, Result<Bytes, NetError>> {
+        let (epoch, from, call_id) = (0u64, NodeId(0), None::<u64>);
+        let header = codec::encode(&(kind, to.cluster, epoch, from, to.node, call_id));
+        self.network.call(&to.address, Lane::Control, [&header, body].concat().into())
+    }
 }
 
 /// Runs commands through the API, many at once, since a process for each would take minutes.
@@ -126,24 +162,15 @@ fn a_node_that_hundreds_ask_to_fetch_keeps_its_idle_client_and_answers_control_c
     let mut image = cluster.fill("vm", MIB);
     let mut client = cluster.connect(0, "vm");
     kelpie_os::run(async |rt| {
-        let networks: Vec<_> = (0..12).map(|_| PeerNetwork::new(rt.clone(), &secret(&cluster))).collect();
-        // Any reply of the membership protocol begins with its sender's cluster, epoch and id.
-        let identify = async |node| {
-            let reply = networks[0].call(&cluster.flag(node, "listen").into(), Lane::Control, vec![0].into());
-            let reply = reply.await.unwrap();
-            let (sender, _) = codec::decode_prefix::<(Option<ClusterId>, [u64; 2], NodeId)>(&reply).unwrap();
-            (sender.0.unwrap(), sender.2)
-        };
-        let ((cluster_id, target), (_, source)) = (identify(0).await, identify(5).await);
+        let peers: Vec<_> = (0..12).map(|_| Impostor::new(&rt, &cluster)).collect();
+        let (target, source) = (peers[0].identify(0).await, peers[0].identify(5).await);
         // Fetches from it take seconds each, so the rest queue.
         cluster.freeze(&[5]);
         let fetch = |slot: u32| {
             let object = ObjectId { disk: DiskId(1 << 40), slot: Slot(slot), birth: Position(1) };
-            // The kind, cluster, epoch, sender, receiver and id, then what to fetch, from whom, and how urgently.
-            let header = (FETCH, cluster_id, 0u64, source, target, None::<u64>);
-            let request = codec::encode(&(header, object, Coverage::up_to(Position(1)), source, false));
-            let network = &networks[slot as usize % networks.len()];
-            network.call(&cluster.flag(0, "listen").into(), Lane::Control, request.into())
+            let (coverage, is_urgent) = (Coverage::up_to(Position(1)), false);
+            let body = codec::encode(&(object, coverage, source.node, is_urgent));
+            peers[slot as usize % peers.len()].call(&target, FETCH, &body)
         };
         let calls: Vec<_> = (0..10_000).map(fetch).collect();
         rt.sleep(Duration::from_secs(2)).await;
@@ -185,4 +212,80 @@ fn trims_that_each_spare_a_block_of_their_slot_stay_within_the_memory_bound() {
     assert!(growth <= 8 * MIB, "the gateway grew by {growth} bytes");
     let expected = [&data[..BLOCK], &[0; BLOCK]].concat();
     assert_same(&client.read((SLOTS - 1) * OBJECT, 2 * BLOCK).unwrap(), &expected, "a trimmed slot");
+}
+
+#[test]
+fn a_log_that_cannot_be_replayed_stops_its_disk_and_no_node() {
+    let mut cluster = Cluster::start(5);
+    let (image, neighbour) = (cluster.fill("vm", MIB), cluster.fill("neighbour", MIB));
+    cluster.run("snapshot create vm@base");
+    cluster.run("disk clone vm@base clone");
+    // For a while, one node writes as another release might.
+    cluster.stop(0);
+    cluster.environment.push(("KELPIE_SABOTAGE", "GarbleDiskCheckpoints"));
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &pattern(BLOCK)).unwrap();
+    cluster.await_checkpoints();
+    cluster.kill(&[0]);
+    cluster.environment.clear();
+    cluster.revive(&[0]);
+
+    let expect_stopped = |cluster: &Cluster| {
+        for node in cluster.all() {
+            let refusal = cluster.try_connect(node, "vm").err().expect("a stopped disk can't be opened");
+            assert!(refusal.contains("stopped"), "{refusal}");
+        }
+        let complaint = "disk vm is stopped, because its checkpoint can't be decoded";
+        cluster.await_status(complaint, |status| status["problems"].to_string().contains(complaint));
+        cluster.assert_holds(1, "neighbour", &neighbour);
+        cluster.assert_holds(2, "clone", &image);
+    };
+    expect_stopped(&cluster);
+    let logs = || cluster.all().into_iter().map(|node| cluster.log(node)).collect::<String>();
+    until("a log to name it", logs, |logs| {
+        logs.lines().any(|line| line.contains("is stopped") && line.contains("vm"))
+    });
+    cluster.kill(&cluster.all());
+    cluster.revive(&cluster.all());
+    expect_stopped(&cluster);
+
+    cluster.try_run("disk delete vm").exits(1).says("--with-snapshots");
+    cluster.try_run("disk delete vm --with-snapshots").exits(1).says("first delete clone");
+    cluster.run("disk delete clone");
+    cluster.run("disk delete vm --with-snapshots");
+    assert_eq!(cluster.names("disk list"), ["neighbour"]);
+    cluster.assert_heals(&[("neighbour", &neighbour)]);
+    cluster.await_three_copies_and_no_more();
+}
+
+/// Each is well encoded, and used to reach an assertion or an overflow.
+#[test]
+fn a_peer_that_sends_absurd_requests_aborts_no_node() {
+    const CATALOG: u8 = 50;
+    const DISK: u8 = 51;
+    let cluster = Cluster::start(3);
+    let image = cluster.fill("vm", MIB);
+    let disk = number(&cluster.run("disk show vm")["id"]) as u64;
+    let long = "x".repeat(100_000);
+    let summary = (&long, 0u64, 512u64, CacheMode::Writethrough, None::<()>, 0u64, Vec::<String>::new());
+    // Enums are their variants' numbers: a change that reserves, and commands that snapshot and resize.
+    let requests = [
+        (CATALOG, codec::encode(&(0u64, 3u8, 0u8, summary))),
+        (DISK, codec::encode(&(disk, 1u8, 1u64, u64::MAX, 2u8, &long, 0u64))),
+        (DISK, codec::encode(&(disk, 1u8, 2u64, u64::MAX, 0u8, u64::MAX))),
+    ];
+    kelpie_os::run(async |rt| {
+        let peer = Impostor::new(&rt, &cluster);
+        for node in cluster.all() {
+            let target = peer.identify(node).await;
+            for (kind, body) in &requests {
+                peer.call(&target, *kind, body).await.unwrap();
+            }
+        }
+    });
+    assert_eq!(number(&cluster.run("disk show vm")["size"]), MIB);
+    assert_eq!(cluster.names("snapshot list vm"), [""; 0]);
+    cluster.assert_heals(&[("vm", &image)]);
 }

@@ -15,7 +15,14 @@ impl Keeper {
     pub(super) async fn recall(self: Rc<Self>, _: NodeId, recall: Recall) -> Vec<Record> {
         let log = recall.log;
         let stub_at = |position| self.logs.borrow().get(&log)?.records.get(&position).cloned();
-        let reads = recall.positions.iter().map(async |&position| {
+        // No taker asks for more than a batch, or one record, so the rest of a longer list is left out.
+        let (bounds, mut weight) = (self.peers.rt().bounds(), 0);
+        let fitting = recall.positions.iter().take_while(|&&position| {
+            let fits = weight <= bounds.batch_bytes;
+            weight += stub_at(position).map_or(0, |stub| stub.weight as usize);
+            fits
+        });
+        let reads = fitting.filter(|&&position| stub_at(position).is_some()).map(async |&position| {
             let stub = stub_at(position)?;
             let body = self.read(Key { log, position }).await?;
             // The body may be of a record that replaced this one during the read.

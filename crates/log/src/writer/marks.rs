@@ -14,6 +14,11 @@ impl Writer {
     /// Commits `state` as the outcome of the committed records up to `through`, and trims them.
     /// With `chores`, the keepers will see to it that the log doesn't stay without a writer.
     pub async fn checkpoint(&self, through: Position, state: Bytes, chores: bool) -> Result<(), Deposed> {
+        if state.len() > self.shared.rt().bounds().checkpoint_bytes {
+            // No message could carry it, and every later record would wait behind it for ever.
+            self.shared.depose("its state is too large for a checkpoint");
+            return Err(Deposed);
+        }
         let payload = Payload { head: Bytes::new(), body: state };
         let position = self.shared.append(RecordKind::Checkpoint { through, chores }, payload);
         self.commit(position).await?;

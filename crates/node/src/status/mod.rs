@@ -3,7 +3,7 @@
 mod figures;
 mod problems;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kelpie_env::Instant;
@@ -14,7 +14,7 @@ use kelpie_membership::Awaited;
 use kelpie_types::{LogId, NodeId};
 
 use crate::Node;
-use crate::report::NodeReport;
+use crate::report::{NodeReport, STOPPED_MAX};
 
 /// A status is promised within two seconds.
 const PATIENCE: Duration = Duration::from_millis(1950);
@@ -88,7 +88,7 @@ impl RollCall<'_> {
     }
 
     fn sum(&self, figure: impl Fn(&NodeReport) -> u64) -> u64 {
-        self.answers().map(figure).sum()
+        self.answers().map(figure).fold(0, u64::saturating_add)
     }
 }
 
@@ -102,6 +102,7 @@ impl Node {
         let stranded = self.stranded_logs(&roll).await;
 
         let mut problems = roll.outages(&stranded);
+        problems.extend(self.stopped_logs(&roll, deadline).await);
         let is_unavailable = !problems.is_empty();
         if scope == Scope::Everything && view.losses.is_grave() {
             problems.push(roll.loss());
@@ -139,6 +140,19 @@ impl Node {
             again.iter().flatten().for_each(|report| stranded.add(&report.keeper));
         }
         stranded
+    }
+
+    /// A sentence for each log that can't be replayed.
+    async fn stopped_logs(&self, roll: &RollCall<'_>, deadline: Instant) -> Vec<String> {
+        let stopped = roll.answers().flat_map(|report| report.stopped.clone());
+        let causes: BTreeMap<_, _> = stopped.take(STOPPED_MAX).collect();
+        let names = self.name_logs(causes.keys().copied().collect(), deadline).await;
+        let describe = |(name, (log, cause)): (String, (LogId, String))| {
+            let way_out =
+                if log.disk().is_some() { ", or `kelpie disk delete --with-snapshots`" } else { "" };
+            format!("{name} is stopped, because {cause}; it needs the release that wrote it{way_out}")
+        };
+        names.into_iter().zip(causes).map(describe).collect()
     }
 
     async fn name_logs(&self, logs: BTreeSet<LogId>, deadline: Instant) -> Vec<String> {

@@ -1,5 +1,6 @@
 //! One seed: tenants use disks while a nemesis makes trouble, and then everything must come right.
 
+mod bounds;
 mod client;
 mod commands;
 mod nemesis;
@@ -11,7 +12,9 @@ mod timing;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use bounds::scaled_bounds;
 use futures::future::join_all;
+use kelpie_env::{Bound, BoundCounts};
 use kelpie_front::Control;
 use nemesis::Nemesis;
 pub use plan::Extras;
@@ -34,6 +37,7 @@ pub struct Summary {
     pub trace: u64,
     pub virtual_time: Duration,
     pub work: Work,
+    pub bounds_reached: BoundCounts,
 }
 
 /// # Panics
@@ -71,7 +75,13 @@ pub fn run_seed(seed: u64) -> Summary {
         };
         cluster.rt().timeout(5 * RECOVERY, ending).await.expect("stuck in the final checks");
         let work = stage.work.borrow().clone();
-        Summary { trace: cluster.world.trace(), virtual_time: cluster.world.elapsed(), work }
+        let bounds_reached = cluster.rt().bounds_reached();
+        let is_too_large = |bound| bounds_reached.contains_key(&bound);
+        assert!(
+            !is_too_large(Bound::MessageBytes) && !is_too_large(Bound::CheckpointBytes),
+            "{bounds_reached:?}"
+        );
+        Summary { trace: cluster.world.trace(), virtual_time: cluster.world.elapsed(), work, bounds_reached }
     })
 }
 

@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
+use kelpie_env::Bounds;
 use kelpie_fake::{Conditions, Random};
 use kelpie_node::StagingPolicy;
 use strum::VariantArray;
 
 use super::nemesis::Fault;
+use super::scaled_bounds;
 use super::tenant::Deed;
 use crate::Layout;
 use crate::judge::{Area, SECTOR};
@@ -107,6 +109,7 @@ impl Plan {
                 logged_rate: 0,
             },
             repair_after: Duration::from_secs(*random.pick(&[3, 8, 600])),
+            bounds: scaled_bounds(seed).unwrap_or(Bounds::STANDARD),
         };
         let reach = *random.pick(&[16, 32, 64]);
         let around = |sector: u64| sector - reach..sector + reach;

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use kelpie_env::Bounds;
 use kelpie_front::{CacheMode, Control, DiskCommand, Exports, Refusal};
 use kelpie_node::Node;
 
@@ -16,11 +17,18 @@ pub struct Disk {
     pub cache: CacheMode,
     pub history: Rc<RefCell<History>>,
     pub snapshots: Vec<Rc<Snapshot>>,
+    pub deleted_snapshots: usize,
 }
 
 impl Disk {
     fn new(size: u64, cache: CacheMode, image: Rc<Image>) -> Self {
-        Self { size, cache, history: Rc::new(RefCell::new(History::new(image))), snapshots: Vec::new() }
+        Self {
+            size,
+            cache,
+            history: Rc::new(RefCell::new(History::new(image))),
+            snapshots: Vec::new(),
+            deleted_snapshots: 0,
+        }
     }
 
     fn clone_of(parent: &Snapshot, cache: CacheMode) -> Self {
@@ -40,7 +48,7 @@ impl Tenant {
             let parent: &Rc<Snapshot> = random.pick(&parents);
             self.clone_disk(parent, cache).await
         } else {
-            Some(self.create_disk(cache, None).await)
+            self.create_disk(cache).await
         };
     }
 
@@ -50,32 +58,46 @@ impl Tenant {
         match self.commands.run(command).await {
             Outcome::Done => Some(Disk::clone_of(parent, cache)),
             Outcome::Unavailable => None,
-            Outcome::Refused(Refusal::NoSuchSnapshot | Refusal::NoSuchDisk) if parent.doomed.get() => None,
-            // The earlier attempt may have got its hold in time. Taking the name settles that.
-            Outcome::RefusedOnRepeat(_) if parent.doomed.get() => {
-                Some(self.create_disk(cache, Some(parent)).await)
+            Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal) if self.is_at_a_limit(&refusal) => {
+                None
+            }
+            Outcome::Refused(Refusal::NoSuchSnapshot | Refusal::NoSuchDisk)
+            | Outcome::RefusedOnRepeat(Refusal::NoSuchSnapshot | Refusal::NoSuchDisk | Refusal::Superseded)
+                if parent.doomed.get() =>
+            {
+                None
             }
             refused => panic!("wrong answer: {}: cloning gave {refused:?}", self.name),
         }
     }
 
-    /// If the name turns out to be taken, the disk is the clone of `maybe_cloned` that was in doubt.
-    async fn create_disk(&self, cache: CacheMode, maybe_cloned: Option<&Snapshot>) -> Disk {
+    /// Whether it is a final refusal that only low limits explain. A command is superseded if another try of it met one.
+    fn is_at_a_limit(&self, refusal: &Refusal) -> bool {
+        let has_low_limits = self.stage.plan.layout.bounds != Bounds::STANDARD;
+        has_low_limits
+            && matches!(
+                refusal,
+                Refusal::TooManyClones { .. } | Refusal::TooManyDisks { .. } | Refusal::Superseded
+            )
+    }
+
+    async fn create_disk(&self, cache: CacheMode) -> Option<Disk> {
         loop {
-            match (self.commands.run(DiskCommand::Create { size: FIRST_SIZE, cache }).await, maybe_cloned) {
-                (Outcome::Done, _) => {
-                    return Disk::new(
+            match self.commands.run(DiskCommand::Create { size: FIRST_SIZE, cache }).await {
+                Outcome::Done => {
+                    return Some(Disk::new(
                         FIRST_SIZE,
                         cache,
                         Rc::new(Image::blank(self.stage.plan.area.sectors())),
-                    );
+                    ));
                 }
-                (Outcome::Unavailable, _) => {}
-                (
-                    Outcome::Refused(Refusal::NameTaken) | Outcome::RefusedOnRepeat(Refusal::NameTaken),
-                    Some(parent),
-                ) => return Disk::clone_of(parent, cache),
-                (refused, _) => panic!("wrong answer: {}: creating it gave {refused:?}", self.name),
+                Outcome::Unavailable => {}
+                Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal)
+                    if self.is_at_a_limit(&refusal) =>
+                {
+                    return None;
+                }
+                refused => panic!("wrong answer: {}: creating it gave {refused:?}", self.name),
             }
         }
     }

@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{DiskCommand, Error, Exports, IoError, Volume};
+use kelpie_front::{DiskCommand, Error, Exports, IoError, Refusal, Volume};
 use kelpie_node::Node;
 
 use super::Tenant;
 use crate::judge::{Image, SECTOR};
 use crate::swarm::client::read_stamps;
+use crate::swarm::commands::Outcome;
 use crate::swarm::stage::Stage;
 
 pub struct Snapshot {
@@ -30,7 +31,23 @@ impl Tenant {
         let name = (0..).map(|number| format!("s{number}")).find(is_free).expect("numbers don't run out");
         drop(known);
         let issued = self.stage.tick();
-        if self.must_work(DiskCommand::CreateSnapshot { snapshot: name.clone() }).await {
+        let (limit, disk) = (self.stage.plan.layout.bounds.snapshots, self.disk());
+        let must_be_refused = disk.snapshots.len() >= limit;
+        // One that is deleted still counts while a clone holds it.
+        let may_be_refused = disk.snapshots.len() + disk.deleted_snapshots >= limit;
+        let is_taken = match self.commands.run(DiskCommand::CreateSnapshot { snapshot: name.clone() }).await {
+            Outcome::Done if !must_be_refused => true,
+            Outcome::Unavailable => false,
+            // It is superseded if a copy of it was refused before there was room.
+            Outcome::Refused(Refusal::TooManySnapshots { .. } | Refusal::Superseded)
+            | Outcome::RefusedOnRepeat(Refusal::TooManySnapshots { .. } | Refusal::Superseded)
+                if may_be_refused =>
+            {
+                false
+            }
+            outcome => panic!("wrong answer: {}: snapshot {name} gave {outcome:?}", self.name),
+        };
+        if is_taken {
             let (size, image) = (self.disk().size, Rc::new(self.disk().history.borrow().snapshot(issued)));
             let snapshot =
                 Rc::new(Snapshot { disk: self.name.clone(), name, size, image, doomed: Cell::new(false) });
@@ -43,6 +60,7 @@ impl Tenant {
         snapshot.doomed.set(true);
         if self.must_work(DiskCommand::DeleteSnapshot { snapshot: snapshot.name.clone() }).await {
             self.disk().snapshots.retain(|other| !Rc::ptr_eq(other, &snapshot));
+            self.disk().deleted_snapshots += 1;
         }
     }
 }

@@ -1,0 +1,178 @@
+//! Clusters at their limits, which are scaled down so that a few nodes and objects meet them.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use kelpie_env::{Bound, Bounds};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal};
+use kelpie_sim::{Cluster, Layout, run_seed, scaled_bounds};
+use strum::VariantArray;
+
+use crate::rig::*;
+
+fn times_reached(cluster: &Cluster, bound: Bound) -> u64 {
+    cluster.rt().bounds_reached().get(&bound).copied().unwrap_or(0)
+}
+
+async fn problems(cluster: &Cluster) -> String {
+    cluster.any_server().await.status().await.unwrap().problems.join("\n")
+}
+
+#[test]
+fn random_seeds_reach_every_limit_that_a_correct_node_can() {
+    // The others keep a node from these two, which every seed asserts.
+    let out_of_reach = [Bound::MessageBytes, Bound::CheckpointBytes];
+    let mut unmet: BTreeSet<_> =
+        Bound::VARIANTS.iter().filter(|bound| !out_of_reach.contains(bound)).collect();
+    for seed in (0..1000).filter(|&seed| scaled_bounds(seed).is_some()) {
+        let reached = run_seed(seed).bounds_reached;
+        unmet.retain(|bound| !reached.contains_key(bound));
+        if unmet.is_empty() {
+            return;
+        }
+    }
+    panic!("no seed reached {unmet:?}");
+}
+
+#[test]
+fn a_node_that_all_the_others_are_filling_answers_control_calls_and_keeps_its_disk() {
+    const NODES: usize = 24;
+    const SLOTS: u64 = 2400;
+    // A lane runs 64 requests, and the others ask for eight fetches each.
+    let bounds = Bounds { lane_divisor: 128, long_calls: 8, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, ..Layout::of(NODES) }, async |cluster| {
+        execute(&cluster, "data", DiskCommand::Create { size: SLOTS * SLOT, cache: CacheMode::Writeback })
+            .await;
+        let guest = open(&cluster, "data").await;
+        write_slots(&guest, SLOTS, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        // So slow that the sources give up on most of the fetches that they ask for.
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(4096) }).await;
+
+        let newcomer = cluster.add(NODES);
+        cluster.start(newcomer);
+        cluster.sleep(secs(5)).await;
+        let idle = create(&cluster, "vm", CacheMode::Writethrough, newcomer).await;
+        for _ in 0..20 {
+            cluster.sleep(secs(6)).await;
+            let status = cluster.server(0).status().await.unwrap();
+            assert!(status.nodes.iter().all(|node| node.reporting), "{:?}", status.problems);
+            assert!(status.recovery.objects_left > 0, "the filling is over too soon to show anything");
+            let second = cluster.server(1).open("vm").await.err();
+            assert!(matches!(second, Some(Error::Refused(Refusal::InUse { .. }))), "{second:?}");
+        }
+        assert!(times_reached(&cluster, Bound::LongCalls) > 0);
+        write_slots(&idle, 1, 2).await;
+
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "data").await;
+    });
+}
+
+#[test]
+fn what_many_snapshots_need_of_many_objects_is_sent_in_pieces() {
+    const SLOTS: u64 = 64;
+    let bounds = Bounds { message_bytes: 768 << 10, batch_bytes: 32 << 10, pins: 8192, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, cache_size: 1 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = create(&cluster, "vm", CacheMode::Writethrough, 0).await;
+        let write_everywhere = async |offset, number| {
+            let writes = (0..SLOTS).map(|slot| guest.write(slot * SLOT + offset, block(number)));
+            assert!(join_all(writes).await.iter().all(Result::is_ok));
+        };
+        // So many separate runs that each pin takes a whole bitmap.
+        for run in 0..40 {
+            write_everywhere(2 * run * BLOCK as u64, 1).await;
+        }
+        for number in 0..100 {
+            write_everywhere(0, number).await;
+            snapshot(&cluster, "vm", &format!("s{number}")).await;
+        }
+        cluster.sleep(QUIET).await;
+
+        execute(&cluster, "vm", DiskCommand::DeleteSnapshot { snapshot: "s50".into() }).await;
+        cluster.sleep(secs(1)).await;
+        let report = cluster.server(0).call(async |node| node.check_leaks(false).await).await;
+        assert_eq!(report.unwrap().unwrap().leaked, 0);
+        assert_eq!(times_reached(&cluster, Bound::MessageBytes), 0);
+        expect_slots(&open(&cluster, "vm@s51").await, SLOTS, 51).await;
+    });
+}
+
+#[test]
+fn a_disk_whose_state_outgrows_a_checkpoint_is_stopped_and_can_be_deleted() {
+    // As if a release had got the limit on snapshots wrong.
+    let bounds = Bounds { checkpoint_bytes: 4096, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, ..Layout::of(5) }, async |cluster| {
+        write_slots(&create(&cluster, "vm", CacheMode::Writethrough, 0).await, 2, 1).await;
+        for number in 0.. {
+            let snapshot = format!("{number:0128}");
+            if cluster.server(1).execute("vm", DiskCommand::CreateSnapshot { snapshot }).await.is_err() {
+                break;
+            }
+            assert!(number < 100, "nothing stops it");
+            cluster.sleep(secs(1)).await;
+        }
+        expect_stopped_and_delete(&cluster, "its state takes").await;
+    });
+}
+
+/// Shows that `vm` is stopped at every node and across restarts, that another disk isn't, and that it can go.
+async fn expect_stopped_and_delete(cluster: &Cluster, cause: &str) {
+    for _ in 0..2 {
+        cluster.nodes().for_each(|index| cluster.start(index));
+        cluster.sleep(secs(30)).await;
+        let problems = problems(cluster).await;
+        assert!(problems.contains(&format!("disk vm is stopped, because {cause}")), "{problems}");
+        for index in cluster.nodes() {
+            let refusal = cluster.server(index).open("vm").await.err();
+            assert!(matches!(refusal, Some(Error::Refused(Refusal::Stopped { .. }))), "{refusal:?}");
+        }
+    }
+    write_slots(&create(cluster, "other", CacheMode::Writethrough, 2).await, 1, 1).await;
+    for disk in ["vm", "other"] {
+        execute(cluster, disk, DiskCommand::Delete { with_snapshots: true }).await;
+    }
+    cluster.until_empty(RECOVERY).await;
+}
+
+#[cfg(feature = "sabotage")]
+mod garbled {
+    use kelpie_env::sabotage::{self, Rule};
+
+    use super::*;
+
+    #[test]
+    fn a_record_that_cannot_be_decoded_stops_one_disk() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let guest = create(&cluster, "vm", CacheMode::Writethrough, 0).await;
+            write_slots(&guest, 2, 1).await;
+            cluster.sleep(QUIET).await;
+            sabotage::set(&[Rule::GarbleDiskRecords]);
+            write_slots(&guest, 1, 2).await;
+            sabotage::set(&[]);
+            expect_stopped_and_delete(&cluster, "its record").await;
+        });
+    }
+
+    #[test]
+    fn a_checkpoint_that_cannot_be_decoded_stops_one_catalog_shard() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+            sabotage::set(&[Rule::GarbleShardCheckpoints]);
+            execute(&cluster, "vm", create.clone()).await;
+            cluster.sleep(QUIET).await;
+            sabotage::set(&[]);
+            cluster.nodes().for_each(|index| cluster.start(index));
+            cluster.sleep(secs(30)).await;
+
+            let problems = problems(&cluster).await;
+            assert_eq!(problems.matches("is stopped, because its checkpoint").count(), 1, "{problems}");
+            assert!(problems.contains("catalog shard"), "{problems}");
+            assert_eq!(cluster.server(0).open("vm").await.err(), Some(Error::Unavailable));
+            // This name is in another shard.
+            execute(&cluster, "other", create).await;
+            write_slots(&open(&cluster, "other").await, 1, 1).await;
+        });
+    }
+}
