@@ -16,7 +16,8 @@ pub struct Bounds {
     pub message_bytes: usize,
     /// A list that may be long is cut into messages of about this size.
     pub batch_bytes: usize,
-    /// Each lane's queue and work limits are divided by this.
+    /// The lanes' queue and work limits are divided by this. Like the next, it spares the lane for probes,
+    /// whose load follows from the number of a node's neighbours and can't be scaled with it.
     pub lane_divisor: usize,
     /// The requests that one peer may have running on one lane.
     pub requests_per_peer: usize,
@@ -56,12 +57,20 @@ impl Bounds {
 
     /// The bytes queued for one peer at which calls are refused.
     pub fn queue_bytes(&self, lane: Lane) -> usize {
-        lane.queue_limit() / self.lane_divisor
+        lane.queue_limit() / self.on(lane).lane_divisor
     }
 
     /// The bytes of running requests, from all peers, at which a lane's connections stop being read.
     pub fn work_bytes(&self, lane: Lane) -> usize {
-        lane.work_limit() / self.lane_divisor
+        lane.work_limit() / self.on(lane).lane_divisor
+    }
+
+    pub fn requests_per_peer(&self, lane: Lane) -> usize {
+        self.on(lane).requests_per_peer
+    }
+
+    fn on(&self, lane: Lane) -> &Self {
+        if lane == Lane::Probe { &Self::STANDARD } else { self }
     }
 }
 

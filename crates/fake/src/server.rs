@@ -48,7 +48,7 @@ impl Running {
     pub(crate) fn receive_call(&self, from: Connection, request: Bytes) -> Arrival {
         let (bounds, (_, lane)) = (self.bounds(), from);
         let new_caller = || Caller {
-            places: Semaphore::new(bounds.requests_per_peer),
+            places: Semaphore::new(bounds.requests_per_peer(lane)),
             unread_bytes: Cell::new(0),
             was_read: Signal::default(),
         };

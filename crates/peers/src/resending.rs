@@ -26,6 +26,7 @@ const RESETS_MAX: u32 = 4;
 /// Between questions about a long call. It doubles each time.
 const INQUIRY_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const INQUIRY_INTERVAL_MAX: Duration = Duration::from_secs(4);
+const CONGESTION_PAUSE: Duration = Duration::from_millis(20);
 const REPLY_LAG: Duration = Duration::from_millis(10);
 
 /// Tells one node's long calls apart. After a restart an id may match an old call's, which only delays
@@ -141,6 +142,8 @@ impl Peers {
             let outcome = race(answered, Box::pin(lost)).await;
             match outcome {
                 Some(Err(CallError::Net(NetError::Unreachable))) if resets < RESETS_MAX => resets += 1,
+                // The queue may be the caller's own. Giving up would cancel that, and the next try would fill it again.
+                Some(Err(CallError::Net(NetError::Congested))) => self.rt().sleep(CONGESTION_PAUSE).await,
                 Some(outcome) => return outcome,
                 None => {
                     tracing::debug!(node = self.view().name_of(to), kind = ?C::KIND, "a call was lost");

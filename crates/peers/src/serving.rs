@@ -40,6 +40,10 @@ impl Handlers {
         self.0.borrow().get(&(C::KIND as u8))?.typed.downcast_ref().cloned()
     }
 
+    fn handling(&self, kind: u8) -> Handling {
+        self.0.borrow().get(&kind).map_or(Handling::Short, |handler| handler.handling)
+    }
+
     fn wire(&self, kind: u8) -> Option<WireHandler> {
         self.0.borrow().get(&kind).map(|handler| handler.wire.clone())
     }
@@ -81,9 +85,7 @@ impl Peers {
     /// See [`kelpie_env::Service::is_cancellable`]. A relay that is cancelled passes that on.
     pub fn is_cancellable(&self, request: &[u8]) -> bool {
         let Some(&kind) = request.first() else { return false };
-        let handlers = self.0.handlers.0.borrow();
-        kind == Kind::Relay as u8
-            || handlers.get(&kind).is_some_and(|it| it.handling == Handling::Cancellable)
+        kind == Kind::Relay as u8 || self.0.handlers.handling(kind) == Handling::Cancellable
     }
 
     /// Answers a request from the network.
@@ -121,10 +123,11 @@ impl Peers {
             return envelope::reject(Rejection::Unreadable);
         };
         let Some(address) = self.address(header.to) else { return envelope::reject(Rejection::NoWay) };
-        // Only control is kept clear. A relay on another lane is as much work as any request there.
-        let permit = (lane == Lane::Control).then(|| self.0.admission.admit(self.rt(), Kind::Relay, lane));
+        // Pings and the like must get through, or a way that is merely busy would be taken for broken.
+        let is_long = self.0.handlers.handling(header.kind) != Handling::Short;
+        let permit = is_long.then(|| self.0.admission.admit(self.rt(), Kind::Relay, lane));
         if let Some(None) = permit {
-            return envelope::reject(Rejection::NoWay);
+            return envelope::reject(Rejection::Busy);
         }
         let call = self.transmit(&address, lane, message.slice_ref(request).into());
         let this = self.clone();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{NetError, Pacer, race};
+use kelpie_env::{Pacer, race};
 use kelpie_epoch::{Nodes, View};
 use kelpie_peers::CallError;
 use kelpie_store::Space;
@@ -31,7 +31,6 @@ const PATIENCE_MAX: Duration = Duration::from_secs(16);
 const PACE_MIN: u64 = 32 << 20;
 const PACE_STEP: Duration = Duration::from_millis(2);
 const PAUSE: Duration = Duration::from_millis(200);
-const CONGESTION_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -191,16 +190,8 @@ impl Round<'_> {
             }
             Err(CallError::TimedOut)
         };
-        let call = async {
-            loop {
-                let merge = Merge { epoch: self.epoch, changes: changes.clone(), space: terms.space };
-                match peers.call_untimed(node, merge, leisurely).await {
-                    // The queue may be this round's own. Giving up would cancel that, and the next would fill it again.
-                    Err(CallError::Net(NetError::Congested)) => rt.sleep(CONGESTION_PAUSE).await,
-                    outcome => return outcome,
-                }
-            }
-        };
+        let merge = Merge { epoch: self.epoch, changes, space: terms.space };
+        let call = peers.call_untimed(node, merge, leisurely);
         race(call, give_up).await.unwrap_or(Err(NotStored::TryAgain))
     }
 
