@@ -191,16 +191,20 @@ impl Catalog {
         owned.iter().filter(|(_, owned)| !owned.writer.is_deposed()).map(|(&shard, _)| shard).collect()
     }
 
-    /// The work waiting in the shards that this node owns. All of it is committed.
+    /// The work waiting in the shards that this node owns. A hold may be lifted only on a committed burial.
+    /// A reservation is listed regardless, or each slow commit would make it seem new, and it would never lapse.
     pub async fn chores(&self) -> Vec<Chore> {
         let mut all = Vec::new();
         let shards: Vec<_> = self.owned.borrow().values().cloned().collect();
         for owned in shards {
-            let chores: Vec<_> = owned.shard.borrow().chores().collect();
-            if !chores.is_empty()
+            let is_reservation = |chore: &Chore| matches!(chore, Chore::Creating(_));
+            let (reservations, releases): (Vec<_>, Vec<_>) =
+                owned.shard.borrow().chores().partition(is_reservation);
+            all.extend(reservations);
+            if !releases.is_empty()
                 && self.peers.rt().timeout(CHORES_PATIENCE, owned.commit()).await == Ok(Ok(()))
             {
-                all.extend(chores);
+                all.extend(releases);
             }
         }
         all

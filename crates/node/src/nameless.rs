@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_catalog::Listing;
+use kelpie_catalog::{Fate, Listing};
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{DiskSummary, Error, Parent, Refusal};
 use kelpie_gateway::Settle;
@@ -84,6 +84,10 @@ impl Node {
 
     /// With no log to say who has a hold on the disk, the catalog is searched for its clones.
     pub(crate) async fn delete_without_log(&self, name: &str, disk: DiskId) -> Result<(), Error> {
+        // An earlier try of this command may be why the log is gone.
+        if self.catalog.fate(disk, self.deadline()).await.map_err(|_| Error::Unavailable)? == Fate::Dead {
+            return Err(Refusal::NoSuchDisk.into());
+        }
         if !self.list_nameless_disks(&self.peers.view()).await {
             return Err(Error::Unavailable);
         }
