@@ -175,7 +175,12 @@ impl Disk {
 impl Gateway {
     /// Takes up a disk that has no writer, and returns when its log is in order or can't be had.
     pub async fn adopt(self: &Rc<Self>, disk: DiskId) {
-        if let Ok(session) = self.disk(disk).acquire().await {
+        let orphan = self.disk(disk);
+        let was_writer = orphan.live_session().is_some();
+        if let Ok(session) = orphan.acquire().await {
+            if !was_writer && let Some(skipped) = self.events.admit(disk, "adoption") {
+                tracing::info!(id = %disk, skipped, "adopted a disk whose log needed a writer and had none");
+            }
             let _ = self.rt().timeout(ADOPTION_PATIENCE, session.tidy()).await;
         }
     }

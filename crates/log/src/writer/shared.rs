@@ -132,17 +132,23 @@ impl Shared {
         }
     }
 
-    pub(super) fn depose(&self, why: &str) {
-        if !std::mem::replace(&mut self.state.borrow_mut().deposed, true) {
-            tracing::debug!(log = %self.log, "the writer's turn is over: {why}");
-            self.progress.notify();
-            self.confirmation.notify();
-            self.seating.notify();
+    pub(super) fn depose(&self, cause: &str) {
+        if !self.is_deposed() {
+            let disk = self.log.disk().map(tracing::field::display);
+            tracing::info!(log = %self.log, disk, cause, "lost a log");
+            self.end();
         }
     }
 
+    fn end(&self) {
+        self.state.borrow_mut().deposed = true;
+        self.progress.notify();
+        self.confirmation.notify();
+        self.seating.notify();
+    }
+
     pub(super) fn release(&self) -> impl Future<Output = ()> + use<> {
-        self.depose("it was closed");
+        self.end();
         let nodes = self.state.borrow().roster.nodes();
         self.logs.dismiss(&nodes, Dismiss::Release(self.log, self.generation))
     }

@@ -5,7 +5,7 @@
 //!
 //! Records are left to [`log`](crate::log). Here a successor saves its write as soon as it may go on, and a
 //! keeper that an operator has removed keeps running: the old writer hears it, and the successor doesn't.
-//! Each keeper is on a host of its own.
+//! Each keeper is on a host of its own, and the old writer's sets have no vacant seats.
 
 mod rules;
 pub mod scenarios;
