@@ -70,6 +70,12 @@ impl Exports for RamDisks {
         disk.most_clients.set(disk.most_clients.get().max(disk.clients()));
         Ok(RamVolume(disk))
     }
+
+    async fn open_flushed(&self, export: &str) -> Result<RamVolume, Error> {
+        let volume = self.open(export).await?;
+        volume.0.failure.borrow_mut().take_if(|(_, error)| *error == IoError::WritesLost);
+        Ok(volume)
+    }
 }
 
 #[derive(Default)]
@@ -115,7 +121,7 @@ impl RamDisk {
         self.held.send_replace(offsets);
     }
 
-    /// Requests that start in `offsets` fail.
+    /// Requests that start in `offsets` fail. [`IoError::WritesLost`] lasts until the disk is opened as flushed.
     pub fn fail(&self, offsets: Range<u64>, error: IoError) {
         self.failure.replace(Some((offsets, error)));
     }

@@ -88,6 +88,14 @@ impl Driver {
 
     /// Drives another ring of the same device.
     pub async fn second_ring(&self) -> Self {
+        self.second_ring_after(0).await
+    }
+
+    /// The same, on a ring that has answered some requests already, as in a guest that has migrated here.
+    pub async fn second_ring_after(&self, answered: u16) -> Self {
+        for index in [AVAILABLE + 2, USED + 2] {
+            self.put(index + RING_STRIDE, &answered.to_le_bytes());
+        }
         let driver = Self {
             memory: self.memory.clone(),
             file: self.file.clone(),
@@ -95,8 +103,8 @@ impl Driver {
             inflight: None,
             kick: Arc::new(EventFd::new(EFD_NONBLOCK).unwrap()),
             ring: 1,
-            offered: 0,
-            seen: 0,
+            offered: answered,
+            seen: answered,
         };
         driver.start_ring().await;
         driver

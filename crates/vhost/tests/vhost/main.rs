@@ -4,6 +4,7 @@ mod driver;
 mod guests;
 mod lifecycle;
 mod requests;
+mod reserved;
 mod vm;
 
 use std::fs;
