@@ -9,6 +9,9 @@ set-group-ID folder that only it can enter. So the kernel keeps VMs apart, and t
 
 Thought about only: *a flag that names the socket's owner,* which needs a privileged node; and *the secret export name on the shared socket,* which other users can read from QEMU's command line.
 
+Under real libvirt the first version of these steps failed, though they passed our test of permissions: on Debian only `libvirt-qemu` may enter `/var/lib/libvirt/qemu`. Joining its group
+would open other domains' monitors, so the guide makes that one folder searchable instead. The same run showed that, over NBD, `error_policy='stop'` turns a restart of the node into a pause that `virsh resume` ends with no error in the guest.
+
 **A path is not a token.** Over TCP, a replaced QEMU is refused because it gives an export name that has been ended. At a socket it gives none. So if its node dies, the VM is
 started elsewhere and later moved back to the same path, the old QEMU, still reconnecting, looks just like the new one. A file beside the socket therefore notes each client's process and its export.
 A process that the node's own exit cut off may return only to the same export. With that check removed, the replaced QEMU got the new reservation, and the new VM couldn't start, over both protocols.
