@@ -46,7 +46,7 @@ pub struct Plan {
     pub drift_max: u64,
 }
 
-/// One link that breaks in the first episode, and stays broken for as long as the cluster can bear it.
+/// One link that breaks in the first episode, and stays broken to the end.
 #[derive(Clone, Copy, Debug)]
 pub struct LastingCut {
     pub from: usize,
@@ -74,7 +74,7 @@ fn some_of<T: Copy>(random: &Random, all: &[T], rarity: f64) -> Vec<T> {
 }
 
 /// What a seed has that takes pressure off elsewhere: lulls keep faults away from busy disks, and a
-/// lasting cut uses up part of the budget for rollbacks.
+/// lasting cut slows the guests behind it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extras {
     pub lulls: bool,

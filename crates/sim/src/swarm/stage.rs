@@ -25,6 +25,8 @@ pub struct Work {
     pub faults: u64,
     /// Folders that went back to a copy with no way to tell.
     pub unaware_rollbacks: u64,
+    /// Times that the operator had to give up nodes that were gone for good.
+    pub removals: u64,
     /// Clocks that were stopped, or set to run at a wrong rate.
     pub clock_faults: u64,
     /// Attempts to attach beside a healthy client, which were duly refused.

@@ -5,6 +5,7 @@
 
 mod budget;
 mod faults;
+mod operator;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -14,7 +15,7 @@ use budget::Budget;
 pub use faults::Fault;
 use kelpie_env::Task;
 use kelpie_fake::{DriveImage, Process};
-use kelpie_front::{ClusterCommand, Control, NodeState};
+use operator::Disturbances;
 
 use super::RECOVERY;
 use super::stage::Stage;
@@ -24,13 +25,14 @@ use crate::judge::NEVER;
 
 /// How long an episode's faults stay after the last has struck. The longest outlasts a request's patience.
 const LINGER_MILLIS: [u64; 8] = [0, 500, 3000, 6000, 6000, 12_000, 12_000, 32_000];
-/// How often the operator looks for stranded logs while health is awaited.
+/// How often the operator looks at the status while health is awaited.
 const OPERATOR_SECONDS: u64 = 30;
 
 pub struct Nemesis {
     stage: Rc<Stage>,
     cluster: Rc<Cluster>,
     budget: Budget,
+    disturbances: Disturbances,
     has_rotted: bool,
     /// Nodes whose drives give them a reason to exit.
     ailing: BTreeSet<usize>,
@@ -47,7 +49,8 @@ impl Nemesis {
         Self {
             stage: stage.clone(),
             cluster: stage.cluster.clone(),
-            budget: Budget::new(stage.cluster.clone(), stage.plan.lasting_cut),
+            budget: Budget::new(stage.cluster.clone()),
+            disturbances: Disturbances::default(),
             has_rotted: false,
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
@@ -96,16 +99,16 @@ impl Nemesis {
         }
         stage.calm_since.set(NEVER);
         self.keep_cut();
-        for nth in 0..=random.below(4) {
+        for _ in 0..=random.below(4) {
             self.back_up();
-            self.strike(*random.pick(&stage.plan.faults), nth == 0).await;
+            self.strike(*random.pick(&stage.plan.faults)).await;
             stage.dally(Duration::from_secs(6)).await;
         }
         stage.cluster.sleep(Duration::from_millis(*random.pick(&LINGER_MILLIS))).await;
         self.undo();
     }
 
-    async fn strike(&mut self, fault: Fault, opens_episode: bool) {
+    async fn strike(&mut self, fault: Fault) {
         let stage = self.stage.clone();
         match fault {
             // Without delay, since health may have been ok this very instant.
@@ -116,11 +119,10 @@ impl Nemesis {
             _ => ambush(&stage).await,
         }
         let index = victim(&stage);
-        if self.budget.admits(fault, index, opens_episode) {
-            tracing::info!("{fault:?}, n{index}");
-            stage.count_fault();
-            self.inflict(fault, index).await;
-        }
+        tracing::info!("{fault:?}, n{index}");
+        stage.count_fault();
+        self.disturbances.note(&self.cluster, fault, index);
+        self.inflict(fault, index).await;
     }
 
     fn undo(&mut self) {
@@ -143,7 +145,7 @@ impl Nemesis {
     }
 
     fn keep_cut(&self) {
-        if let Some(cut) = self.budget.bearable_cut() {
+        if let Some(cut) = self.stage.plan.lasting_cut {
             let (from, to) = (self.cluster.machine(cut.from), self.cluster.machine(cut.to));
             let world = &self.cluster.world;
             if cut.one_way { world.cut_one_way(&from, &to) } else { world.cut(&from, &to) }
@@ -156,11 +158,8 @@ impl Nemesis {
             for second in 1.. {
                 cluster.sleep(Duration::from_secs(1)).await;
                 self.restart_the_dead();
-                if second % OPERATOR_SECONDS == 0 && self.remove_awaited_nodes().await {
-                    continue;
-                }
-                if second % OPERATOR_SECONDS == 0 && self.budget.is_spent() {
-                    accept_loss_if_stranded(&cluster).await;
+                if second % OPERATOR_SECONDS == 0 {
+                    self.call_operator_if_due().await;
                 }
             }
             unreachable!("health comes first, or the time limit")
@@ -168,34 +167,13 @@ impl Nemesis {
         let status = kelpie_env::race(cluster.until_healthy(RECOVERY), operator).await;
         tracing::info!("healthy in epoch {}", status.epoch);
         self.budget.renew();
+        self.disturbances = Disturbances::begin(&cluster);
     }
 
     /// Only the seed's usual weather is left, which may slow things down but is no excuse for an error.
     fn begin_calm(&self) {
         self.cluster.world.set_conditions(self.stage.plan.weather.clone());
         self.stage.calm_since.set(self.stage.tick());
-    }
-
-    /// Gives up the nodes that were destroyed for good, if the status says that something waits for them.
-    async fn remove_awaited_nodes(&self) -> bool {
-        let cluster = &self.cluster;
-        let server = cluster.any_server().await;
-        let Some(status) = server.status().await else { return false };
-        let advice = status
-            .problems
-            .iter()
-            .filter_map(|it| it.split_once("`kelpie member remove ")?.1.split_once('`'));
-        let named: BTreeSet<_> = advice.flat_map(|(names, _)| names.split(' ')).collect();
-        let is_gone = |name: &&str| !name.starts_with('-') && self.budget.is_gone(cluster.index_of(name));
-        let nodes: Vec<_> = named.into_iter().filter(is_gone).map(String::from).collect();
-        if nodes.is_empty() {
-            return false;
-        }
-        tracing::info!("removing {nodes:?}");
-        let command = ClusterCommand::Remove { nodes, yes: true };
-        let outcome = server.call(async |node| node.administer(command).await).await;
-        tracing::info!("the removal ended with {outcome:?}");
-        true
     }
 
     fn any_node(&self) -> usize {
@@ -244,22 +222,14 @@ impl Nemesis {
         }
     }
 
+    fn note_ailing(&mut self, index: usize) {
+        self.ailing.insert(index);
+        self.disturbances.note_ailing(index);
+    }
+
     fn empty_folder(&mut self, index: usize) {
         self.cluster.destroy(index);
         self.backups.remove(&index);
         self.budget.note_emptied(index);
-    }
-}
-
-/// A log that had fewer than five keepers loses its majority with two of them, and waits for the operator.
-/// No saved write may be lost by that, so the checks stay as strict as ever.
-async fn accept_loss_if_stranded(cluster: &Cluster) {
-    let server = cluster.any_server().await;
-    if let Some(status) = server.status().await.filter(|status| !status.stranded.is_empty()) {
-        let silent = status.nodes.into_iter().filter(|node| !node.reporting && node.state != NodeState::Out);
-        let lost = silent.map(|node| node.name).collect();
-        let command = ClusterCommand::AcceptLoss { lost };
-        let outcome = server.call(async |node| node.administer(command).await).await;
-        tracing::info!("accepting the loss: {outcome:?}");
     }
 }
