@@ -14,6 +14,7 @@ mod gateways;
 mod guests;
 mod harness;
 mod lineage;
+mod links;
 mod membership;
 mod migration;
 mod operations;

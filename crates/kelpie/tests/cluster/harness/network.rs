@@ -63,8 +63,17 @@ impl Cluster {
 
     /// Has the node drop the packets to or from other nodes that match `rule`, in nftables' words, and no others.
     pub fn drop_packets(&self, node: usize, hook: &str, rule: &str) {
+        self.filter(node, hook, &format!("{rule} drop"));
+    }
+
+    /// Like [`drop_packets`](Self::drop_packets), but the sender is told that its connection is broken.
+    pub fn reset_connections(&self, node: usize, rule: &str) {
+        self.filter(node, "input", &format!("{rule} reject with tcp reset"));
+    }
+
+    fn filter(&self, node: usize, hook: &str, rule: &str) {
         let between_nodes = "ip saddr != 10.77.0.254 ip daddr != 10.77.0.254";
-        let chain = format!("chain c {{ type filter hook {hook} priority 0; {between_nodes} {rule} drop; }}");
+        let chain = format!("chain c {{ type filter hook {hook} priority 0; {between_nodes} {rule}; }}");
         self.in_node(node, &format!(r#"nft flush ruleset && nft "table ip t {{ {chain}; }}""#));
     }
 
