@@ -273,7 +273,9 @@ impl Agenda {
         // A voter that is down may be back, and be all that keeps a quorum answering.
         let is_needed = |node: NodeId| {
             let others = || ledger.voters.iter().filter(|&&voter| voter != node);
-            let sound = others().filter(|&voter| !accusations.contains_key(voter)).count();
+            // A single accuser shows only a broken link, which votes go round.
+            let is_sound = |voter: &&NodeId| accusations.get(voter).is_none_or(|accusers| accusers.len() < 2);
+            let sound = others().filter(is_sound).count();
             ledger.voters.contains(&node) && sound < QUORUM.min(others().count())
         };
         let mut any = false;

@@ -66,7 +66,10 @@ impl Peers {
         } else {
             self.send(self.way_for(to, &request), to, &request, None).right_future()
         };
-        self.wait(to, patience, reply).inspect(|reply| {
+        self.wait(to, patience, reply).inspect(move |reply| {
+            if let Err(error) = reply {
+                tracing::trace!(%to, kind = ?C::KIND, %error, "a call failed");
+            }
             if let Some(timing) = timing {
                 timing.end(matches!(reply, Ok(_) | Err(CallError::Busy)));
             }

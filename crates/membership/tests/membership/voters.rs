@@ -203,3 +203,14 @@ fn three_voters_admit_an_emptied_one_across_a_broken_link() {
         assert_eq!(cluster.voters().len(), 3);
     }
 }
+
+/// The two ends of the link accuse each other for as long as it is broken.
+#[test]
+fn a_dead_voter_goes_out_although_a_link_between_two_others_is_broken() {
+    for seed in 0..8 {
+        let cluster = Cluster::formed(seed, 4 + seed as usize % 2);
+        cluster.world.cut(cluster.machine(0), cluster.machine(1));
+        cluster.machine(3).kill();
+        cluster.until(secs(75), |cluster| cluster.state(3) == Some(State::Out));
+    }
+}
