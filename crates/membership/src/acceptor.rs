@@ -6,7 +6,7 @@ use kelpie_env::Address;
 use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{COUNT_MAX, Delta, Stamp};
+use crate::ledger::{COUNT_MAX, Delta, Ledger, Stamp};
 use crate::node::Node;
 use crate::wire::Answer;
 
@@ -50,9 +50,9 @@ impl Step {
 }
 
 impl Acceptor {
-    /// Whether a voter in epoch `stamp` could have stored it.
-    pub fn is_possible(&self, stamp: Stamp) -> bool {
-        let fits = |it: &Proposal| it.ballot <= self.promised && it.delta.parent == stamp;
+    /// Whether a voter in this epoch could have stored it.
+    pub fn is_possible(&self, ledger: &Ledger) -> bool {
+        let fits = |it: &Proposal| it.ballot <= self.promised && ledger.can_apply(&it.delta);
         self.promised.round < COUNT_MAX && self.accepted.as_ref().is_none_or(fits)
     }
 
@@ -73,7 +73,7 @@ impl Node {
     pub async fn vote(&self, epoch: Stamp, step: &Step) -> Answer {
         let state = self.acceptor.borrow().after(step);
         let is_leaving = self.abandoned_for.borrow().is_some();
-        if is_leaving || epoch != self.ledger().stamp() || !state.is_possible(epoch) {
+        if is_leaving || epoch != self.ledger().stamp() || !state.is_possible(&self.ledger()) {
             return Answer::Misdirected;
         }
         if self.acceptor.replace(state.clone()) != state {
@@ -115,13 +115,14 @@ impl Node {
 mod tests {
     use super::*;
 
-    fn proposal(round: u64, parent: Stamp) -> Proposal {
-        Proposal { ballot: Ballot { round, nonce: 7 }, delta: Rc::new(Delta { parent, ..Delta::default() }) }
+    fn proposal(round: u64, parent: &Ledger) -> Proposal {
+        let delta = Rc::new(crate::draft::Draft::new(parent).finish(|_| false));
+        Proposal { ballot: Ballot { round, nonce: 7 }, delta }
     }
 
     #[test]
     fn a_promise_shuts_out_lower_ballots_and_keeps_what_was_accepted() {
-        let [first, second, third] = [1, 2, 3].map(|round| proposal(round, Stamp::default()));
+        let [first, second, third] = [1, 2, 3].map(|round| proposal(round, &Ledger::sample(3, 1)));
         let state =
             Acceptor::default().after(&Step::Accept(first.clone())).after(&Step::Prepare(third.ballot));
         assert_eq!(state, Acceptor { promised: third.ballot, accepted: Some(first) });
@@ -133,12 +134,12 @@ mod tests {
 
     #[test]
     fn a_stored_proposal_must_have_been_promised_and_be_for_its_own_epoch() {
-        let (stamp, other) = (Stamp { number: 3, hash: 1 }, Stamp { number: 3, hash: 2 });
+        let (own, other) = (&Ledger::sample(3, 1), &Ledger::sample(4, 1));
         let is_possible = |round, accepted| {
-            Acceptor { promised: Ballot { round, nonce: 7 }, accepted: Some(accepted) }.is_possible(stamp)
+            Acceptor { promised: Ballot { round, nonce: 7 }, accepted: Some(accepted) }.is_possible(own)
         };
-        assert!(Acceptor::default().is_possible(stamp) && is_possible(2, proposal(2, stamp)));
-        assert!(!is_possible(2, proposal(2, other)) && !is_possible(2, proposal(3, stamp)));
-        assert!(!is_possible(u64::MAX, proposal(2, stamp)));
+        assert!(Acceptor::default().is_possible(own) && is_possible(2, proposal(2, own)));
+        assert!(!is_possible(2, proposal(2, other)) && !is_possible(2, proposal(3, own)));
+        assert!(!is_possible(u64::MAX, proposal(2, own)));
     }
 }

@@ -52,7 +52,7 @@ struct Stored {
 
 impl Stored {
     fn is_possible(&self) -> bool {
-        self.serial < COUNT_MAX && self.record.acceptor.is_possible(self.record.ledger.stamp())
+        self.serial < COUNT_MAX && self.record.acceptor.is_possible(&self.record.ledger)
     }
 }
 

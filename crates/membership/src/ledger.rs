@@ -8,6 +8,8 @@ use kelpie_types::{COPIES, ClusterId, NodeId, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::seats::SEATS;
+
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
 pub const COUNT_MAX: u64 = 1 << 62;
@@ -64,7 +66,7 @@ fn load_view<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<View>, D::
     let is_possible = epoch.number < COUNT_MAX
         && epoch.members.is_sorted_by(|one, next| one.id < next.id)
         && epoch.voters.iter().all(|&voter| epoch.member(voter).is_some())
-        && epoch.voters.len() <= crate::seats::SEATS
+        && epoch.voters.len() <= SEATS
         && (epoch.number == 0) == epoch.voters.is_empty();
     if is_possible { Ok(View::new(epoch)) } else { Err(serde::de::Error::custom("an impossible epoch")) }
 }
@@ -112,6 +114,21 @@ impl Ledger {
     /// The last epoch that carried out an operator's order.
     pub fn last_order(&self) -> u64 {
         self.receipts.last().map_or(0, |receipt| receipt.epoch)
+    }
+
+    /// Whether `delta` follows this epoch, and makes a possible one. It may have come from a peer.
+    pub fn can_apply(&self, delta: &Delta) -> bool {
+        let is_listed = |node: &NodeId| {
+            let stays = self.member(*node).is_some() && !delta.gone.contains(node);
+            stays || delta.members.iter().any(|member| member.id == *node)
+        };
+        let voters = BTreeSet::from_iter(&delta.voters);
+        let voters_are_possible = voters.len() == delta.voters.len()
+            && (1..=SEATS).contains(&voters.len())
+            && voters.into_iter().all(is_listed);
+        delta.parent == self.stamp()
+            && (self.number + 1..COUNT_MAX).contains(&delta.number)
+            && voters_are_possible
     }
 
     /// The next epoch. `delta` must have been made from this one.
@@ -203,6 +220,21 @@ mod tests {
         assert!(!emptied.is_replaced(NodeId(9)) && !emptied.is_replaced(NodeId(77)));
         let returned = admit(&emptied, 0);
         assert!(returned.is_replaced(NodeId(9)) && !returned.is_replaced(NodeId(0)));
+    }
+
+    #[test]
+    fn a_difference_that_would_break_those_rules_is_not_applied() {
+        let ledger = Ledger::sample(7, 1);
+        let applies = |spoil: fn(&mut Delta)| {
+            let mut delta = crate::draft::Draft::new(&ledger).finish(|_| false);
+            spoil(&mut delta);
+            ledger.can_apply(&delta)
+        };
+        assert!(applies(|_| {}));
+        assert!(!applies(|it| it.parent.hash ^= 1) && !applies(|it| it.number = 1));
+        assert!(!applies(|it| it.number = u64::MAX) && !applies(|it| it.gone.push(it.voters[0])));
+        assert!(!applies(|it| it.voters.clear()) && !applies(|it| it.voters.push(NodeId(6))));
+        assert!(!applies(|it| it.voters[0] = NodeId(9)) && !applies(|it| it.voters[0] = it.voters[1]));
     }
 
     #[test]

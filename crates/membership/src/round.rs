@@ -234,7 +234,7 @@ impl Node {
         match answer {
             Answer::Vote { incarnation, promised, accepted } if from.node == voter.id => {
                 let state = Acceptor { promised, accepted };
-                let is_sound = state.is_possible(epoch) && step.ballot() <= Some(promised);
+                let is_sound = state.is_possible(ledger) && step.ballot() <= Some(promised);
                 if is_sound { Reply::From(Speaker::Itself(incarnation), state) } else { Reply::Silent }
             }
             _ if self.is_ours(&from) && from.stamp.number > epoch.number => Reply::NewerEpoch,

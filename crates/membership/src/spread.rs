@@ -64,7 +64,7 @@ impl Node {
     pub fn advance(&self, deltas: impl IntoIterator<Item = Rc<Delta>>) {
         let mut ledger = self.ledger();
         for delta in deltas {
-            if delta.parent == ledger.stamp() && delta.number > ledger.number {
+            if ledger.can_apply(&delta) {
                 ledger = Rc::new(ledger.apply(&delta));
                 let mut history = self.history.borrow_mut();
                 if history.len() == HISTORY_KEPT {
