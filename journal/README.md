@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [resting-leases](resting-leases.md) | idle disks cost no messages, and overload makes no more work |
 | [reads-without-leases](reads-without-leases.md) | each read asks the keepers, since a clock can stop |
 | [smaller-choices](smaller-choices.md) | formats, stalled drives, flattening, limits and scrubbing |
+| [emptied-founder](emptied-founder.md) | a cluster that was founded by mistake is given up |
 | [paxos-for-epochs](paxos-for-epochs.md) | voters that may forget, and no timer |
 | [epoch-agreement](epoch-agreement.md), [failure-detection](failure-detection.md), [placement](placement.md) | membership |
 

@@ -24,7 +24,28 @@ incarnations that may count (`OnlyProbedIncarnations`). One other counterexample
 The first version let any fault strike at any time, and took 5.3 million states for three voters. Faults now strike only while some round has yet to probe, and a phase ends at its first quorum.
 
 `cargo test -p kelpie-model epochs` finds every quick scenario safe, and two epochs with one number without each of the eight rules.
+The `deep` example runs the others. All allow two losses at once, and any number in turn.
+
+| Voters | Rounds | Faults | States | In the tests |
+|---|---|---|--:|---|
+| 3 | 2 | reboots, rollbacks, emptied or removed | 555,437 | yes |
+| 4 | 2 | the same | 4,348,589 | only emptied or removed |
+| 5 | 2 | the same | 25,582,373 | only reboots and rollbacks |
+| 5 | 2 | three emptied or removed | 275,476 | yes |
+| 3 | 3 | rollbacks | 1,478,882 | |
+| 3, then one changed | 1, then 2 | rollbacks, emptied or removed | 8,089,432 | only rollbacks |
+| 3, then one changed | 2, then 1 | the same | 26,570,524 | |
+| 3, then 5 | 1, then 2 | rollbacks | 11,318,698 | |
+| 5, then 3 | 2, then 1 | rollbacks | 17,798,378 | |
+
+Three rounds in one epoch with emptied voters too didn't finish in 400 s on three cores.
 
 **Not modelled:** the marker's two digests (`a_hundred_failed_starts_cost_a_voter_nothing` cuts starts short at every point instead), a set of one voter, which bears no loss,
 `accept-loss`, and progress. The random tests cover progress, and are harder than they were: two voters are wiped and rolled back even among three, anybody may be silent meanwhile and
-for 30 s at a time, and no operator is ever called. So the witness that excused the operator is gone.
+for 30 s at a time, and no operator is ever called. So the witness that excused the operator is gone. 500 seeds of each kind passed.
+
+**On real processes,** with the program as it was before: the rolled-back voters went on without the one that remembered, and two emptied voters of three were never admitted.
+
+**A power cut of 600** (`crates/sim/tests/sim/fleet.rs`), with a disk under writes on each host and six hosts that never return: 30 logs and agreement waited. After the one `member remove`, every disk had served its
+last saved write within 0.9 s of simulated time, and health was `ok` in 2.9 s. The six are in two racks, so that no log loses three keepers. It costs 130 CPU-seconds and 2 GB, and is in the tests.
+At first `status` gave two commands, one for the voters and one for the logs; they are now one.

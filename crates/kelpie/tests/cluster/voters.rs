@@ -84,11 +84,14 @@ fn a_dead_host_of_three_is_shown_down_and_can_be_replaced() {
 }
 
 #[test]
-fn two_emptied_voters_of_three_are_admitted_without_an_operator() {
-    let mut cluster = Cluster::start(3);
-    cluster.run("scrub pause");
-    cluster.destroy(&[0, 1]);
-    cluster.revive(&[0, 1]);
-    let status = cluster.await_status("three voters", |status| status["voters"][2].is_string());
-    assert_eq!(status["recovery"]["scrub_rate_limit"], 0);
+fn two_emptied_voters_of_three_or_four_need_no_operator() {
+    for size in [3, 4] {
+        let mut cluster = Cluster::start(size);
+        let image = cluster.fill("vm", 8 * MIB);
+        cluster.run("scrub pause");
+        cluster.destroy(&[0, 1]);
+        cluster.revive(&[0, 1]);
+        cluster.assert_heals(&[("vm", &image)]);
+        assert_eq!(cluster.run("status")["recovery"]["scrub_rate_limit"], 0);
+    }
 }

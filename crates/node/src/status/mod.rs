@@ -75,9 +75,11 @@ impl RollCall<'_> {
 
     /// The awaited voters that have sent no report either, so that one lost message alarms nobody.
     fn missing_voters(&self) -> impl Iterator<Item = &Member> {
-        let is_awaited =
-            |member: &Member| self.awaited.as_ref().is_some_and(|it| it.voters.contains(&member.id));
-        self.all().filter(move |(member, report)| report.is_none() && is_awaited(member)).map(|(it, _)| it)
+        self.all().filter(|(member, report)| report.is_none() && self.is_awaited(member)).map(|(it, _)| it)
+    }
+
+    fn is_awaited(&self, member: &Member) -> bool {
+        self.awaited.as_ref().is_some_and(|awaited| awaited.voters.contains(&member.id))
     }
 
     /// A voter that agreement waits for can't be marked down, so the heartbeats' verdict is shown instead.

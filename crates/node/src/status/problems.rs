@@ -100,7 +100,10 @@ impl RollCall<'_> {
 
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
     pub fn waits(&self, stranded: &Stranded) -> Vec<String> {
-        let voters = name_some(self.missing_voters());
+        // A voter whose drive has stalled still reports, but can't vote.
+        let ailing =
+            self.answered().filter(|(member, report)| self.is_awaited(member) && !report.problems.is_empty());
+        let voters = name_some(self.missing_voters().chain(ailing.map(|(member, _)| member)));
         let is_beyond_removal =
             voters.is_some() && self.awaited.as_ref().is_some_and(|it| !it.can_be_removed);
         let missing = self.missing_voters().chain(self.missing_keepers(stranded));
