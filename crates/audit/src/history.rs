@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result, at};
 use crate::sector::Value;
 
-const MAGIC: &[u8] = b"kelpie-audit history 6\n";
+const MAGIC: &[u8] = b"kelpie-audit history 7\n";
 
 /// Microseconds since the recorder started.
 pub type Micros = u64;
@@ -47,8 +47,12 @@ impl Span {
 pub enum Event {
     /// Says that the history lists every fault, so the checker may hold calm times to a higher standard.
     FaultsAreKnown,
+    /// The cluster has only this many hosts. Otherwise it has five or more.
+    FewHosts(usize),
     Volume(Volume),
     Snapshot(Snapshot),
+    Part(Part),
+    PartEnd(PartEnd),
     Attach(Attach),
     Interruption(Interruption),
     RingStop(RingStop),
@@ -97,6 +101,28 @@ pub enum Target {
     Snapshot(Id),
 }
 
+/// One node's part in a reservation, which `disk attach` or `disk migrate` has granted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub id: Id,
+    pub reservation: Id,
+    pub volume: Id,
+    pub node: String,
+    /// `--outage wait`.
+    pub waits: bool,
+    /// Of the command.
+    pub span: Span,
+}
+
+/// A `disk detach` or `disk attach --force` that wasn't refused.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PartEnd {
+    pub part: Id,
+    pub span: Span,
+    /// Otherwise its outcome is unknown.
+    pub done: bool,
+}
+
 /// An attempt to begin a session: one or more connections to one node, all opened before any request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attach {
@@ -104,6 +130,8 @@ pub struct Attach {
     pub target: Target,
     pub node: String,
     pub front: Front,
+    /// Whose export was asked for. With none, it was the bare name.
+    pub part: Option<Id>,
     pub span: Span,
     pub admission: Admission,
 }
@@ -228,7 +256,7 @@ pub struct Command {
     pub exits: Vec<Option<i32>>,
     /// Whether a listing afterwards showed the change, where a listing can.
     pub took_effect: Option<bool>,
-    /// The session that was on the disk at the first attempt, which should have had the command refused.
+    /// The session or [`Part`] that was on the disk at the first attempt, which should have had the command refused.
     pub despite: Option<Id>,
     pub said: String,
 }
@@ -267,6 +295,8 @@ pub enum FaultKind {
     Full,
     Join,
     Drain,
+    /// The packets of one client's connection to this node are held up.
+    Withhold,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -283,6 +313,8 @@ pub enum IncidentKind {
     /// A node exited on a damaged or full drive, which no promise forbids.
     GaveUp,
     NeverHealthy,
+    /// A disk or the catalog stayed out of service, with no more nodes away than Kelpie must bear.
+    NeverServed,
     CheckFailed,
     BadProtocol,
     SecretLogged,

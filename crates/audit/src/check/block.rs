@@ -48,13 +48,13 @@ pub struct Block<'a> {
 pub struct Horizons<'a> {
     /// Those that bind everyone.
     saved: Horizon<'a>,
-    /// Cached writes bind their own session at once, since it can't outlive them.
+    /// Cached writes bind their own attachment at once, since it can't outlive them.
     cached: HashMap<Id, Horizon<'a>>,
 }
 
 impl<'a> Horizons<'a> {
-    pub fn against(&self, value: Value, source: &Source, session: Option<Id>) -> Option<Witness<'a>> {
-        let horizons = [Some(&self.saved), session.and_then(|session| self.cached.get(&session))];
+    pub fn against(&self, value: Value, source: &Source, attachment: Option<Id>) -> Option<Witness<'a>> {
+        let horizons = [Some(&self.saved), attachment.and_then(|id| self.cached.get(&id))];
         let witnesses = horizons.into_iter().filter_map(|horizon| horizon?.against(value, source.known));
         witnesses.min_by_key(|witness| witness.binds)
     }
@@ -130,18 +130,22 @@ impl<'a> Block<'a> {
             saved.push(Witness { request, value, binds });
             if self.volume.writeback {
                 let witness = Witness { request, value, binds: request.span.end };
-                cached.entry(request.session).or_default().push(witness);
+                cached.entry(self.index.sessions[&request.session].attachment).or_default().push(witness);
             }
         }
-        let cached = cached.into_iter().map(|(session, list)| (session, Horizon::new(&list))).collect();
+        let cached = cached.into_iter().map(|(id, list)| (id, Horizon::new(&list))).collect();
         Horizons { saved: Horizon::new(&saved), cached }
     }
 
-    /// Reading a cached write doesn't save it. But a write seen through another node isn't in a cache.
+    /// Reading a cached write doesn't save it. But a write seen through another node isn't in a cache,
+    /// unless both nodes serve one reservation.
     fn sighting_saved(&self, sector: usize, value: Value, read: &Request) -> Micros {
-        let node = |request: &Request| &self.index.sessions[&request.session].attach.node;
+        let reader = &self.index.sessions[&read.session];
         let writes = self.sources(sector, value, read.span.end).filter_map(|source| source.write);
-        let local = writes.filter(|write| node(write.request) == node(read));
+        let local = writes.filter(|write| {
+            let writer = &self.index.sessions[&write.request.session];
+            writer.attach.node == reader.attach.node || writer.attachment == reader.attachment
+        });
         let saved = local.map(|write| match (write.request.op.fua, write.request.succeeded()) {
             (true, _) => read.span.end,
             (false, true) => write.saved,

@@ -86,7 +86,7 @@ fn cut(image: &Image, first: u32) -> Sectors {
 struct Point<'a> {
     snapshot: &'a Snapshot,
     image: Image,
-    /// A session that outlived the snapshot, so that none of its cached writes had been lost.
+    /// An attachment that outlived the snapshot, so that none of its cached writes had been lost.
     survivor: Option<Id>,
     earliest: (Micros, String),
     latest: (Micros, String),
@@ -122,7 +122,7 @@ impl<'a> Point<'a> {
         Point {
             snapshot,
             image,
-            survivor: survivor.map(|session| session.attach.session),
+            survivor: survivor.map(|session| session.attachment),
             earliest: (span.start, "it was issued then".into()),
             latest: (span.end, "it was acknowledged then".into()),
         }
@@ -178,9 +178,10 @@ impl Judge<'_, '_> {
 
     fn judge_read(&mut self, horizons: &Horizons, sector: usize, read: &Touch) {
         let (request, Some(value)) = (read.request, read.sectors[sector]) else { return };
+        let attachment = self.index.sessions[&request.session].attachment;
         let mut stale: Option<(Source, Witness)> = None;
         for source in self.block.sources(sector, value, request.span.end) {
-            match horizons.against(value, &source, Some(request.session)) {
+            match horizons.against(value, &source, Some(attachment)) {
                 Some(witness) if witness.binds < request.span.start => {
                     _ = stale.get_or_insert((source, witness))
                 }

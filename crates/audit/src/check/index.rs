@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use super::report::seconds;
 use crate::history::{
     Admission, Attach, Command, DESERTION_GRACE, Detach, Ending, Event, Fault, FaultKind, Id, Kind, Micros,
-    NEVER, Reply, Request, Snapshot, Span, Target, Volume,
+    NEVER, Part, Reply, Request, Snapshot, Span, Target, Volume,
 };
 
 pub struct Session<'a> {
@@ -14,14 +14,19 @@ pub struct Session<'a> {
     pub requests: Vec<&'a Request>,
     /// When its node was away, in order.
     pub interruptions: Vec<Span>,
-    /// When another node was first known to have the disk.
+    /// What its cached writes and flushes belong to: its reservation, or else the session itself.
+    pub attachment: Id,
+    /// When another node was first known to have the disk. On a reserved disk: when its part had ended,
+    /// or a newer connection had been let in.
     pub superseded: Micros,
+    /// When its gateway was known to have no more use for the session's cached writes.
+    relieved: Micros,
     /// By when its unanswered writes have happened or never will. A live gateway may still be working
     /// through a connection that the client has abandoned, so hanging up is not enough.
     pub concluded: Micros,
     /// If its client closed its socket: its unanswered writes come before any request sent after this, or never.
     pub deserted: Micros,
-    /// Successful flushes in order of start, each with the earliest end of it and all that follow.
+    /// The attachment's successful flushes in order of start, each with the earliest end of it and all that follow.
     flushes: Vec<Span>,
 }
 
@@ -52,13 +57,30 @@ impl Session<'_> {
     }
 }
 
+/// A part in a reservation, and what is known of its end.
+pub struct Term<'a> {
+    pub part: &'a Part,
+    /// It was in force until this time at least.
+    pub may_end: Micros,
+    /// It was over by this time.
+    pub ended: Micros,
+}
+
+impl Term<'_> {
+    pub fn covers(&self, span: Span) -> bool {
+        self.part.span.end <= span.start && span.end < self.may_end
+    }
+}
+
 #[derive(Default)]
 pub struct Index<'a> {
     pub events: &'a [Event],
     pub volumes: BTreeMap<Id, &'a Volume>,
     pub snapshots: BTreeMap<Id, &'a Snapshot>,
     pub sessions: BTreeMap<Id, Session<'a>>,
+    pub parts: BTreeMap<Id, Term<'a>>,
     pub commands: Vec<&'a Command>,
+    few_hosts: Option<usize>,
     pub faults_known: bool,
     /// Each fault, with the span from its start until the cluster was next healthy.
     pub faults: Vec<(&'a Fault, Span)>,
@@ -75,6 +97,16 @@ impl<'a> Index<'a> {
         for event in events {
             match event {
                 Event::FaultsAreKnown => index.faults_known = true,
+                Event::FewHosts(hosts) => index.few_hosts = Some(*hosts),
+                Event::Part(part) => {
+                    index.parts.insert(part.id, Term { part, may_end: NEVER, ended: NEVER });
+                }
+                Event::PartEnd(end) => {
+                    index.parts.entry(end.part).and_modify(|term| {
+                        term.may_end = term.may_end.min(end.span.start);
+                        term.ended = term.ended.min(if end.done { end.span.end } else { NEVER });
+                    });
+                }
                 Event::Volume(volume) => _ = index.volumes.insert(volume.id, volume),
                 Event::Snapshot(snapshot) => _ = index.snapshots.insert(snapshot.id, snapshot),
                 Event::Attach(attach) => index.add_attach(attach),
@@ -103,8 +135,11 @@ impl<'a> Index<'a> {
             aftermath.end = healthy.iter().copied().filter(|at| *at > fault.span.end).min().unwrap_or(NEVER);
         }
         index.attaches.values_mut().for_each(|attaches| attaches.sort_by_key(|attach| attach.span.start));
+        let flushes = flushes_by_attachment(&index.sessions);
         for session in index.sessions.values_mut() {
-            deduce(session, &index.attaches[&session.attach.target]);
+            session.flushes = flushes[&session.attachment].clone();
+            let attaches = &index.attaches[&session.attach.target];
+            deduce(session, attaches, session.attach.part.map(|part| &index.parts[&part]));
             // A fault that the history doesn't list may have come between the client and its gateway.
             let close = session.detach.filter(|d| d.ending == Ending::Deserted && index.faults_known);
             session.deserted = close.map_or(NEVER, |close| close.at + DESERTION_GRACE);
@@ -120,7 +155,9 @@ impl<'a> Index<'a> {
                 detach: None,
                 requests: Vec::new(),
                 interruptions: Vec::new(),
+                attachment: attach.part.map_or(attach.session, |part| self.parts[&part].part.reservation),
                 superseded: NEVER,
+                relieved: NEVER,
                 concluded: NEVER,
                 deserted: NEVER,
                 flushes: Vec::new(),
@@ -153,15 +190,15 @@ impl<'a> Index<'a> {
     }
 
     /// Whether a gateway is known to have been alive and in touch with most of its keepers throughout:
-    /// no cut in the network, and at most two other nodes disturbed.
-    fn sound(&self, gateway: &String, span: Span) -> bool {
+    /// no cut in the network, and at most two other nodes disturbed, which leave three.
+    pub fn sound(&self, gateway: &String, span: Span) -> bool {
         use FaultKind::*;
         let felt = || self.faults.iter().filter(|(_, felt)| felt.overlaps(span)).map(|(fault, _)| fault);
         let disturbed: BTreeSet<_> = felt().flat_map(|fault| &fault.nodes).collect();
         self.faults_known
             && !felt().any(|fault| matches!(fault.kind, Isolate | OneWay | Bridge | Flap))
             && !disturbed.contains(gateway)
-            && disturbed.len() <= 2
+            && disturbed.len() <= self.few_hosts.map_or(2, |hosts| hosts.saturating_sub(3))
     }
 
     /// From when the effect that `request` wrote or saw can no longer be lost with its gateway.
@@ -173,11 +210,11 @@ impl<'a> Index<'a> {
         let flushed = session.flushed_after(request.span.end);
         // Cached writes may be lost only if their gateway dies or is cut off. Not when it hands over or
         // stops cleanly, nor when its client leaves, nor when other nodes fail.
-        let exposed = Span { start: request.span.start, end: flushed.min(session.superseded) };
+        let exposed = Span { start: request.span.start, end: flushed.min(session.relieved) };
         if self.sound(&session.attach.node, exposed) {
             request.span.end
-        } else if session.superseded < flushed && self.calm_but_for(exposed, |f| f.kind == FaultKind::Stop) {
-            session.superseded.max(request.span.end)
+        } else if session.relieved < flushed && self.calm_but_for(exposed, |f| f.kind == FaultKind::Stop) {
+            session.relieved.max(request.span.end)
         } else {
             flushed
         }
@@ -210,16 +247,24 @@ impl<'a> Index<'a> {
     }
 }
 
-fn deduce(session: &mut Session, attaches: &[&Attach]) {
-    let flushes = session.requests.iter().filter(|r| r.op.kind == Kind::Flush && r.succeeded());
-    session.flushes = flushes.map(|flush| flush.span).collect();
-    session.flushes.sort_by_key(|flush| flush.start);
-    let mut earliest = NEVER;
-    for flush in session.flushes.iter_mut().rev() {
-        earliest = earliest.min(flush.end);
-        flush.end = earliest;
+fn flushes_by_attachment(sessions: &BTreeMap<Id, Session>) -> HashMap<Id, Vec<Span>> {
+    let mut all: HashMap<Id, Vec<Span>> = HashMap::new();
+    for session in sessions.values() {
+        let flushes = session.requests.iter().filter(|r| r.op.kind == Kind::Flush && r.succeeded());
+        all.entry(session.attachment).or_default().extend(flushes.map(|flush| flush.span));
     }
+    for flushes in all.values_mut() {
+        flushes.sort_by_key(|flush| flush.start);
+        let mut earliest = NEVER;
+        for flush in flushes.iter_mut().rev() {
+            earliest = earliest.min(flush.end);
+            flush.end = earliest;
+        }
+    }
+    all
+}
 
+fn deduce(session: &mut Session, attaches: &[&Attach], term: Option<&Term>) {
     // Any number of nodes may serve a snapshot at once.
     let own = session.attach;
     if matches!(own.target, Target::Snapshot(_)) {
@@ -229,8 +274,16 @@ fn deduce(session: &mut Session, attaches: &[&Attach]) {
         let later = &attaches[attaches.partition_point(|attach| attach.span.start < time)..];
         later.iter().filter(|attach| attach.admission == Admission::Granted)
     };
+    if let Some(term) = term {
+        let newer = granted_after(own.span.end)
+            .find(|attach| attach.part == own.part && attach.session != own.session);
+        session.superseded = term.ended.min(newer.map_or(NEVER, |attach| attach.span.end));
+        (session.relieved, session.concluded) = (term.ended, session.superseded);
+        return;
+    }
     let elsewhere = granted_after(own.span.end).find(|attach| attach.node != own.node);
     session.superseded = elsewhere.map_or(NEVER, |attach| attach.span.end);
+    session.relieved = session.superseded;
     let hung_up = session.detach.filter(|detach| detach.ending == Ending::ByServer);
     let reopened = hung_up.and_then(|detach| granted_after(detach.at).next());
     session.concluded = session.superseded.min(reopened.map_or(NEVER, |attach| attach.span.end));

@@ -8,6 +8,7 @@ mod contents;
 mod horizon;
 mod index;
 mod report;
+mod reservations;
 mod service;
 #[cfg(test)]
 mod tests;

@@ -29,12 +29,14 @@ pub enum Rule {
     /// A snapshot shows no single point between its issue and its acknowledgment.
     SnapshotPoint,
     SnapshotChanged,
-    /// A request worked on a connection that had lost the disk.
+    /// A request worked on a connection that had lost the disk, or an export that had ended was opened.
     Fenced,
     /// A request worked after its guest had been told that cached writes may be lost.
     HiddenLoss,
     /// A disk was taken from a healthy gateway that had a client.
     Exclusive,
+    /// Something that a reservation forbids was allowed.
+    Reserved,
     /// A disk that should have been handed over wasn't, in time.
     Takeover,
     /// An error or a hang-up with no fence: before 25 s, or with no fault at all.
@@ -85,6 +87,10 @@ pub struct Counts {
     /// Moves away from a gateway that still had its client.
     pub takeovers: u64,
     pub migrations: u64,
+    /// Requests on reserved disks.
+    pub reserved_requests: u64,
+    /// Those that succeeded after they would have failed without `--outage wait`.
+    pub long_waits: u64,
     /// Requests that were the first on their session for six seconds or more, with none under way.
     pub wakings: u64,
     pub refused_attaches: u64,

@@ -2,13 +2,14 @@
 
 use super::index::{Index, Session};
 use super::report::{Report, Rule, seconds};
+use super::reservations;
 use crate::history::{
     Admission, Attach, Command, Ending, Event, Fault, FaultKind, Front, IncidentKind, Micros, Reply, Request,
     RingStop, SECOND, Span, Target,
 };
 
 /// Allowed on top of each promised time, since the recorder shares its machine with the nodes.
-const SLACK: Micros = 2 * SECOND;
+pub const SLACK: Micros = 2 * SECOND;
 /// Our stopwatch starts before the gateway's and stops after it, so this needs slack only for clock rate.
 const EARLIEST_ERROR: Micros = 25 * SECOND - SECOND / 10;
 const LONGEST_STALL: Micros = 30 * SECOND + SLACK;
@@ -22,6 +23,9 @@ pub fn check(index: &Index, report: &mut Report) {
     }
     for event in index.events {
         match event {
+            Event::Attach(attach) if reservations::concern(index, attach) => {
+                reservations::check_attach(index, attach, report);
+            }
             Event::Attach(attach) if attach.front != Front::Transfer => check_attach(index, attach, report),
             Event::RingStop(stop) if index.faults_known => check_ring_stop(index, stop, report),
             Event::Command(command) => check_command(index, command, report),
@@ -29,7 +33,9 @@ pub fn check(index: &Index, report: &mut Report) {
                 let rule = match incident.kind {
                     IncidentKind::GaveUp => continue,
                     IncidentKind::Crash => Rule::Crash,
-                    IncidentKind::NeverHealthy | IncidentKind::CheckFailed => Rule::Recovery,
+                    IncidentKind::NeverHealthy | IncidentKind::NeverServed | IncidentKind::CheckFailed => {
+                        Rule::Recovery
+                    }
                     IncidentKind::BadProtocol => Rule::Protocol,
                     IncidentKind::SecretLogged => Rule::Secret,
                 };
@@ -48,13 +54,15 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
     let doubted = first_chance_of_loss(index, session);
     let early = |request: &Request| request.span.length() < EARLIEST_ERROR;
     let errors = session.requests.iter().filter(|r| matches!(r.reply, Reply::Error(_)) && early(r));
-    let told = errors.map(|error| error.span.end).filter(|end| *end >= doubted).min();
+    let errors = errors.filter(|error| error.span.end >= doubted && !was_out_of_service(session, error));
+    let waits = session.attach.part.is_some_and(|part| index.parts[&part].part.waits);
+    let told = errors.map(|error| error.span.end).min();
     report.counts.losses_reported += u64::from(told.is_some());
     for &request in &session.requests {
         let describe = || format!("{name}: {}", index.describe(request));
         match request.reply {
             Reply::Done(_) if request.span.start > session.superseded => report.breach(Rule::Fenced, || {
-                format!("{}, though another node had the disk by {}", describe(), seconds(session.superseded))
+                format!("{}, though it had lost the disk by {}", describe(), seconds(session.superseded))
             }),
             Reply::Done(_) if told.is_some_and(|told| request.span.start > told) => {
                 report.breach(Rule::HiddenLoss, describe);
@@ -62,12 +70,20 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             Reply::Error(_) if read_only && request.op.changes_data() => {}
             Reply::Error(_)
                 if request.span.end < fenced.min(doubted)
-                    && (early(request) && !was_out_of_service(session, request)
+                    && (waits
+                        || early(request) && !was_out_of_service(session, request)
                         || index.calm(request.span)) =>
             {
                 report.breach(Rule::EarlyError, describe);
             }
             _ => {}
+        }
+        if waits {
+            let last_stretch = Span { start: request.span.end.saturating_sub(LONGEST_STALL), ..request.span };
+            if request.span.length() > LONGEST_STALL && index.calm(last_stretch) {
+                report.breach(Rule::Stall, describe);
+            }
+            continue;
         }
         // Without the list of faults, a gateway that has no power looks just like one that hangs.
         if index.faults_known || !matches!(request.reply, Reply::Unanswered) {
@@ -106,6 +122,9 @@ fn was_out_of_service(session: &Session, failed: &Request) -> bool {
 /// When a `writeback` session's node first died, other than cleanly, with writes unflushed.
 fn first_chance_of_loss(index: &Index, session: &Session) -> Micros {
     let Target::Volume(volume) = session.attach.target else { return Micros::MAX };
+    if session.attach.part.is_some() {
+        return reservations::first_chance_of_loss(index, session, index.volumes[&volume]);
+    }
     let stopped = |at: Micros| {
         index.faults.iter().any(|(fault, _)| {
             fault.kind == FaultKind::Stop
@@ -123,6 +142,9 @@ fn first_chance_of_fencing(index: &Index, session: &Session) -> Micros {
     let own = session.attach;
     if matches!(own.target, Target::Snapshot(_)) {
         return Micros::MAX;
+    }
+    if let Some(part) = own.part {
+        return index.parts[&part].may_end;
     }
     let rivals = index.attaches(own.target).iter().filter(|rival| {
         rival.node != own.node
@@ -179,8 +201,8 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
         format!("{name}: attach through {node}, {start}..{end}, was {admission:?}, though {why}")
     };
     let exclusive = matches!(target, Target::Volume(_));
-    let earlier =
-        index.sessions_on(*target).filter(|session| exclusive && session.attach.session < attach.session);
+    let bare = index.sessions_on(*target).filter(|session| exclusive && session.attach.part.is_none());
+    let earlier = bare.filter(|session| session.attach.session < attach.session);
     let owner = earlier.last().filter(|owner| owner.attach.node != *node);
     let calm = index.calm(Span { start: span.start.saturating_sub(SLACK), end: span.end });
     let granted = *admission == Admission::Granted;
@@ -213,7 +235,11 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
 fn check_command(index: &Index, command: &Command, report: &mut Report) {
     let calm = index.calm(command.span);
     let blocker = command.despite.and_then(|id| index.sessions.get(&id));
-    let complaint = if command.exits.iter().flatten().any(|exit| ![0, 1, 3].contains(exit)) {
+    let reserved = command.despite.and_then(|id| index.parts.get(&id));
+    let broke_in = command.done() && reserved.is_some_and(|term| term.covers(command.span));
+    let complaint = if broke_in {
+        "the disk was reserved"
+    } else if command.exits.iter().flatten().any(|exit| ![0, 1, 3].contains(exit)) {
         "the interface allows no such status here"
     } else if command.done() && command.took_effect == Some(false) {
         "a listing afterwards didn't show it"
@@ -221,12 +247,17 @@ fn check_command(index: &Index, command: &Command, report: &mut Report) {
         "it took effect"
     } else if command.done() && blocker.is_some_and(|session| index.secure(session, command.span.end)) {
         "a client was on the disk"
-    } else if calm && blocker.is_none() && !command.done() && command.took_effect != Some(true) {
+    } else if calm
+        && blocker.is_none()
+        && reserved.is_none()
+        && !command.done()
+        && command.took_effect != Some(true)
+    {
         "nothing stood in its way"
     } else {
         return;
     };
-    report.breach(Rule::Command, || {
+    report.breach(if broke_in { Rule::Reserved } else { Rule::Command }, || {
         let Command { line, exits, said, span, .. } = command;
         let (start, end) = (seconds(span.start), seconds(span.end));
         format!("`{line}`, {start}..{end}, exited {exits:?}, but {complaint} ({said})")

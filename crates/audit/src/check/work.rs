@@ -2,7 +2,9 @@
 
 use super::index::Index;
 use super::report::{Counts, Report, Rule};
-use crate::history::{Admission, Event, Front, IncidentKind, Kind, NEVER, Reply, SECOND, Span, Target};
+use crate::history::{
+    Admission, Event, Front, IncidentKind, Kind, NEVER, Reply, Request, SECOND, Span, Target,
+};
 use crate::sector::SECTOR;
 
 pub fn check(index: &Index, least_requests: u64, report: &mut Report) {
@@ -78,6 +80,11 @@ fn count(index: &Index, counts: &mut Counts) {
             Front::Nbd => counts.nbd_requests += requests,
             Front::Vhost => counts.vhost_requests += requests,
             Front::Transfer => continue,
+        }
+        if session.attach.part.is_some() {
+            let waited_long = |r: &&&Request| r.succeeded() && r.span.length() > 26 * SECOND;
+            counts.reserved_requests += requests;
+            counts.long_waits += session.requests.iter().filter(waited_long).count() as u64;
         }
         counts.sessions += 1;
         counts.migrations += u64::from(session.migrated());

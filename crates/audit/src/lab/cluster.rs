@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -28,10 +29,17 @@ pub struct Cluster<'a> {
     pub trial: &'a Trial,
     pub drives: Vec<Drive>,
     processes: Vec<Option<Child>>,
+    /// Older releases have no such flag, and are run to show that a scenario can fail.
+    has_run_dir: bool,
 }
 
 pub fn name(node: usize) -> String {
     format!("n{node}")
+}
+
+/// The trial has a /run of its own, on tmpfs.
+fn run_dir(node: usize) -> PathBuf {
+    format!("/run/kelpie-{}", name(node)).into()
 }
 
 impl<'a> Cluster<'a> {
@@ -44,15 +52,36 @@ impl<'a> Cluster<'a> {
         let in_memory = trial.options.data.is_none() || trial.scenario.fills_drives();
         let drives = (0..MACHINES).map(|node| Drive::new(trial.drives().join(name(node)), in_memory));
         let processes = (0..MACHINES).map(|_| None).collect();
-        let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes };
+        let help = Command::new(binary).args(["node", "--help"]).output().map_err(at(binary))?;
+        let has_run_dir = String::from_utf8_lossy(&help.stdout).contains("--run-dir");
+        let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes, has_run_dir };
         cluster.spawn(0, &["--bootstrap"])?;
-        (1..MEMBERS).try_for_each(|node| cluster.start(node))?;
+        (1..trial.scenario.hosts()).try_for_each(|node| cluster.start(node))?;
         Ok(cluster)
     }
 
     /// Does nothing to a node that is running.
     pub fn start(&mut self, node: usize) -> Result<()> {
         if self.processes[node].is_some() { Ok(()) } else { self.spawn(node, &[]) }
+    }
+
+    /// A start that ends because the node can't open one of its sockets.
+    pub fn start_and_fail(&mut self, node: usize) -> Result<()> {
+        self.spawn(node, &["--nbd", "unix:/proc/no/such/socket"])?;
+        let began = Instant::now();
+        while began.elapsed() < STOP_TIMEOUT && self.exited(node).is_none() {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        self.kill(&[node]);
+        Ok(())
+    }
+
+    /// Erases what these hosts had in memory. Their nodes must have been killed.
+    pub fn reboot(&self, nodes: &[usize]) -> Result<()> {
+        let folders = nodes.iter().map(|node| run_dir(*node));
+        folders
+            .filter(|folder| folder.exists())
+            .try_for_each(|folder| fs::remove_dir_all(&folder).map_err(at(&folder)))
     }
 
     fn spawn(&mut self, node: usize, extra: &[&str]) -> Result<()> {
@@ -71,11 +100,14 @@ impl<'a> Cluster<'a> {
             .arg("--secret-file")
             .arg(self.trial.secret_file())
             .args(vhost)
+            .args(self.has_run_dir.then(|| ["--run-dir".into(), run_dir(node)]).into_iter().flatten())
             .args(extra)
             .envs(self.trial.mode.environment().iter().copied())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(log)
+            // If the shell that started us exits, the kernel hangs up on our group if any of it is paused.
+            .process_group(0)
             .spawn();
         self.processes[node] =
             Some(child.map_err(|source| Error::Spawn { program: "nsenter".into(), source })?);

@@ -6,10 +6,12 @@
 pub mod batch;
 mod cluster;
 mod drive;
+mod losses;
 mod mode;
 mod nemesis;
 mod network;
 mod orders;
+mod reserved;
 mod scenario;
 pub mod trial;
 

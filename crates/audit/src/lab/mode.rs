@@ -32,6 +32,10 @@ pub enum Mode {
     Drowsy,
     /// Resize, flatten, import and export
     Chores,
+    /// Four disks that are reserved for VMs, beside two that aren't
+    Reserved,
+    /// Thirty-two small disks, so that any three nodes are likely to be some log's quorum
+    Crowd,
     /// The threads I/O engine, in place of io_uring
     Threads,
 }
@@ -64,6 +68,10 @@ impl Mode {
                 options.cache_size = "128M".into();
             }
             Mode::Drowsy => (load.disks, load.drowsy_disks) = (2, 10),
+            Mode::Reserved => (load.reserved, load.disks, load.drowsy_disks) = (4, load.disks + 2, 0),
+            Mode::Crowd => {
+                (load.disks, load.drowsy_disks, load.disk_mib, load.depth, load.rate) = (32, 0, 8, 2, 100);
+            }
             Mode::Chores => load.chores = true,
         }
     }
@@ -75,6 +83,7 @@ impl Mode {
             Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
             Mode::Hogs => &["kelpie_fairness_waits_total"],
             Mode::Drowsy => &["kelpie_confirmation_rounds_total"],
+            Mode::Reserved => &["disk attach", "disk detach"],
             Mode::Chores => &["disk import"],
             _ => &[],
         }

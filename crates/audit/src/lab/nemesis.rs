@@ -1,14 +1,14 @@
 //! The means of doing harm, the record of it, and the budget that keeps it within the promises.
 //!
 //! The budget: between two truthful `health: ok`s, at most two nodes have their data lost, rolled back
-//! or damaged, and a node that is silent meanwhile counts as one of the two.
+//! or damaged. A node that is silent counts for nothing, however long, and nor does a reboot.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::cluster::{self, Cluster, MACHINES, MEMBERS};
+use super::cluster::{self, Cluster, MACHINES};
 use super::network;
 use crate::error::Result;
 use crate::history::{Event, Fault, FaultKind, IncidentKind, Micros, SECOND};
@@ -27,8 +27,8 @@ pub struct Nemesis<'a> {
     /// charged to the budget until they are emptied.
     pub rotten: Vec<usize>,
     pub full: Vec<usize>,
-    /// A node that is cut off while another fault runs.
-    pub silent: Option<usize>,
+    /// Nodes that are cut off while another fault runs.
+    pub silent: Vec<usize>,
     /// Whether there has been no fault since the cluster was last healthy.
     pub settled: bool,
     /// Whether health failed to return, after which more harm would be beyond the promises.
@@ -40,14 +40,14 @@ pub struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(cluster: Cluster<'a>, recorder: Arc<Recorder>, seed: u64) -> Nemesis<'a> {
         Nemesis {
+            members: (0..cluster.trial.scenario.hosts()).collect(),
             cluster,
             recorder,
             // Not the recorder's stream.
             rng: Rng::with_seed(!seed),
-            members: (0..MEMBERS).collect(),
             rotten: Vec::new(),
             full: Vec::new(),
-            silent: None,
+            silent: Vec::new(),
             settled: true,
             stuck: false,
             fallen: Vec::new(),
@@ -141,24 +141,35 @@ impl<'a> Nemesis<'a> {
         nodes.iter().try_for_each(|node| self.cluster.start(*node))
     }
 
+    /// Kills the nodes. Half the time their hosts go down with them.
+    pub fn crash(&mut self, nodes: &[usize]) -> Result<()> {
+        self.cluster.kill(nodes);
+        if self.rng.bool() { self.reboot(nodes) } else { Ok(()) }
+    }
+
+    pub fn reboot(&mut self, nodes: &[usize]) -> Result<()> {
+        self.recorder.journal.log(Event::Tally("reboots".into(), nodes.len() as u64));
+        self.cluster.reboot(nodes)
+    }
+
     pub fn set_members(&mut self, members: Vec<usize>) {
         *self.recorder.kelpie.members.write().unwrap() =
             members.iter().map(|node| self.cluster.trial.endpoint(*node)).collect();
         self.members = members;
     }
 
-    /// Up to `count` members, starting with those in `preferred`, and fewer while another is silent.
+    /// Up to `count` members, starting with those in `preferred`, and none that is silent.
     pub fn victims(&mut self, count: usize, mut preferred: Vec<usize>) -> Vec<usize> {
         let mut others = self.members.clone();
         self.rng.shuffle(&mut preferred);
         self.rng.shuffle(&mut others);
         let mut victims = Vec::new();
         for node in preferred.into_iter().chain(others) {
-            if self.members.contains(&node) && self.silent != Some(node) && !victims.contains(&node) {
+            if self.members.contains(&node) && !self.silent.contains(&node) && !victims.contains(&node) {
                 victims.push(node);
             }
         }
-        victims.truncate(if self.silent.is_some() { 1 } else { count });
+        victims.truncate(count);
         victims
     }
 
@@ -183,9 +194,8 @@ impl<'a> Nemesis<'a> {
     pub fn locate(&mut self, role: &str) -> Vec<usize> {
         let Some(guest) = self.rng.choice(self.recorder.guests()) else { return Vec::new() };
         let line = format!("disk locate {} --offset {}", guest.disk, self.rng.u64(0..2) << 22);
-        let kelpie = &self.recorder.kelpie;
-        let silent = self.silent.map(cluster::name);
-        let located = kelpie.query(&kelpie.pick(&mut self.rng, silent.as_deref()), &line).unwrap_or_default();
+        let asked = self.cluster.trial.endpoint(self.victims(1, Vec::new())[0]);
+        let located = self.recorder.kelpie.query(&asked, &line).unwrap_or_default();
         let names = located[role].as_array().cloned().unwrap_or_default();
         (0..MACHINES).filter(|node| names.contains(&cluster::name(*node).into())).collect()
     }

@@ -43,6 +43,16 @@ pub fn build(nodes: usize) -> Result<()> {
 /// sender no error, just as a dead switch wouldn't.
 pub fn deafen(node: usize, senders: &[usize]) -> Result<()> {
     let rules: String = senders.iter().map(|sender| format!("ip saddr {} drop;", address(*sender))).collect();
+    filter(node, &rules)
+}
+
+/// Makes `node` drop the packets of NBD clients at these ports, and nothing else. Their kernels keep sending them.
+pub fn withhold(node: usize, ports: &[u16]) -> Result<()> {
+    let rules: String = ports.iter().map(|port| format!("tcp sport {port} tcp dport 7402 drop;")).collect();
+    filter(node, &rules)
+}
+
+fn filter(node: usize, rules: &str) -> Result<()> {
     let script = format!(
         "flush ruleset\ntable ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}\n"
     );

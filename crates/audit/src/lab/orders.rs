@@ -18,15 +18,13 @@ impl Nemesis<'_> {
     pub(super) fn medley(&mut self) -> Result<()> {
         let choices = Scenario::ORDERS.into_iter().chain([Scenario::Shuffle; 3]).collect::<Vec<_>>();
         let scenario = self.rng.choice(choices).expect("there are scenarios");
-        self.round(scenario)?;
-        // Later rounds may silence more nodes than the budget has room for beside lost data.
-        if scenario.harms_data() { self.settle() } else { Ok(()) }
+        self.round(scenario)
     }
 
     /// Kills `node`, and then up to `heirs` more, each while it is taking a disk over.
     pub(super) fn succession(&mut self, node: usize, heirs: usize) -> Result<()> {
         self.fault(FaultKind::Kill, &[node], |this| {
-            this.cluster.kill(&[node]);
+            this.crash(&[node])?;
             let heir = if heirs > 0 { this.cue(Moment::Takeover, 5, &[]) } else { None };
             match heir {
                 Some(heir) => {
@@ -195,10 +193,10 @@ impl Nemesis<'_> {
     }
 
     /// The member, other than those in `but`, that the next such moment concerns.
-    fn cue(&mut self, moment: Moment, seconds: u64, but: &[usize]) -> Option<usize> {
+    pub(super) fn cue(&mut self, moment: Moment, seconds: u64, but: &[usize]) -> Option<usize> {
         let name = self.recorder.cues.wait_for(moment, Duration::from_secs(seconds))?;
         let node = self.others(but).into_iter().find(|node| cluster::name(*node) == name)?;
-        self.recorder.journal.log(Event::Tally("faults on cue".into(), 1));
+        self.recorder.tally("faults on cue");
         Some(node)
     }
 

@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
-use super::cluster::MACHINES;
+use super::cluster::{MACHINES, MEMBERS};
 use super::mode::Mode;
 use super::nemesis::Nemesis;
 use crate::error::Result;
@@ -14,12 +14,26 @@ use crate::history::{FaultKind, IncidentKind};
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scenario {
-    /// Any of the faults below but `desertion`, in random order
+    /// `shuffle` and the faults from `eclipse` to `drain`, in random order
     Medley,
     /// Most nodes paused for longer than a request may wait, so that requests fail
     Outage,
-    /// Outage and all from `older` on, in random order, some with another node cut off meanwhile
+    /// Outage and all from `older` on, in random order, some with other nodes cut off meanwhile
     Shuffle,
+    /// Every node is killed, one or two are rolled back in place, and two others start over 30 s late
+    Latecomers,
+    /// One or two hosts never return from a power cut, and are given up with one command
+    Casualties,
+    /// Two nodes fail to start forty times, and are then needed, since a third is dead
+    FailedStarts,
+    /// Two drives are emptied among three hosts
+    ThreeHosts,
+    /// Two drives are emptied among four hosts
+    FourHosts,
+    /// The nodes of reserved disks are restarted, paused or cut off, often in mid-migration
+    Reservations,
+    /// The packets of a VM's connection are held up until after it has closed it and tried again
+    Stragglers,
     /// All but two gateways are paused for longer than a request may stall
     Eclipse,
     /// A partition heals during repair, and comes back, twice
@@ -102,6 +116,8 @@ impl Scenario {
             Scenario::Limp => Mode::Serial,
             Scenario::Drain => Mode::Hogs,
             Scenario::Desertion => Mode::Floods,
+            Scenario::Latecomers => Mode::Crowd,
+            Scenario::Outage | Scenario::Reservations | Scenario::Stragglers => Mode::Reserved,
             _ => Mode::Plain,
         }
     }
@@ -109,7 +125,8 @@ impl Scenario {
     /// Tallies that must not be zero, or the trial has missed its point.
     pub fn evidence(self) -> &'static [&'static str] {
         match self {
-            Scenario::Ambush | Scenario::Awakening => &["faults on cue"],
+            Scenario::Ambush | Scenario::Awakening | Scenario::Reservations => &["faults on cue"],
+            Scenario::Stragglers => &["fault Withhold"],
             Scenario::Limp => &["kelpie_hedged_appends_total", "kelpie_hedged_reads_total"],
             Scenario::Detour => &["kelpie_relayed_calls_total"],
             Scenario::Desertion => &["desertions in a stall", "desertions at other times"],
@@ -121,6 +138,14 @@ impl Scenario {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
     }
 
+    pub fn hosts(self) -> usize {
+        match self {
+            Scenario::ThreeHosts => 3,
+            Scenario::FourHosts => 4,
+            _ => MEMBERS,
+        }
+    }
+
     pub fn fills_drives(self) -> bool {
         matches!(self, Scenario::Full | Scenario::Shuffle | Scenario::Medley)
     }
@@ -128,13 +153,14 @@ impl Scenario {
     pub fn harms_data(self) -> bool {
         use Scenario::*;
         matches!(self, Older | Join | Rot | Holders | Keepers | Empty | Relapse)
+            || matches!(self, Latecomers | Casualties | FailedStarts | ThreeHosts | FourHosts)
     }
 }
 
 impl Nemesis<'_> {
     /// Leaves every member running and the network whole.
     pub fn round(&mut self, scenario: Scenario) -> Result<()> {
-        if scenario.harms_data() && self.silent.is_none() {
+        if scenario.harms_data() && self.silent.is_empty() {
             self.settle()?;
         }
         if self.stuck {
@@ -147,6 +173,12 @@ impl Nemesis<'_> {
             }
             Scenario::Shuffle => self.shuffle(),
             Scenario::Medley => self.medley(),
+            Scenario::Latecomers => self.latecomers(),
+            Scenario::Casualties => self.casualties(),
+            Scenario::FailedStarts => self.failed_starts(),
+            Scenario::ThreeHosts | Scenario::FourHosts => self.destroy_two("log_keepers"),
+            Scenario::Reservations => self.reservations(),
+            Scenario::Stragglers => self.stragglers(),
             Scenario::Eclipse => self.eclipse(),
             Scenario::Tide => self.tide(),
             Scenario::Detour => self.detour(),
@@ -209,19 +241,22 @@ impl Nemesis<'_> {
     fn shuffle(&mut self) -> Result<()> {
         use Scenario::*;
         let rare = self.rng.u32(0..4) == 0;
-        let all = Scenario::value_variants().iter().copied().filter(|s| !Scenario::ORDERS.contains(s));
-        let choices: Vec<_> = all
-            .filter(|s| !matches!(s, Medley | Shuffle | Desertion | Calm) && (rare || *s != Outage))
-            .collect();
+        let simple = Scenario::value_variants().iter().copied().skip_while(|scenario| *scenario != Older);
+        let choices: Vec<_> =
+            simple.filter(|scenario| *scenario != Calm).chain(rare.then_some(Outage)).collect();
         let scenario = self.rng.choice(choices).expect("there are scenarios");
         if matches!(scenario, Kill | Pause | Empty | Older | Holders | Keepers | Full)
             && self.rng.u32(0..3) == 0
         {
             self.settle()?;
-            let silent = self.victims(1, Vec::new());
-            self.silent = Some(silent[0]);
-            self.isolate(&silent, |this| this.round(scenario))?;
-            self.silent = None;
+            let count = self.rng.usize(1..=3);
+            self.silent = self.victims(count, Vec::new());
+            self.isolate(&self.silent.clone(), |this| {
+                this.round(scenario)?;
+                // Long enough for any timer that might stand in for their answers.
+                this.hold(0..=15_000)
+            })?;
+            self.silent.clear();
         } else {
             self.round(scenario)?;
         }
@@ -231,13 +266,12 @@ impl Nemesis<'_> {
             self.destroy(&self.rotten.clone(), &[], 0..=1000)?;
             self.rotten.clear();
         }
-        // Later rounds may silence more nodes than the budget has room for beside lost data.
-        if scenario.harms_data() { self.settle() } else { Ok(()) }
+        Ok(())
     }
 
     pub(super) fn kill(&mut self, nodes: &[usize], down_ms: std::ops::RangeInclusive<u64>) -> Result<()> {
         self.fault(FaultKind::Kill, nodes, |this| {
-            this.cluster.kill(nodes);
+            this.crash(nodes)?;
             this.hold(down_ms)?;
             this.start(nodes)
         })
@@ -252,7 +286,7 @@ impl Nemesis<'_> {
         })
     }
 
-    fn stop(&mut self) -> Result<()> {
+    pub(super) fn stop(&mut self) -> Result<()> {
         // A node that can't reach a quorum can't save its writes, and one just started may not be listening.
         self.settle()?;
         let nodes = self.victims(1, self.gateways());
@@ -282,7 +316,7 @@ impl Nemesis<'_> {
     ) -> Result<()> {
         let all = [victims, bystanders].concat();
         self.fault(FaultKind::Empty, &all, |this| {
-            this.cluster.kill(&all);
+            this.crash(&all)?;
             victims.iter().try_for_each(|node| this.cluster.drives[*node].empty())?;
             this.start(&this.others(victims))?;
             this.hold(down_ms)?;
@@ -295,25 +329,29 @@ impl Nemesis<'_> {
     fn destroy_two(&mut self, role: &str) -> Result<()> {
         let located = self.locate(role);
         let victims = self.victims(2, located);
-        let bystanders = if self.silent.is_none() && self.rng.bool() { self.gateways() } else { Vec::new() };
+        let bystanders = if self.rng.bool() { self.gateways() } else { Vec::new() };
         self.destroy(&victims, &bystanders, 1000..=12_000)
+    }
+
+    pub(super) fn back_up(&mut self, victims: &[usize]) -> Result<()> {
+        self.fault(FaultKind::Pause, victims, |this| {
+            this.cluster.signal(victims, Signal::STOP);
+            this.hold(100..=100)?;
+            victims.iter().try_for_each(|node| this.cluster.drives[*node].back_up())?;
+            this.cluster.signal(victims, Signal::CONT);
+            Ok(())
+        })
     }
 
     fn roll_back(&mut self) -> Result<()> {
         let keepers = self.locate("log_keepers");
         let victims = self.victims(2, keepers);
-        self.fault(FaultKind::Pause, &victims, |this| {
-            this.cluster.signal(&victims, Signal::STOP);
-            this.hold(100..=100)?;
-            victims.iter().try_for_each(|node| this.cluster.drives[*node].back_up())?;
-            this.cluster.signal(&victims, Signal::CONT);
-            Ok(())
-        })?;
+        self.back_up(&victims)?;
         self.hold(2000..=8000)?;
-        let bystanders = if self.silent.is_none() && self.rng.bool() { self.gateways() } else { Vec::new() };
+        let bystanders = if self.rng.bool() { self.gateways() } else { Vec::new() };
         let all = [&victims[..], &bystanders].concat();
         self.fault(FaultKind::Older, &all, |this| {
-            this.cluster.kill(&all);
+            this.crash(&all)?;
             victims.iter().try_for_each(|node| this.cluster.drives[*node].restore(this.rng.bool()))?;
             this.start(&all)
         })
@@ -323,7 +361,7 @@ impl Nemesis<'_> {
         let lost = self.victims(2, Vec::new());
         let spares: Vec<_> = (0..MACHINES).filter(|node| !self.members.contains(node)).collect();
         self.fault(FaultKind::Join, &[&lost[..], &spares].concat(), |this| {
-            this.cluster.kill(&lost);
+            this.crash(&lost)?;
             this.set_members(this.others(&lost));
             lost.iter().try_for_each(|node| this.cluster.drives[*node].empty())?;
             // Either side of the default --repair-after, when the re-copying starts.

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use super::batch::Options;
-use super::cluster::{self, Cluster, MACHINES, MEMBERS};
+use super::cluster::{self, Cluster, MACHINES};
 use super::mode::Mode;
 use super::nemesis::Nemesis;
 use super::network;
@@ -54,6 +54,10 @@ impl Trial {
         let epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         eprintln!("the history's clock starts at Unix time {:.3}", epoch.as_secs_f64());
         journal.log(Event::FaultsAreKnown);
+        let hosts = self.scenario.hosts();
+        if hosts < 5 {
+            journal.log(Event::FewHosts(hosts));
+        }
         for name in self.scenario.evidence().iter().chain(self.mode.evidence()) {
             journal.log(Event::Needed((*name).into()));
         }
@@ -61,7 +65,7 @@ impl Trial {
         let kelpie = Kelpie {
             binary: self.options.kelpie.clone(),
             secret_file: self.secret_file(),
-            members: (0..MEMBERS).map(|node| self.endpoint(node)).collect::<Vec<_>>().into(),
+            members: (0..hosts).map(|node| self.endpoint(node)).collect::<Vec<_>>().into(),
         };
         let recorder = Recorder::new(journal, kelpie, self.options.load.clone());
         if !recorder.await_health(|| ()) {

@@ -92,6 +92,36 @@ impl Recorder {
         verdict
     }
 
+    /// For a command that no listing can vouch for. Also returns all the time that it took, and what it printed.
+    ///
+    /// Unlike `command`, it gives up when an unknown outcome is followed by refusals.
+    pub(super) fn command_with_output(&self, line: &str, rng: &mut Rng) -> (Verdict, Span, String) {
+        let mut command = self.begin(line, None);
+        let (verdict, output) = loop {
+            let output = self.attempt(&mut command, rng);
+            let refusals = command.exits.iter().filter(|exit| **exit == Some(1)).count();
+            if command.done() {
+                break (Verdict::Done(command.span), output);
+            } else if refusals >= REFUSALS || self.out_of_time() {
+                break (if command.refused() { Verdict::Refused } else { Verdict::Unknown }, output);
+            }
+            sleep_ms(400);
+        };
+        let span = command.span;
+        self.journal.log(Event::Command(command));
+        (verdict, span, output)
+    }
+
+    /// Tries a command that a reservation's `part` should block, until it is done or refused.
+    pub(super) fn command_despite_part(&self, line: &str, part: Id, rng: &mut Rng) {
+        let mut command = self.begin(line, Some(part));
+        while !matches!(command.exits.last(), Some(Some(0 | 1))) && !self.out_of_time() {
+            self.attempt(&mut command, rng);
+            sleep_ms(100);
+        }
+        self.journal.log(Event::Command(command));
+    }
+
     fn begin(&self, line: &str, despite: Option<Id>) -> Command {
         let span = self.journal.since(self.journal.now());
         Command {
@@ -104,7 +134,8 @@ impl Recorder {
         }
     }
 
-    fn attempt(&self, command: &mut Command, rng: &mut Rng) {
+    /// Returns what it printed.
+    fn attempt(&self, command: &mut Command, rng: &mut Rng) -> String {
         let node = self.kelpie.pick(rng, None);
         self.cues.give(Moment::Command, &node.name);
         let outcome = self.kelpie.run(&node, &command.line, COMMAND_TIMEOUT);
@@ -113,6 +144,7 @@ impl Recorder {
         if outcome.exit != Some(0) {
             command.said = format!("{}: {} {}", node.name, outcome.stderr, outcome.stdout);
         }
+        outcome.stdout
     }
 
     fn look(&self, evidence: &Evidence, rng: &mut Rng) -> Option<bool> {

@@ -10,6 +10,8 @@ pub enum Moment {
     Takeover,
     /// A management command that changes or copies something.
     Command,
+    /// A step in attaching, migrating or detaching a reserved disk. It concerns a node with a part.
+    Reservation,
     /// The end of a nap.
     Waking,
 }

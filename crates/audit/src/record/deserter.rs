@@ -41,6 +41,7 @@ impl<'a> Deserter<'a> {
             target: Target::Volume(volume.id),
             node: node.name.clone(),
             front: Front::Nbd,
+            part: None,
             span: journal.since(start),
             admission: stream.as_ref().map_or_else(Admission::clone, |_| Admission::Granted),
         }));

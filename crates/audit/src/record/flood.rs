@@ -143,7 +143,7 @@ impl Flood<'_> {
 
     fn connect(&self, rng: &mut Rng) -> Option<Arc<Session>> {
         let target = Target::Volume(self.volume.id);
-        Session::open_single(self.recorder, self.node.clone(), target, &self.volume.name, rng)
+        Session::open_single(self.recorder, self.node.clone(), target, None, &self.volume.name, rng)
     }
 
     fn tally(&self, what: &str) {

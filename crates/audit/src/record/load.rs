@@ -26,6 +26,9 @@ pub struct Load {
     /// How many of the disks have NBD clients that send all they can, and often close without waiting.
     #[arg(long, default_value_t = 0)]
     pub deserters: usize,
+    /// How many of the disks are reserved for VMs, which reconnect, migrate and are replaced.
+    #[arg(long, default_value_t = 0)]
+    pub reserved: usize,
     /// Crowd the guests onto this many nodes.
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     pub gateways: Option<u32>,

@@ -7,13 +7,16 @@ mod command;
 mod counters;
 mod cue;
 mod deserter;
+mod feed;
 mod flood;
 mod guest;
 mod lane;
 mod link;
 mod load;
+mod scheduler;
 mod session;
 mod transfer;
+mod vm;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -24,7 +27,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::history::{Event, Front, IncidentKind, Journal, NEVER, SECOND};
+use crate::history::{Event, Front, Id, IncidentKind, Journal, NEVER, SECOND};
 use crate::kelpie::{Endpoint, Kelpie};
 use crate::sector::{MIB, Pattern};
 use cue::Cues;
@@ -46,6 +49,8 @@ pub struct Recorder {
     pub cues: Cues,
     pattern: Pattern,
     guests: Mutex<BTreeMap<usize, Whereabouts>>,
+    /// By session, the node and the client's port of each connection that its VM would soon give up on.
+    impatient: Mutex<BTreeMap<Id, (String, u16)>>,
     stopping: AtomicBool,
     /// When to stop retrying, so that a cluster which never comes back still gets its verdict.
     deadline: AtomicU64,
@@ -61,6 +66,7 @@ impl Recorder {
             pattern: Pattern { salt: fastrand::u64(..) },
             cues: Cues::default(),
             guests: Mutex::default(),
+            impatient: Mutex::default(),
             stopping: false.into(),
             deadline: NEVER.into(),
         })
@@ -79,7 +85,11 @@ impl Recorder {
             scope.spawn(|| counters::follow(self));
             for lane in &lanes {
                 let (guest_rng, operator_rng) = (rng.fork(), rng.fork());
-                let guest = if lane.index < self.load.deserters { flood::run } else { guest::run };
+                let guest = match lane.index {
+                    index if index < self.load.deserters => flood::run,
+                    index if index < self.load.deserters + self.load.reserved => scheduler::run,
+                    _ => guest::run,
+                };
                 scope.spawn(move || guest(lane, guest_rng));
                 scope.spawn(move || lane.operate(operator_rng));
             }
@@ -137,6 +147,15 @@ impl Recorder {
     /// Those that keep their disks busy.
     pub fn guests(&self) -> Vec<Whereabouts> {
         self.guests.lock().unwrap().range(..self.load.disks).map(|(_, guest)| guest.clone()).collect()
+    }
+
+    /// The node and the client's port of connections that will be closed and made again if they stall.
+    pub fn impatient_connections(&self) -> Vec<(String, u16)> {
+        self.impatient.lock().unwrap().values().cloned().collect()
+    }
+
+    pub fn tally(&self, name: &str) {
+        self.journal.log(Event::Tally(name.into(), 1));
     }
 
     fn pick_gateway(&self, rng: &mut Rng, avoid: Option<&str>) -> (Endpoint, Front) {

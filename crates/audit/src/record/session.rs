@@ -56,19 +56,22 @@ impl Session {
         export: &str,
         rng: &mut Rng,
     ) -> Option<Arc<Session>> {
-        Session::begin(recorder, (node, front), target, |node| Link::open(recorder, node, front, export, rng))
+        Session::begin(recorder, (node, front), target, None, |node| {
+            Link::open(recorder, node, front, export, rng)
+        })
     }
 
-    /// With just one connection, over NBD.
+    /// With just one connection, over NBD. `part` is whose export it is, unless that is the bare name.
     pub fn open_single(
         recorder: &Arc<Recorder>,
         node: Endpoint,
         target: Target,
+        part: Option<Id>,
         export: &str,
         rng: &mut Rng,
     ) -> Option<Arc<Session>> {
         let dialect = nbd::Dialect { structured: rng.bool(), export_name: false };
-        Session::begin(recorder, (node, Front::Nbd), target, |node| {
+        Session::begin(recorder, (node, Front::Nbd), target, part, |node| {
             Ok(Link::Nbd(vec![nbd::connect(&node.nbd, export, dialect)?]))
         })
     }
@@ -77,6 +80,7 @@ impl Session {
         recorder: &Arc<Recorder>,
         (node, front): (Endpoint, Front),
         target: Target,
+        part: Option<Id>,
         connect: impl FnOnce(&Endpoint) -> Result<Link, Admission>,
     ) -> Option<Arc<Session>> {
         let journal = &recorder.journal;
@@ -89,6 +93,7 @@ impl Session {
             target,
             node: node.name.clone(),
             front,
+            part,
             span,
             admission,
         }));
@@ -124,6 +129,12 @@ impl Session {
                 Ending::ByServer
             });
         }
+    }
+
+    /// The client's port of the first NBD connection.
+    pub fn port(&self) -> Option<u16> {
+        let Link::Nbd(connections) = &self.link else { return None };
+        Some(connections[0].local_addr().ok()?.port())
     }
 
     pub fn contact(&self) -> Contact {
@@ -247,6 +258,7 @@ impl Session {
                 target: self.target,
                 node: self.node.clone(),
                 front: Front::Vhost,
+                part: None,
                 span: journal.since(since),
                 admission: Admission::Unknown,
             })),

@@ -66,7 +66,7 @@ impl Recorder {
         let journal = &self.journal;
         let (session, span) = (journal.new_id(), journal.since(journal.now()));
         let (node, front, admission) = ("a file".into(), Front::Transfer, Admission::Granted);
-        journal.log(Event::Attach(Attach { session, target, node, front, span, admission }));
+        journal.log(Event::Attach(Attach { session, target, node, front, part: None, span, admission }));
         for (id, op, runs) in requests {
             let span = journal.since(journal.now());
             journal.log(Event::Request(Request { id, session, op, span, reply: Reply::Done(runs) }));

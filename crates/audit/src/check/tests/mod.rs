@@ -4,6 +4,7 @@
 mod contents;
 mod desertion;
 mod model;
+mod reservations;
 mod restarts;
 mod service;
 
@@ -56,6 +57,7 @@ impl Story {
             target,
             node: node.into(),
             front: Front::Nbd,
+            part: None,
             span,
             admission,
         }));

@@ -47,6 +47,16 @@ fn a_healthy_gateway_keeps_its_disk_only_while_it_has_a_client() {
 }
 
 #[test]
+fn a_gateway_among_few_hosts_is_sound_only_while_three_are() {
+    for (hosts, allowed) in [(3, true), (4, false)] {
+        let (mut story, _) = attached();
+        story.know_faults().fault(FaultKind::Kill, "n2", span(1, 9)).events.push(Event::FewHosts(hosts));
+        let story = attempt(&story, span(5, 5), Admission::Granted);
+        if allowed { story.passes() } else { story.breaks(Rule::Exclusive) }
+    }
+}
+
+#[test]
 fn the_source_of_a_migration_has_let_go_already() {
     for (ending, allowed) in [(Ending::ByClient, true), (Ending::Migrated, false)] {
         let (mut story, session) = attached();
@@ -140,6 +150,7 @@ fn a_cluster_that_does_not_recover_fails() {
     let incident = |kind| Event::Incident(Incident { kind, at: 0, detail: String::new() });
     for (event, rule) in [
         (incident(IncidentKind::NeverHealthy), Rule::Recovery),
+        (incident(IncidentKind::NeverServed), Rule::Recovery),
         (incident(IncidentKind::CheckFailed), Rule::Recovery),
         (incident(IncidentKind::Crash), Rule::Crash),
         (incident(IncidentKind::BadProtocol), Rule::Protocol),

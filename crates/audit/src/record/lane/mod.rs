@@ -161,6 +161,12 @@ impl Lane {
         }
     }
 
+    /// A delete, or a rollback to one of the disk's snapshots.
+    pub fn destructive_line(&self, volume: &Volume, rng: &mut Rng) -> String {
+        let snapshot = self.estate.try_lock().ok().and_then(|estate| rng.choice(&estate.snapshots).cloned());
+        snapshot.filter(|_| rng.bool()).as_ref().map_or_else(|| delete_line(volume), rollback_line)
+    }
+
     pub fn read_everything(&self, mut rng: Rng) {
         let estate = self.estate.lock().unwrap();
         let last_gateway = self.recorder.guests.lock().unwrap().get(&self.index).map(|g| g.gateway.clone());

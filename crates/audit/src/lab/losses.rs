@@ -1,0 +1,117 @@
+//! Lost data together with silence. A store that lets a timer stand in for an answer loses writes here, and one
+//! that takes silence or a restart for a loss stays out of service.
+
+use super::cluster::{self, MACHINES};
+use super::nemesis::Nemesis;
+use crate::error::Result;
+use crate::history::{FaultKind, IncidentKind, SECOND};
+use crate::kelpie::COMMAND_TIMEOUT;
+
+/// Of each kind: those that end by themselves, and those that are killed.
+const FAILED_STARTS: usize = 40;
+
+impl Nemesis<'_> {
+    /// A write that was saved on a rolled-back node and the two late ones is on no node that answers.
+    pub(super) fn latecomers(&mut self) -> Result<()> {
+        let all = self.members.clone();
+        let keepers = self.locate("log_keepers");
+        let count = self.rng.usize(3..=4);
+        let chosen = self.victims(count, keepers);
+        let (late, older) = chosen.split_at(2);
+        self.back_up(older)?;
+        self.hold(3000..=15_000)?;
+        self.fault(FaultKind::Older, &all, |this| {
+            this.crash(&all)?;
+            older.iter().try_for_each(|node| this.cluster.drives[*node].restore(true))?;
+            this.start(&this.others(late))?;
+            this.hold(30_000..=35_000)?;
+            this.start(late)
+        })
+    }
+
+    /// Health must return on the survivors alone. Then new hosts take the places of the lost.
+    pub(super) fn casualties(&mut self) -> Result<()> {
+        let all = self.members.clone();
+        let (keepers, count) = (self.locate("log_keepers"), self.rng.usize(1..=2));
+        let lost = self.victims(count, keepers);
+        self.fault(FaultKind::Empty, &all, |this| {
+            this.cluster.kill(&all);
+            this.reboot(&all)?;
+            this.set_members(this.others(&lost));
+            lost.iter().try_for_each(|node| this.cluster.drives[*node].empty())?;
+            this.start(&this.members.clone())?;
+            this.hold(5000..=15_000)?;
+            this.remove(&lost);
+            Ok(())
+        })?;
+        self.settle()?;
+        let spares: Vec<_> = (0..MACHINES).filter(|node| !all.contains(node)).take(lost.len()).collect();
+        self.fault(FaultKind::Join, &spares, |this| {
+            this.start(&spares)?;
+            this.set_members([&this.members[..], &spares].concat());
+            this.hold(1000..=1000)
+        })
+    }
+
+    /// The two forget nothing, so with the third dead every disk must still be served.
+    pub(super) fn failed_starts(&mut self) -> Result<()> {
+        let keepers = self.locate("log_keepers");
+        let three = self.victims(3, keepers);
+        let (dead, failing) = three.split_at(1);
+        let all = self.members.clone();
+        self.fault(FaultKind::Empty, &all, |this| {
+            // With no writer left to seat the two again, every log has to be taken over with their help.
+            this.cluster.kill(&all);
+            this.cluster.drives[dead[0]].empty()?;
+            for _ in 0..FAILED_STARTS {
+                for &node in failing {
+                    this.cluster.start_and_fail(node)?;
+                }
+                this.start(failing)?;
+                this.hold(50..=300)?;
+                this.cluster.kill(failing);
+            }
+            this.start(&this.others(dead))?;
+            this.await_service(failing[0])?;
+            this.start(dead)
+        })
+    }
+
+    /// One command must do. It is repeated only if its outcome is unknown.
+    fn remove(&mut self, nodes: &[usize]) {
+        let names: Vec<_> = nodes.iter().copied().map(cluster::name).collect();
+        let line = format!("member remove {} --yes", names.join(" "));
+        let (kelpie, journal) = (&self.recorder.kelpie, &self.recorder.journal);
+        let deadline = journal.now() + self.recorder.load.settle * SECOND;
+        loop {
+            let outcome = kelpie.run(&kelpie.pick(&mut self.rng, None), &line, COMMAND_TIMEOUT);
+            match outcome.exit {
+                Some(0) => return self.recorder.tally("member remove"),
+                Some(3) if journal.now() < deadline => self.recorder.tally("member remove, outcome unknown"),
+                exit => {
+                    let detail = format!("`{line}` exited {exit:?}: {} {}", outcome.stdout, outcome.stderr);
+                    return journal.incident(IncidentKind::NeverServed, detail);
+                }
+            }
+        }
+    }
+
+    /// Waits until `node` can list the disks and describe each, which takes every catalog shard and every disk's log.
+    fn await_service(&mut self, node: usize) -> Result<()> {
+        let (recorder, endpoint) = (self.recorder.clone(), self.cluster.trial.endpoint(node));
+        let deadline = recorder.journal.now() + recorder.load.settle * SECOND / 2;
+        loop {
+            let shows = recorder.guests().into_iter().map(|guest| format!("disk show {}", guest.disk));
+            let mut lines = ["disk list".to_owned()].into_iter().chain(shows);
+            let Some(failed) = lines.find(|line| recorder.kelpie.query(&endpoint, line).is_none()) else {
+                return Ok(());
+            };
+            if recorder.journal.now() > deadline {
+                let status = recorder.kelpie.query(&endpoint, "status").unwrap_or_default();
+                recorder.journal.incident(IncidentKind::NeverServed, format!("`{failed}` failed: {status}"));
+                return Ok(());
+            }
+            self.hold(500..=500)?;
+        }
+    }
+}

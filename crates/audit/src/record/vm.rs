@@ -1,0 +1,148 @@
+//! A VM's NBD client on a reserved disk. Like QEMU it reconnects by itself, carries on after errors, and
+//! doesn't know when it has been replaced.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use fastrand::Rng;
+
+use super::feed::{GIVE_UP_AFTER, Pace, feed};
+use super::lane::Lane;
+use super::session::Session;
+use super::sleep_ms;
+use super::workload::Workload;
+use crate::history::{Kind, Micros, NEVER, Op, Part, SECOND, Target};
+use crate::kelpie::Endpoint;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    Running,
+    /// A migration's destination, which only reads.
+    Incoming,
+    /// A migration's source, which is to finish its requests and flush.
+    Draining,
+    /// It has done so.
+    Drained,
+}
+
+pub struct Vm {
+    pub part: Part,
+    pub node: Endpoint,
+    pub export: String,
+    pub role: Mutex<Role>,
+    /// When it is switched off.
+    pub until: AtomicU64,
+    /// Whether any request has been answered with an error.
+    pub failed: AtomicBool,
+    /// When it last had a connection on which nothing had waited long.
+    pub last_served: AtomicU64,
+    /// Whether it is off, with its connection closed.
+    pub off: AtomicBool,
+}
+
+impl Vm {
+    pub fn new(part: Part, node: Endpoint, export: String, role: Role) -> Vm {
+        let (role, until, last_served) = (role.into(), NEVER.into(), part.span.end.into());
+        Vm { part, node, export, role, until, failed: false.into(), last_served, off: false.into() }
+    }
+
+    pub fn role(&self) -> Role {
+        *self.role.lock().unwrap()
+    }
+
+    pub fn run(&self, lane: &Lane, workload: &Mutex<Workload>, mut rng: Rng) {
+        let recorder = &lane.recorder;
+        let (target, part) = (Target::Volume(self.part.volume), Some(self.part.id));
+        while self.is_on(lane) {
+            if let Some(session) =
+                Session::open_single(recorder, self.node.clone(), target, part, &self.export, &mut rng)
+            {
+                let pace = Mutex::new(Pace::Idle);
+                let appetite = recorder.load.appetite(lane.index);
+                thread::scope(|scope| {
+                    scope.spawn(|| feed(recorder, &session, appetite, &pace, workload));
+                    self.watch(lane, &session, &pace, workload, &mut rng);
+                });
+            } else {
+                sleep_ms(rng.u64(20..400));
+            }
+        }
+        self.off.store(true, Relaxed);
+    }
+
+    fn is_on(&self, lane: &Lane) -> bool {
+        lane.recorder.journal.now() < self.until.load(Relaxed) && !lane.recorder.out_of_time()
+    }
+
+    /// Until the session is closed.
+    fn watch(
+        &self,
+        lane: &Lane,
+        session: &Arc<Session>,
+        pace: &Mutex<Pace>,
+        workload: &Mutex<Workload>,
+        rng: &mut Rng,
+    ) {
+        let (recorder, journal) = (&lane.recorder, &lane.recorder.journal);
+        let is_impatient = rng.u32(0..4) < if self.part.waits { 1 } else { 3 };
+        let patience: Micros = match (is_impatient, self.part.waits) {
+            (true, _) => rng.u64(SECOND / 4..2 * SECOND),
+            (false, true) => NEVER,
+            (false, false) => GIVE_UP_AFTER,
+        };
+        if let Some(port) = session.port().filter(|_| is_impatient) {
+            recorder.impatient.lock().unwrap().insert(session.id, (session.node.clone(), port));
+        }
+        let mut hang_up_at = journal.now() + rng.u64(SECOND / 2..8 * SECOND);
+        let mut flush_sent = false;
+        while !session.closed() {
+            let (now, waiting) = (journal.now(), session.waiting());
+            let is_served = waiting < Some(SECOND / 2);
+            if is_served {
+                self.last_served.store(now, Relaxed);
+            }
+            // A hang-up leaves requests unanswered, which must not land after those of the next connection.
+            if !self.is_on(lane) || waiting > Some(patience) || (is_served && now > hang_up_at) {
+                break;
+            }
+            let (role, current) = (self.role(), *pace.lock().unwrap());
+            flush_sent &= role == Role::Draining;
+            match (role, current) {
+                (_, Pace::Superseded) => {}
+                (Role::Running, _) if session.failed() => {
+                    *pace.lock().unwrap() = Pace::Superseded;
+                    hang_up_at = hang_up_at.min(now + rng.u64(0..2 * SECOND));
+                }
+                (Role::Running, Pace::Idle) => {
+                    workload.lock().unwrap().review();
+                    *pace.lock().unwrap() = Pace::Busy;
+                }
+                (Role::Draining, Pace::Busy) => *pace.lock().unwrap() = Pace::Finishing,
+                (Role::Draining, Pace::Idle) if session.waiting().is_none() => {
+                    if !flush_sent {
+                        session.submit(Op::FLUSH);
+                        flush_sent = true;
+                    } else if !session.failed() && !session.closed() {
+                        let mut role = self.role.lock().unwrap();
+                        if *role == Role::Draining {
+                            *role = Role::Drained;
+                        }
+                    }
+                }
+                (Role::Incoming, Pace::Idle) if waiting.is_none() => {
+                    let op = workload.lock().unwrap().probe();
+                    if op.kind == Kind::Read {
+                        session.submit(op);
+                    }
+                }
+                _ => {}
+            }
+            self.failed.fetch_or(session.failed(), Relaxed);
+            sleep_ms(10);
+        }
+        session.close();
+        self.failed.fetch_or(session.failed(), Relaxed);
+        recorder.impatient.lock().unwrap().remove(&session.id);
+    }
+}
