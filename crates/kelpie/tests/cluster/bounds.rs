@@ -41,12 +41,12 @@ impl Impostor {
         Self { network: PeerNetwork::new(rt.clone(), &secret(cluster)), addresses }
     }
 
-    /// Any reply of the membership protocol begins with its sender's cluster, epoch and id.
+    /// Any reply of the membership protocol begins with its sender's cluster, a flag, its epoch and its id.
     async fn identify(&self, node: usize) -> Identity {
         let address = self.addresses[node].clone();
         let reply = self.network.call(&address, Lane::Control, vec![0].into()).await.unwrap();
-        let ((cluster, _, node), _) =
-            codec::decode_prefix::<(Option<ClusterId>, [u64; 2], NodeId)>(&reply).unwrap();
+        let ((cluster, _, _, node), _) =
+            codec::decode_prefix::<(Option<ClusterId>, bool, [u64; 2], NodeId)>(&reply).unwrap();
         Identity { address, cluster: cluster.unwrap(), node }
     }
 
@@ -275,6 +275,8 @@ fn a_peer_that_sends_absurd_requests_aborts_no_node() {
         (CATALOG, codec::encode(&(0u64, 3u8, 0u8, summary))),
         (DISK, codec::encode(&(disk, 1u8, 1u64, u64::MAX, 2u8, &long, 0u64))),
         (DISK, codec::encode(&(disk, 1u8, 2u64, u64::MAX, 0u8, u64::MAX))),
+        // This one is sane, and shows that the others get as far as they are meant to.
+        (DISK, codec::encode(&(disk, 1u8, 3u64, u64::MAX, 2u8, "sane", 0u64))),
     ];
     kelpie_os::run(async |rt| {
         let peer = Impostor::new(&rt, &cluster);
@@ -286,6 +288,6 @@ fn a_peer_that_sends_absurd_requests_aborts_no_node() {
         }
     });
     assert_eq!(number(&cluster.run("disk show vm")["size"]), MIB);
-    assert_eq!(cluster.names("snapshot list vm"), [""; 0]);
+    assert_eq!(cluster.names("snapshot list vm"), ["sane"]);
     cluster.assert_heals(&[("vm", &image)]);
 }
