@@ -62,5 +62,17 @@ All were found by the full-drive test, and all were in the accounting of space.
 - On a full drive, garbage behind live segments is won back only by rewriting all of them.
 - A read that the drive refuses stops the node if the cleaner made it, and fails `open`.
 
-**A bound that doesn't always hold.** With the code of 6bce5f9, `writing_ten_times_the_cache_keeps_memory_and_log_bounded` failed once in a full run: a keeper had 161 MiB of files, and the test allows 160.
-It didn't in 48 runs made to measure how often. We infer that the space prepared ahead is the cause, since that follows the rate of writing and not the cache's size. Neither the test nor the code has been changed.
+**A bound that didn't always hold.** With the code of 6bce5f9, `writing_ten_times_the_cache_keeps_memory_and_log_bounded` failed once in a full run: a keeper had 161 MiB of files, and the test allows 160.
+It didn't in 48 runs made to measure how often. We infer that the space prepared ahead is the cause, since that follows the rate of writing and not the cache's size. That was half of it.
+
+Space prepared ahead and the cleaner's patience both followed the rate, and nothing stopped the writer from outrunning the cleaner. A test on the fake drive, which
+takes 1 GB a second, showed that plainly: one log is trimmed whenever it reaches a set size, and a slow one leaves a live record in every segment.
+
+| Most MiB of files | 4 MiB live | 12 live | 32 live | The real test, six runs |
+|---|--:|--:|--:|--:|
+| Before | 420 | 399 | 395 | 76 to 112 |
+| Lead and patience capped by the peak of live data | 216 | 223 | 251 | 35 to 37 |
+| And records wait for a cleaner that is far behind | 30 | 55 | 123 | 34 to 38 |
+
+The caps alone would have made the real test pass, and left the bound to depend on the drive. The last row also reuses a segment that was waiting to be cut down before it makes a new one.
+The first version of it held appends up while the drive was refusing the cleaner's reads, which an existing test caught. What the wait costs in latency under a real load hasn't been measured.

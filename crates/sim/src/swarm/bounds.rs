@@ -3,7 +3,7 @@
 use kelpie_env::Bounds;
 use kelpie_fake::Random;
 
-/// The kinds of long call that can share the control lane, and one more for all the short calls.
+/// The kinds of long call that can share the control lane.
 const KINDS_ON_A_LANE: usize = 8;
 
 /// Drawn apart, so that it leaves the rest of a seed's plan as it is.
@@ -14,7 +14,7 @@ pub fn scaled_bounds(seed: u64) -> Option<Bounds> {
         // Just over an append's batch and one more record, which aren't scaled.
         message_bytes: 800 << 10,
         batch_bytes: *random.pick(&[1, 4 << 10, 16 << 10]),
-        // As in a real node, long calls of every kind together can fill neither a connection nor a lane.
+        // As in a real node, long calls of every kind together can't fill a lane.
         lane_divisor: 512 / long_calls,
         requests_per_peer: KINDS_ON_A_LANE * long_calls,
         long_calls,

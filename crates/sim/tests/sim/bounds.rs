@@ -100,6 +100,28 @@ fn what_many_snapshots_need_of_many_objects_is_sent_in_pieces() {
 }
 
 #[test]
+fn small_writes_far_apart_are_charged_for_their_inode_pages() {
+    const WRITES: u64 = 512;
+    const PAGE: u64 = 128 * SLOT;
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        execute(&cluster, "vm", DiskCommand::Create { size: WRITES * PAGE, cache: CacheMode::Writeback })
+            .await;
+        let guest = cluster.server(0).open("vm").await.unwrap();
+        let charged = async || cluster.server(0).call(async |node| node.metrics().dirty_bytes).await.unwrap();
+        let mut charges = Vec::new();
+        for stride in [BLOCK as u64, PAGE] {
+            for number in 0..WRITES {
+                guest.write(number * stride, block(1)).await.unwrap();
+            }
+            charges.push(charged().await / (WRITES * BLOCK as u64));
+            cluster.sleep(2 * QUIET).await;
+            assert_eq!(charged().await, 0);
+        }
+        assert_eq!(charges, [1, 2], "in whole multiples of the data");
+    });
+}
+
+#[test]
 fn a_disk_whose_state_outgrows_a_checkpoint_is_stopped_and_can_be_deleted() {
     // As if a release had got the limit on snapshots wrong.
     let bounds = Bounds { checkpoint_bytes: 4096, ..Bounds::STANDARD };
