@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [removing-nodes](removing-nodes.md) | saying what a removal costs, and undoing it |
 | [two-racks](two-racks.md) | a warning, and appends that span racks |
 | [broken-links](broken-links.md) | going round a cut |
+| [reservations](reservations.md) | a disk belongs to its VM, and migrates by moving its log |
 | [commands](commands.md) | tickets make a command safe to repeat |
 | [catalog](catalog.md) | names in sixteen shards, each on a log |
 | [import](import.md) | a name never stands for part of an image |

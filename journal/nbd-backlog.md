@@ -63,3 +63,18 @@ acknowledges for its client, so it counts as the client until it closes too. The
 
 **Mistakes on the way.** The very first test passed on the old code: the end of the stream came straight after the queued write, and was
 read before that write had begun. And the gateway's queue woke its waiters only if it still held a write, so the first read to wait there slept for 25 s; its test caught that.
+
+## What reservations made needless: nothing, for bare names
+
+A [reserved export](reservations.md) has one connection at a time, so it uses none of this. We tried taking each part out for bare names too, and ran the 21 tests of it:
+
+| Taken out | Tests that failed |
+|---|--:|
+| All of it | 10 |
+| Challenging a connection that has stood still | 3 |
+| Suspecting a connection with much unread | 1 |
+| The right of way of a write that awaits its evidence | 1 |
+| Noticing that the node's own thread was away for 10 ms | 0 |
+
+The last stays all the same. It covers a node that wakes to a full socket and drains it before the dead client's kernel has sent the rest, and no test makes that moment. Tools that open
+several connections by name are still promised what they were. The code can go when that promise does, as where a node serves only reserved exports.

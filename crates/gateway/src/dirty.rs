@@ -48,6 +48,7 @@ impl DirtyMap {
             && old.blocks.start < end
         {
             let old = self.0.remove(&last).expect("it was just found");
+            assert!(old.position <= run.position, "an older change never hides a newer one");
             if old.blocks.start < start {
                 self.0.insert(start - 1, old.part(old.blocks.start..start));
             }

@@ -90,6 +90,9 @@ impl Attachment {
         if lost.iter().any(|step| was_answered(step)) && has_snapshot_without(&lost, attached, old, new) {
             return false;
         }
+        let is_uncommitted = |step: &&Step| step.position > old.writer.committed();
+        let was_salvaged = new.head.borrow().salvaged.is_some();
+        assert!(was_salvaged || lost.iter().all(is_uncommitted), "only a salvage loses a committed write");
         for step in lost.into_iter().rev() {
             // Another writer's checkpoint may have declared the staged object dead.
             let op = match step.op {

@@ -152,11 +152,15 @@ impl Session {
     /// Lets go of the `steps` that a committed checkpoint covers. Work on it `began` then.
     fn move_base(&self, base: Base, steps: &[Step], began: Instant) {
         let through = base.through;
-        self.base.replace(Rc::new(base));
+        assert!(through <= self.writer.committed(), "only committed records reach objects");
+        let old = self.base.replace(Rc::new(base));
+        assert!(old.through <= through, "checkpoints never go back");
         self.dirty.borrow_mut().clean(through);
         self.stager.stagings.borrow_mut().retain(|&position, _| position > through);
         let mut tail = self.tail.borrow_mut();
         tail.drain(..steps.len());
+        let is_exact = tail.front().is_none_or(|next| next.position > through);
+        assert!(is_exact, "a checkpoint takes in every record that it covers");
         if tail.is_empty() {
             tail.shrink_to(IDLE_TAIL_CAPACITY);
         }

@@ -7,9 +7,10 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Instant, Rt, Signal, race};
+use kelpie_front::CacheMode;
 use kelpie_inode::{Action, Meta, Op, Step};
 use kelpie_log::{Deposed, Payload, Writer};
-use kelpie_types::{Position, codec};
+use kelpie_types::{BLOCK_SIZE, Position, codec};
 
 use super::brake::Brake;
 use super::checkpoint::Schedule;
@@ -123,6 +124,7 @@ impl Session {
     }
 
     pub fn append(&self, op: Op, body: Bytes, answer: Answer) -> Position {
+        self.assert_may_append(&op, &body, answer);
         let logged = if matches!(op, Op::Staged { .. }) { Bytes::new() } else { body.clone() };
         let position = self
             .writer
@@ -132,6 +134,28 @@ impl Session {
         }
         self.take_in(Step { position, op, body }, answer);
         position
+    }
+
+    /// Whatever is appended is replayed by every later writer, so a mistake here must stop here.
+    fn assert_may_append(&self, op: &Op, body: &Bytes, answer: Answer) {
+        let head = self.head.borrow();
+        assert!(body.len().is_multiple_of(BLOCK_SIZE), "a record holds whole blocks");
+        if op.serial() == 0 {
+            assert!(answer == Answer::OnCommit, "only a guest's write is answered before it is saved");
+            return;
+        }
+        let attached = head.attached.expect("a guest's write has an attachment");
+        assert!(op.serial() > attached.serial, "an attachment's writes are appended once, and in order");
+        assert_eq!(
+            attached.part.is_some(),
+            head.reservation.is_some(),
+            "only its VM writes to a reserved disk"
+        );
+        if answer == Answer::AtOnce {
+            assert_eq!(head.cache, CacheMode::Writeback, "a writethrough disk answers only what is saved");
+            let is_on_record = attached.unflushed_since.is_some_and(|since| since <= self.writer.committed());
+            assert!(attached.part.is_none() || is_on_record, "a VM's cached write can't be lost unnoticed");
+        }
     }
 
     pub fn append_command(&self, op: Op) -> Position {

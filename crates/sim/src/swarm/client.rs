@@ -116,6 +116,11 @@ impl Client {
         self.server.process.is_alive() && !self.superseded.get() && is_quiet
     }
 
+    pub fn is_caching_vm(&self) -> bool {
+        let is_guest = self.vm.as_ref().is_some_and(|vm| vm.watched_era.is_none() && !vm.doomed.get());
+        is_guest && self.writeback && self.server.process.is_alive()
+    }
+
     /// Whether it has had the disk, and nothing has gone wrong since.
     pub fn is_healthy(&self) -> bool {
         self.stage.is_calm_since(self.served.get())

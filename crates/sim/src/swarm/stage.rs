@@ -141,6 +141,13 @@ impl Stage {
         resting.map(|client| client.server.index)
     }
 
+    /// A running node that serves a reserved `writeback` disk.
+    pub fn caching_vm_host(&self) -> Option<usize> {
+        let clients = self.clients.borrow();
+        let vm = clients.iter().filter_map(Weak::upgrade).find(|client| client.is_caching_vm());
+        vm.map(|client| client.server.index)
+    }
+
     pub fn count_fault(&self) {
         let mut work = self.work.borrow_mut();
         work.faults += 1;

@@ -8,6 +8,7 @@ use strum::VariantArray;
 
 use super::stage::Stage;
 
+const BURST_TIME: Duration = Duration::from_millis(30);
 const EVENT_WAIT: Duration = Duration::from_secs(2);
 
 /// Returns in the very instant of the event, if that comes soon.
@@ -45,11 +46,29 @@ enum Blow {
     Isolate,
 }
 
+/// A cached write leaves for its keepers before it is answered, so a kill alone seldom loses one.
+async fn lose_cached_writes(stage: &Stage, index: usize) {
+    let (cluster, machine) = (&stage.cluster, stage.cluster.machine(index));
+    tracing::info!("churn: n{index} is cut off between two bursts, and killed");
+    stage.count_fault();
+    for is_isolated in [false, true] {
+        machine.set_isolated(is_isolated);
+        stage.stir.notify();
+        cluster.sleep(BURST_TIME).await;
+    }
+    machine.kill();
+    machine.set_isolated(false);
+    cluster.start(index);
+}
+
 /// Strikes running nodes, and brings each back, until it is dropped.
 pub async fn churn(stage: Rc<Stage>) {
     let cluster = &stage.cluster;
     loop {
         ambush(&stage).await;
+        if let Some(index) = stage.caching_vm_host().filter(|_| stage.random().chance(0.3)) {
+            lose_cached_writes(&stage, index).await;
+        }
         let index = victim(&stage);
         let machine = cluster.machine(index);
         let Some(process) = machine.process() else { continue };
