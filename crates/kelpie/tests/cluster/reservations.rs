@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
-use crate::harness::nbd::{Client, Command, EIO};
+use crate::harness::nbd::{Client, Command, EIO, Failure};
 use crate::harness::*;
 
 const SIZE: usize = 8 * MIB;
@@ -277,4 +277,29 @@ fn a_closed_connections_delayed_write_never_lands_on_a_newer_one() {
     }
     assert_same(&client.read_all(), &image, "the disk after the packets came through");
     assert!(early.unwrap_err().contains("has a client"));
+}
+
+#[test]
+fn a_connection_that_stops_answering_is_closed_before_the_next_gets_in() {
+    network::in_namespaces(|| {
+        let cluster = Cluster::plan(5, &[]);
+        cluster.shell("ip link set lo up");
+        let cluster = cluster.launch();
+        let mut image = cluster.fill("vm", SIZE);
+        let export = cluster.attach("vm", 0, "");
+        let mut old = cluster.connect(0, &export);
+        let port = old.stream.local_addr().unwrap().port();
+        let rules = format!("tcp sport {port} drop; tcp dport {port} drop;");
+        cluster.shell(&format!(
+            "nft 'table ip t {{ chain c {{ type filter hook input priority 0; {rules} }}; }}'"
+        ));
+        old.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
+
+        assert!(cluster.try_connect(0, &export).is_err(), "the older connection was still open");
+        let mut new = eventually("the silent connection to be closed", || cluster.try_connect(0, &export));
+        image.scribble(&mut new, 0, BLOCK);
+        cluster.shell("nft flush ruleset");
+        assert_eq!(old.receive(), Err(Failure::HungUp));
+        assert_same(&new.read_all(), &image, "the disk after the old write was sent again");
+    });
 }
