@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::report::seconds;
 use crate::history::{
-    Admission, Attach, Command, DESERTION_GRACE, Detach, Ending, Event, Fault, FaultKind, Id, Kind, Micros,
-    NEVER, Part, Reply, Request, Snapshot, Span, Target, Volume,
+    Admission, Attach, Command, DESERTION_GRACE, Detach, Ending, Event, Fault, FaultKind, Front, Id, Kind,
+    Micros, NEVER, Part, Reply, Request, Snapshot, Span, Target, Volume,
 };
 
 pub struct Session<'a> {
@@ -14,7 +14,7 @@ pub struct Session<'a> {
     pub requests: Vec<&'a Request>,
     /// When its node was away, in order.
     pub interruptions: Vec<Span>,
-    /// What its cached writes and flushes belong to: its reservation, or else the session itself.
+    /// What its cached writes and flushes belong to: over NBD its reservation, and otherwise the session itself.
     pub attachment: Id,
     /// When another node was first known to have the disk. On a reserved disk: when its part had ended,
     /// or a newer connection had been let in.
@@ -155,7 +155,10 @@ impl<'a> Index<'a> {
                 detach: None,
                 requests: Vec::new(),
                 interruptions: Vec::new(),
-                attachment: attach.part.map_or(attach.session, |part| self.parts[&part].part.reservation),
+                attachment: attach
+                    .part
+                    .filter(|_| attach.front == Front::Nbd)
+                    .map_or(attach.session, |part| self.parts[&part].part.reservation),
                 superseded: NEVER,
                 relieved: NEVER,
                 concluded: NEVER,

@@ -1,9 +1,9 @@
 //! The rules about who may open a reserved disk. Unlike those for bare names, most hold through any fault.
 
-use super::index::{Index, Session};
+use super::index::Index;
 use super::report::{Report, Rule, seconds};
 use super::service::SLACK;
-use crate::history::{Admission, Attach, FaultKind, Micros, NEVER, Span, Target, Volume};
+use crate::history::{Admission, Attach, FaultKind, Id, Micros, NEVER, Span, Target, Volume};
 
 /// Whether the attach used a reservation, or may have met one.
 pub fn concern(index: &Index, attach: &Attach) -> bool {
@@ -46,13 +46,14 @@ pub fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
 
 /// When a `writeback` reservation may first have lost writes. Over NBD a gateway that starts afresh
 /// can't ask the guest whether it had flushed, so any harm to a node with a part is enough.
-pub fn first_chance_of_loss(index: &Index, session: &Session, volume: &Volume) -> Micros {
+pub fn first_chance_of_loss(index: &Index, part: Id, volume: &Volume) -> Micros {
     if !volume.writeback {
         return NEVER;
     } else if !index.faults_known {
         return 0;
     }
-    let terms = index.parts.values().filter(|term| term.part.reservation == session.attachment);
+    let terms =
+        index.parts.values().filter(|term| term.part.reservation == index.parts[&part].part.reservation);
     let chances = terms.flat_map(|term| {
         let at_most = Span { start: term.part.span.start, end: term.ended };
         let harmful = index.faults.iter().filter(move |(fault, felt)| {

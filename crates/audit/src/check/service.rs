@@ -122,8 +122,8 @@ fn was_out_of_service(session: &Session, failed: &Request) -> bool {
 /// When a `writeback` session's node first died, other than cleanly, with writes unflushed.
 fn first_chance_of_loss(index: &Index, session: &Session) -> Micros {
     let Target::Volume(volume) = session.attach.target else { return Micros::MAX };
-    if session.attach.part.is_some() {
-        return reservations::first_chance_of_loss(index, session, index.volumes[&volume]);
+    if let Some(part) = session.attach.part {
+        return reservations::first_chance_of_loss(index, part, index.volumes[&volume]);
     }
     let stopped = |at: Micros| {
         index.faults.iter().any(|(fault, _)| {

@@ -9,6 +9,7 @@ use std::time::Instant;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
+use super::cluster::MEMBERS;
 use super::mode::Mode;
 use super::scenario::Scenario;
 use super::tool;
@@ -36,6 +37,9 @@ pub struct Options {
     /// Seconds after which a trial starts no new fault.
     #[arg(long, default_value_t = 25)]
     pub duration: u64,
+    /// The size of the cluster, in scenarios that don't fix it.
+    #[arg(long, default_value_t = MEMBERS as u8, value_parser = clap::value_parser!(u8).range(5..=MEMBERS as i64))]
+    pub hosts: u8,
     /// Trials at once [default: one for every three cores]
     #[arg(long)]
     parallel: Option<usize>,

@@ -56,7 +56,7 @@ impl<'a> Cluster<'a> {
         let has_run_dir = String::from_utf8_lossy(&help.stdout).contains("--run-dir");
         let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes, has_run_dir };
         cluster.spawn(0, &["--bootstrap"])?;
-        (1..trial.scenario.hosts()).try_for_each(|node| cluster.start(node))?;
+        (1..trial.hosts()).try_for_each(|node| cluster.start(node))?;
         Ok(cluster)
     }
 

@@ -29,6 +29,11 @@ impl Nemesis<'_> {
         })
     }
 
+    /// The first round always empties two drives, so that a short trial does.
+    pub(super) fn few_hosts(&mut self) -> Result<()> {
+        if self.rounds == 0 || self.rng.bool() { self.destroy_two("log_keepers") } else { self.roll_back() }
+    }
+
     /// Health must return on the survivors alone. Then new hosts take the places of the lost.
     pub(super) fn casualties(&mut self) -> Result<()> {
         let all = self.members.clone();

@@ -29,6 +29,8 @@ pub struct Nemesis<'a> {
     pub full: Vec<usize>,
     /// Nodes that are cut off while another fault runs.
     pub silent: Vec<usize>,
+    /// How many rounds of the scenario are over.
+    pub rounds: usize,
     /// Whether there has been no fault since the cluster was last healthy.
     pub settled: bool,
     /// Whether health failed to return, after which more harm would be beyond the promises.
@@ -40,7 +42,7 @@ pub struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(cluster: Cluster<'a>, recorder: Arc<Recorder>, seed: u64) -> Nemesis<'a> {
         Nemesis {
-            members: (0..cluster.trial.scenario.hosts()).collect(),
+            members: (0..cluster.trial.hosts()).collect(),
             cluster,
             recorder,
             // Not the recorder's stream.
@@ -48,6 +50,7 @@ impl<'a> Nemesis<'a> {
             rotten: Vec::new(),
             full: Vec::new(),
             silent: Vec::new(),
+            rounds: 0,
             settled: true,
             stuck: false,
             fallen: Vec::new(),

@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
-use super::cluster::{MACHINES, MEMBERS};
+use super::cluster::MACHINES;
 use super::mode::Mode;
 use super::nemesis::Nemesis;
 use crate::error::Result;
@@ -26,9 +26,9 @@ pub enum Scenario {
     Casualties,
     /// Two nodes fail to start forty times, and are then needed, since a third is dead
     FailedStarts,
-    /// Two drives are emptied among three hosts
+    /// Two drives are emptied among three hosts, and later also rolled back
     ThreeHosts,
-    /// Two drives are emptied among four hosts
+    /// The same among four
     FourHosts,
     /// The nodes of reserved disks are restarted, paused or cut off, often in mid-migration
     Reservations,
@@ -138,14 +138,6 @@ impl Scenario {
         self.to_possible_value().expect("none is hidden").get_name().to_owned()
     }
 
-    pub fn hosts(self) -> usize {
-        match self {
-            Scenario::ThreeHosts => 3,
-            Scenario::FourHosts => 4,
-            _ => MEMBERS,
-        }
-    }
-
     pub fn fills_drives(self) -> bool {
         matches!(self, Scenario::Full | Scenario::Shuffle | Scenario::Medley)
     }
@@ -176,7 +168,7 @@ impl Nemesis<'_> {
             Scenario::Latecomers => self.latecomers(),
             Scenario::Casualties => self.casualties(),
             Scenario::FailedStarts => self.failed_starts(),
-            Scenario::ThreeHosts | Scenario::FourHosts => self.destroy_two("log_keepers"),
+            Scenario::ThreeHosts | Scenario::FourHosts => self.few_hosts(),
             Scenario::Reservations => self.reservations(),
             Scenario::Stragglers => self.stragglers(),
             Scenario::Eclipse => self.eclipse(),
@@ -326,7 +318,7 @@ impl Nemesis<'_> {
 
     /// Guests flush many times a second, so any moment is just after a flush. Killing the gateways too
     /// leaves the survivors' drives with the only copy.
-    fn destroy_two(&mut self, role: &str) -> Result<()> {
+    pub(super) fn destroy_two(&mut self, role: &str) -> Result<()> {
         let located = self.locate(role);
         let victims = self.victims(2, located);
         let bystanders = if self.rng.bool() { self.gateways() } else { Vec::new() };
@@ -343,7 +335,7 @@ impl Nemesis<'_> {
         })
     }
 
-    fn roll_back(&mut self) -> Result<()> {
+    pub(super) fn roll_back(&mut self) -> Result<()> {
         let keepers = self.locate("log_keepers");
         let victims = self.victims(2, keepers);
         self.back_up(&victims)?;
@@ -359,7 +351,8 @@ impl Nemesis<'_> {
 
     fn join(&mut self) -> Result<()> {
         let lost = self.victims(2, Vec::new());
-        let spares: Vec<_> = (0..MACHINES).filter(|node| !self.members.contains(node)).collect();
+        let spares: Vec<_> =
+            (0..MACHINES).filter(|node| !self.members.contains(node)).take(lost.len()).collect();
         self.fault(FaultKind::Join, &[&lost[..], &spares].concat(), |this| {
             this.crash(&lost)?;
             this.set_members(this.others(&lost));

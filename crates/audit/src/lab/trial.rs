@@ -32,6 +32,14 @@ impl Trial {
         format!("{}-{}-{}", self.scenario.name(), self.mode.name(), self.seed)
     }
 
+    pub fn hosts(&self) -> usize {
+        match self.scenario {
+            Scenario::ThreeHosts => 3,
+            Scenario::FourHosts => 4,
+            _ => self.options.hosts.into(),
+        }
+    }
+
     pub fn secret_file(&self) -> PathBuf {
         self.folder.join("secret")
     }
@@ -54,7 +62,7 @@ impl Trial {
         let epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         eprintln!("the history's clock starts at Unix time {:.3}", epoch.as_secs_f64());
         journal.log(Event::FaultsAreKnown);
-        let hosts = self.scenario.hosts();
+        let hosts = self.hosts();
         if hosts < 5 {
             journal.log(Event::FewHosts(hosts));
         }
@@ -100,6 +108,7 @@ impl Trial {
         nemesis.hold(4000..=6000)?;
         loop {
             nemesis.round(self.scenario)?;
+            nemesis.rounds += 1;
             // Half the time the next fault finds the cluster still recovering from this one.
             if nemesis.rng.bool() {
                 nemesis.settle()?;

@@ -32,10 +32,14 @@ impl Link {
             Front::Transfer => unreachable!("guests don't use it"),
             Front::Vhost => {
                 let folder = node.vhost_dir.as_ref().expect("the node was chosen for having one");
-                let depth = recorder.load.greatest_depth() + PROBES + 1;
-                vhost::Device::attach(folder, export, depth, recorder.pattern, rng).map(Link::Vhost)
+                Link::plug(recorder, vhost::Socket::InFolder(folder, export), rng)
             }
         }
+    }
+
+    pub fn plug(recorder: &Recorder, socket: vhost::Socket, rng: &mut Rng) -> Result<Link, Admission> {
+        let depth = recorder.load.greatest_depth() + PROBES + 1;
+        vhost::Device::attach(socket, depth, recorder.pattern, rng).map(Link::Vhost)
     }
 
     /// `WouldBlock` means that the node has stopped taking requests, but is still there.

@@ -1,6 +1,7 @@
 //! What a cloud's scheduler does with a lane's disk: reserves it for a VM, migrates the VM, and replaces it
 //! when it fails or goes quiet. Replaced VMs are left running. In between it tries what a reservation forbids.
 
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Scope};
@@ -14,7 +15,7 @@ use super::session::Session;
 use super::vm::{Role, Vm};
 use super::workload::Workload;
 use super::{Moment, Recorder, Whereabouts, sleep_ms};
-use crate::history::{Event, Micros, NEVER, Part, PartEnd, SECOND, Span, Target, Volume};
+use crate::history::{Event, Front, Id, Micros, NEVER, Part, PartEnd, SECOND, Span, Target, Volume};
 use crate::kelpie::Endpoint;
 
 /// How long a replaced VM keeps trying: long enough for its node, or its successor's, to be restarted.
@@ -64,10 +65,11 @@ impl Scheduler<'_, '_> {
     }
 
     fn reserve(&mut self, volume: &Volume, force: bool) -> Option<Arc<Vm>> {
-        let node = self.recorder.pick_gateway(&mut self.rng, None).0;
+        let (node, front) = self.recorder.pick_gateway(&mut self.rng, None);
+        let (id, socket, flag) = self.new_part(&node, front == Front::Vhost);
         let (reservation, waits) = (self.recorder.journal.new_id(), self.lane.index % 4 < 2);
         let line = format!(
-            "disk attach {} --node {} --owner vm{reservation} --outage {}{}",
+            "disk attach {} --node {} --owner vm{reservation} --outage {}{}{flag}",
             volume.name,
             node.name,
             if waits { "wait" } else { "fail" },
@@ -79,9 +81,17 @@ impl Scheduler<'_, '_> {
         // Without an export the VM is refused, which the checker reports.
         let printed: Json = serde_json::from_str(&output).unwrap_or_default();
         let export = printed["export"].as_str().unwrap_or_default().to_owned();
-        let id = self.recorder.journal.new_id();
         let part = Part { id, reservation, volume: volume.id, node: node.name.clone(), waits, span };
-        Some(self.start(Vm::new(part, node, export, Role::Running)))
+        Some(self.start(Vm::new(part, node, export, socket, Role::Running)))
+    }
+
+    /// Its id, its socket if it can have one, and the flag that asks for that.
+    fn new_part(&self, node: &Endpoint, over_vhost: bool) -> (Id, Option<PathBuf>, String) {
+        let id = self.recorder.journal.new_id();
+        let socket =
+            node.vhost_dir.as_ref().filter(|_| over_vhost).map(|folder| folder.join(format!("part{id}")));
+        let flag = socket.as_ref().map(|path| format!(" --vhost {}", path.display()));
+        (id, socket, flag.unwrap_or_default())
     }
 
     /// Whether it ended with the disk free. Otherwise the VM is to be replaced by force.
@@ -121,19 +131,19 @@ impl Scheduler<'_, '_> {
     /// Finishes a live migration, or abandons it at some step. Returns the VM that is left with the only part.
     fn migrate(&mut self, volume: &Volume, source: Arc<Vm>) -> Option<Arc<Vm>> {
         let node = self.recorder.pick_gateway(&mut self.rng, Some(&source.node.name)).0;
+        let (id, socket, flag) = self.new_part(&node, source.socket.is_some());
         // The export is about to be good at that node again, so no earlier source may be left there.
         let is_there = |vm: &&Arc<Vm>| vm.export == source.export && vm.node.name == node.name;
         self.started.iter().filter(is_there).for_each(|vm| self.switch_off(vm));
         let (verdict, span, _) =
-            self.command(&format!("disk migrate {} --to {}", volume.name, node.name), &node);
+            self.command(&format!("disk migrate {} --to {}{flag}", volume.name, node.name), &node);
         match verdict {
             Verdict::Done(_) => {}
             Verdict::Refused => return Some(source),
             Verdict::Unknown => return None,
         }
-        let part =
-            Part { id: self.recorder.journal.new_id(), node: node.name.clone(), span, ..source.part.clone() };
-        let target = self.start(Vm::new(part, node, source.export.clone(), Role::Incoming));
+        let part = Part { id, node: node.name.clone(), span, ..source.part.clone() };
+        let target = self.start(Vm::new(part, node, source.export.clone(), socket, Role::Incoming));
 
         let steps = self.rng.u32(0..8);
         if steps > 0 {

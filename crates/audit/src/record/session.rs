@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use fastrand::Rng;
 
 use super::link::Link;
 use super::{Recorder, sleep_ms};
-use crate::front::{Answer, nbd};
+use crate::front::{Answer, nbd, vhost};
 use crate::history::{
     Admission, Attach, Detach, Ending, Event, Front, Id, IncidentKind, Interruption, Micros, Op, Reply,
     Request, SECOND, Span, Target,
@@ -73,6 +74,20 @@ impl Session {
         let dialect = nbd::Dialect { structured: rng.bool(), export_name: false };
         Session::begin(recorder, (node, Front::Nbd), target, part, |node| {
             Ok(Link::Nbd(vec![nbd::connect(&node.nbd, export, dialect)?]))
+        })
+    }
+
+    /// Over vhost-user, at the socket of a reservation's `part`.
+    pub fn open_socket(
+        recorder: &Arc<Recorder>,
+        node: Endpoint,
+        target: Target,
+        part: Id,
+        path: &Path,
+        rng: &mut Rng,
+    ) -> Option<Arc<Session>> {
+        Session::begin(recorder, (node, Front::Vhost), target, Some(part), |_| {
+            Link::plug(recorder, vhost::Socket::Reserved(path), rng)
         })
     }
 
@@ -176,6 +191,10 @@ impl Session {
 
     pub fn closed(&self) -> bool {
         self.state().ending.is_some()
+    }
+
+    pub fn migrated(&self) -> bool {
+        self.state().ending == Some(Ending::Migrated)
     }
 
     /// Whether it was the node that ended it.

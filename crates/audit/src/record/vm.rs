@@ -1,6 +1,7 @@
-//! A VM's NBD client on a reserved disk. Like QEMU it reconnects by itself, carries on after errors, and
+//! A VM on a reserved disk. Like QEMU it reconnects by itself, carries on after errors, and
 //! doesn't know when it has been replaced.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -9,7 +10,7 @@ use fastrand::Rng;
 
 use super::feed::{GIVE_UP_AFTER, Pace, feed};
 use super::lane::Lane;
-use super::session::Session;
+use super::session::{Contact, Session};
 use super::sleep_ms;
 use super::workload::Workload;
 use crate::history::{Kind, Micros, NEVER, Op, Part, SECOND, Target};
@@ -18,7 +19,7 @@ use crate::kelpie::Endpoint;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
     Running,
-    /// A migration's destination, which only reads.
+    /// A migration's destination, which only reads, and over vhost-user not even that.
     Incoming,
     /// A migration's source, which is to finish its requests and flush.
     Draining,
@@ -30,6 +31,8 @@ pub struct Vm {
     pub part: Part,
     pub node: Endpoint,
     pub export: String,
+    /// If it uses vhost-user. Each of its sessions is then a new boot of the guest.
+    pub socket: Option<PathBuf>,
     pub role: Mutex<Role>,
     /// When it is switched off.
     pub until: AtomicU64,
@@ -42,9 +45,9 @@ pub struct Vm {
 }
 
 impl Vm {
-    pub fn new(part: Part, node: Endpoint, export: String, role: Role) -> Vm {
+    pub fn new(part: Part, node: Endpoint, export: String, socket: Option<PathBuf>, role: Role) -> Vm {
         let (role, until, last_served) = (role.into(), NEVER.into(), part.span.end.into());
-        Vm { part, node, export, role, until, failed: false.into(), last_served, off: false.into() }
+        Vm { part, node, export, socket, role, until, failed: false.into(), last_served, off: false.into() }
     }
 
     pub fn role(&self) -> Role {
@@ -53,11 +56,17 @@ impl Vm {
 
     pub fn run(&self, lane: &Lane, workload: &Mutex<Workload>, mut rng: Rng) {
         let recorder = &lane.recorder;
-        let (target, part) = (Target::Volume(self.part.volume), Some(self.part.id));
+        let (target, part) = (Target::Volume(self.part.volume), self.part.id);
         while self.is_on(lane) {
-            if let Some(session) =
-                Session::open_single(recorder, self.node.clone(), target, part, &self.export, &mut rng)
-            {
+            let node = self.node.clone();
+            let session = match &self.socket {
+                None => Session::open_single(recorder, node, target, Some(part), &self.export, &mut rng),
+                Some(path) if matches!(self.role(), Role::Running | Role::Draining) => {
+                    Session::open_socket(recorder, node, target, part, path, &mut rng)
+                }
+                Some(_) => None,
+            };
+            if let Some(session) = session {
                 let pace = Mutex::new(Pace::Idle);
                 let appetite = recorder.load.appetite(lane.index);
                 thread::scope(|scope| {
@@ -69,6 +78,13 @@ impl Vm {
             }
         }
         self.off.store(true, Relaxed);
+    }
+
+    fn note_drained(&self) {
+        let mut role = self.role.lock().unwrap();
+        if *role == Role::Draining {
+            *role = Role::Drained;
+        }
     }
 
     fn is_on(&self, lane: &Lane) -> bool {
@@ -98,7 +114,8 @@ impl Vm {
         let mut flush_sent = false;
         while !session.closed() {
             let (now, waiting) = (journal.now(), session.waiting());
-            let is_served = waiting < Some(SECOND / 2);
+            session.reconnect();
+            let is_served = waiting < Some(SECOND / 2) && session.contact() == Contact::Unbroken;
             if is_served {
                 self.last_served.store(now, Relaxed);
             }
@@ -118,16 +135,20 @@ impl Vm {
                     workload.lock().unwrap().review();
                     *pace.lock().unwrap() = Pace::Busy;
                 }
+                (Role::Draining, Pace::Busy | Pace::Idle) if session.can_migrate() => {
+                    *pace.lock().unwrap() = Pace::Idle;
+                    session.migrate(|| ());
+                    if session.migrated() {
+                        self.note_drained();
+                    }
+                }
                 (Role::Draining, Pace::Busy) => *pace.lock().unwrap() = Pace::Finishing,
                 (Role::Draining, Pace::Idle) if session.waiting().is_none() => {
                     if !flush_sent {
                         session.submit(Op::FLUSH);
                         flush_sent = true;
                     } else if !session.failed() && !session.closed() {
-                        let mut role = self.role.lock().unwrap();
-                        if *role == Role::Draining {
-                            *role = Role::Drained;
-                        }
+                        self.note_drained();
                     }
                 }
                 (Role::Incoming, Pace::Idle) if waiting.is_none() => {

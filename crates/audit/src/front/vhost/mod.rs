@@ -42,8 +42,17 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(40);
 /// No request of a history has this id.
 const FIRST_USE: Id = 0;
 
+pub enum Socket<'a> {
+    /// The node that watches this folder is asked for a socket for this export.
+    InFolder(&'a Path, &'a str),
+    /// The node made it for a reservation.
+    Reserved(&'a Path),
+}
+
 pub struct Device {
     socket: PathBuf,
+    /// Whether we asked for the socket, and so must remove it.
+    is_ours: bool,
     control: Mutex<Arc<Control>>,
     features: u64,
     /// The memory that QEMU keeps for the node from one life to the next, and its description.
@@ -54,16 +63,13 @@ pub struct Device {
 }
 
 impl Device {
-    /// Asks the node that watches `folder` for a socket, and uses the disk once, since only that tells
-    /// whether we have it. `depth` is the most requests that will be in flight.
+    /// Uses the disk once, since only that tells whether we have it. `depth` is the most requests that will be in flight.
     pub fn attach(
-        folder: &Path,
-        export: &str,
+        socket: Socket,
         depth: usize,
         pattern: Pattern,
         rng: &mut Rng,
     ) -> Result<Device, Admission> {
-        let socket = folder.join(format!("{export}.sock"));
         let device = Device::plug(socket, depth, pattern, rng).map_err(|_| Admission::Unreachable)?;
         let first_use = device.start(&device.control()).and_then(|()| {
             device.submit(FIRST_USE, Op::read(0, 1))?;
@@ -78,13 +84,11 @@ impl Device {
         Err(refusal)
     }
 
-    fn plug(socket: PathBuf, depth: usize, pattern: Pattern, rng: &mut Rng) -> io::Result<Device> {
-        // It fails if the socket is there already, which is as good.
-        let _ = File::create_new(&socket);
-        let asked = Instant::now();
-        while socket.is_file() && asked.elapsed() < GREETING_TIMEOUT {
-            std::thread::sleep(Duration::from_millis(2));
-        }
+    fn plug(socket: Socket, depth: usize, pattern: Pattern, rng: &mut Rng) -> io::Result<Device> {
+        let (socket, is_ours) = match socket {
+            Socket::InFolder(folder, export) => (ask_for_socket(folder, export), true),
+            Socket::Reserved(path) => (path.to_owned(), false),
+        };
         let (control, offered) = greet(&socket)?;
         let dialect = Dialect {
             indirect: offered & INDIRECT_DESCRIPTORS != 0 && rng.bool(),
@@ -104,6 +108,7 @@ impl Device {
         let queues = (0..count).map(|index| Queue::new((index + 1) << 32, dialect).map(Mutex::new));
         Ok(Device {
             socket,
+            is_ours,
             control: Arc::new(control).into(),
             features,
             inflight: (description, file.ok_or_else(|| invalid("no memory for what is in flight"))?),
@@ -204,13 +209,26 @@ impl Device {
 
     pub fn unplug(&self) {
         // Errors mean that they have gone already.
-        let _ = fs::remove_file(&self.socket);
+        if self.is_ours {
+            let _ = fs::remove_file(&self.socket);
+        }
         let _ = self.control().0.shutdown(Shutdown::Both);
     }
 
     fn control(&self) -> Arc<Control> {
         self.control.lock().unwrap().clone()
     }
+}
+
+fn ask_for_socket(folder: &Path, export: &str) -> PathBuf {
+    let socket = folder.join(format!("{export}.sock"));
+    // It fails if the socket is there already, which is as good.
+    let _ = File::create_new(&socket);
+    let asked = Instant::now();
+    while socket.is_file() && asked.elapsed() < GREETING_TIMEOUT {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    socket
 }
 
 /// Also returns the features that the device offers.
