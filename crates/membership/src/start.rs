@@ -17,9 +17,9 @@ use crate::draft::Draft;
 use crate::folder::Record;
 use crate::heartbeats::Heartbeats;
 use crate::ledger::Ledger;
-use crate::node::{Node, Phase};
+use crate::node::{CALL_LIMIT, Node, Phase};
 use crate::refounding::open_folder;
-use crate::wire::{Sender, Wish};
+use crate::wire::{Answer, Ask, Sender, Wish};
 
 const RETRY: Duration = Duration::from_millis(250);
 /// How long a founder waits for join addresses that don't answer, in case they are starting too.
@@ -196,12 +196,24 @@ impl Node {
         Ok(())
     }
 
+    /// The address of a node that has called this one, if its cluster has a member with this node's name.
+    async fn caller_that_lists_me(self: &Rc<Self>) -> Option<Address> {
+        let caller = self.foreign_caller.take()?;
+        let reply = self.ask(&caller, Ask::Hello, CALL_LIMIT).await.ok()?;
+        matches!(reply.body, Answer::OtherCluster { lists_caller: true }).then_some(caller)
+    }
+
     /// Fetches a first epoch. Gives false if this node is to found the cluster instead.
     async fn find_cluster(self: &Rc<Self>) -> Result<bool, StartError> {
         let start = self.now();
         let mut complained = start;
         while self.ledger().number == 0 {
             let Survey { member, rejecting, silent, waiting, .. } = self.survey().await;
+            // The join addresses may be out of date, or behind a broken link.
+            let member = match member {
+                None if !silent.is_empty() => self.caller_that_lists_me().await,
+                member => member,
+            };
             let waited = self.now() - start;
             if let Some(address) = member {
                 self.fetch(&address).await;

@@ -40,7 +40,7 @@ impl Call for Survey {
     type Reply = Verdict;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Verdict {
     /// Everything in it has a copy.
     Sound,
@@ -97,6 +97,7 @@ impl Node {
 
     async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
         let status = self.assess(view, Scope::WithoutLosses).await;
+        tracing::debug!(problems = ?status.problems, all_sound = findings.all_sound, "accounting for losses");
         if view.losses.is_grave() && !findings.all_sound {
             // Lost data can itself keep health from being ok, so this waits only for the copying.
             if status.health == Health::Unavailable || status.recovery.objects_left > 0 {
@@ -124,6 +125,7 @@ impl Node {
         let mut replies = stream::iter(calls).buffer_unordered(at_once);
         let (mut harmed, mut all_sound) = (Vec::new(), all_listed);
         while let Some((disk, verdict)) = replies.next().await {
+            tracing::debug!(disk = disk.name, ?verdict, "surveyed a disk");
             all_sound &= matches!(verdict, Ok(Verdict::Sound));
             match verdict {
                 Ok(Verdict::Sound) => drop(findings.sound.insert(disk.id)),

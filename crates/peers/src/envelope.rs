@@ -120,7 +120,7 @@ pub(crate) struct Header {
     pub from: NodeId,
     /// An address can pass to a new identity, which must not answer for the old one.
     pub to: NodeId,
-    /// Set if the caller may ask whether the call is still running.
+    /// Set if the caller or a relay may ask whether the call is still running.
     pub call: Option<CallId>,
 }
 

@@ -9,8 +9,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use kelpie_env::{Lane, NetError, race};
 use kelpie_types::{Map, NodeId};
 use serde::{Deserialize, Serialize};
@@ -34,11 +34,12 @@ const REPLY_LAG: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct CallId(u64);
 
-/// Asks whether the sender's call is being worked on.
+/// Asks whether a call is being worked on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IsRunning {
-    call: CallId,
-    lane: Lane,
+    pub caller: NodeId,
+    pub call: CallId,
+    pub lane: Lane,
 }
 
 impl Call for IsRunning {
@@ -65,7 +66,7 @@ pub(crate) struct Running {
 }
 
 impl LongCalls {
-    fn next_id(&self) -> CallId {
+    pub fn next_id(&self) -> CallId {
         self.last_id.update(|id| id + 1);
         CallId(self.last_id.get())
     }
@@ -75,8 +76,8 @@ impl LongCalls {
         Running { calls: self.clone(), key: (caller, call) }
     }
 
-    pub async fn is_running(self: Rc<Self>, caller: NodeId, question: IsRunning) -> bool {
-        self.running.borrow().contains_key(&(caller, question.call))
+    pub async fn is_running(self: Rc<Self>, _: NodeId, question: IsRunning) -> bool {
+        self.running.borrow().contains_key(&(question.caller, question.call))
     }
 }
 
@@ -118,27 +119,30 @@ impl Peers {
         Err(failure)
     }
 
+    /// Ends once the node says that it isn't working on a call that is still unanswered.
+    pub(crate) async fn until_lost(&self, way: Way, to: NodeId, question: &IsRunning) {
+        let mut interval = INQUIRY_INTERVAL_MIN;
+        let mut due = self.rt().now() + interval;
+        loop {
+            self.rt().sleep_until(due).await;
+            interval = (interval * 2).min(INQUIRY_INTERVAL_MAX);
+            due = self.rt().now() + interval;
+            if self.send_repeatedly(way.clone(), to, question, interval).await == Ok(false) {
+                // The call may have ended just then, with its reply not far behind.
+                return self.rt().sleep(REPLY_LAG).await;
+            }
+        }
+    }
+
     /// Sends a long call, and again whenever it turns out to have been lost. The wait has no limit.
     pub(crate) async fn send_until_answered<C: Call>(&self, to: NodeId, request: &C) -> Outcome<C> {
         let mut way = self.way_for(to, request);
         let call = self.0.long_calls.next_id();
-        let question = IsRunning { call, lane: request.lane() };
-        let (mut interval, mut resets) = (INQUIRY_INTERVAL_MIN, 0);
+        let question = IsRunning { caller: self.me(), call, lane: request.lane() };
+        let mut resets = 0;
         loop {
             let answered = async { Some(self.send(way.clone(), to, request, Some(call)).await) };
-            let lost = async {
-                let mut due = self.rt().now() + interval;
-                loop {
-                    self.rt().sleep_until(due).await;
-                    interval = (interval * 2).min(INQUIRY_INTERVAL_MAX);
-                    due = self.rt().now() + interval;
-                    if self.send_repeatedly(way.clone(), to, &question, interval).await == Ok(false) {
-                        // The call may have ended just then, with its reply not far behind.
-                        self.rt().sleep(REPLY_LAG).await;
-                        return None;
-                    }
-                }
-            };
+            let lost = self.until_lost(way.clone(), to, &question).map(|()| None);
             let outcome = race(answered, Box::pin(lost)).await;
             match outcome {
                 Some(Err(CallError::Net(NetError::Unreachable))) if resets < RESETS_MAX => resets += 1,

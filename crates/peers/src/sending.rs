@@ -22,6 +22,8 @@ impl Peers {
         id: Option<CallId>,
     ) -> impl Future<Output = Outcome<C>> + use<C> {
         self.count_call(C::KIND);
+        // A relay asks after every call that it passes on.
+        let id = id.or_else(|| matches!(way, Way::Relay(_)).then(|| self.0.long_calls.next_id()));
         let (lane, message) = (request.lane(), (Header { call: id, ..self.header(C::KIND, to) }, request));
         // That a relay is gone says nothing about the node.
         let absent = if way == Way::Listed { CallError::NoSuchNode } else { NetError::Unreachable.into() };

@@ -12,7 +12,9 @@ use kelpie_types::{Map, NodeId, codec};
 use tokio::sync::oneshot;
 
 use crate::calls::Outcome;
+use crate::detours::Way;
 use crate::envelope::{self, Header, Rejection};
+use crate::resending::IsRunning;
 use crate::{Call, CallError, Handling, Kind, Peers};
 
 /// How long a relay waits for the node that it passes a call to. The slowest calls are given a minute.
@@ -143,7 +145,13 @@ impl Peers {
                 }
                 None
             };
-            match race(call.map(Result::ok), given_up).await {
+            // It holds room in this node's lane, and a full lane can't hear that the caller has given up.
+            let lost = async {
+                let Some(call) = header.call else { return std::future::pending().await };
+                this.until_lost(Way::Listed, header.to, &IsRunning { caller: header.from, call, lane }).await;
+                None
+            };
+            match race(call.map(Result::ok), race(given_up, lost)).await {
                 Some(reply) => {
                     this.count_bytes(reply.len());
                     reply

@@ -131,3 +131,13 @@ fn a_whole_cluster_comes_back_at_other_addresses() {
         assert!(cluster.newest().members.iter().all(|member| member.address.0.starts_with("moved")));
     }
 }
+
+#[test]
+fn an_emptied_member_whose_join_addresses_are_dead_joins_through_a_node_that_calls_it() {
+    let mut cluster = Cluster::formed(1, 5);
+    cluster.machine(4).kill();
+    cluster.machine(4).drive().wipe();
+    cluster.hosts[4].config.join = vec!["nowhere:1".into()];
+    cluster.start(4);
+    cluster.settle(secs(30));
+}
