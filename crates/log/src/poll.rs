@@ -46,7 +46,7 @@ impl Logs {
         let mut broadcast = None;
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
-                let call = self.peers().call(node, Ask { log, fence, durable }, PATIENCE);
+                let call = self.peers().call_reliably(node, Ask { log, fence, durable }, PATIENCE);
                 calls.push(async move { (node, call.await) });
             }
             let Some((node, reply)) = calls.next().await else {

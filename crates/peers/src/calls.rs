@@ -4,20 +4,22 @@
 //! |---------------------------|---------------------------|---------------|-------------------------------------|
 //! | `call`                    | the way in use            |               |                                     |
 //! | `call_repeatedly`         | the way in use            | if it is late |                                     |
+//! | `call_reliably`           | the way in use            | if it is lost |                                     |
 //! | `call_untimed`            | the way in use            | if it is lost |                                     |
 //! | `call_while_alive`        | the way in use            | if it is lost | when pings go unanswered            |
 //! | `call_by_any_way`         | that, then a new detour   | if it is lost | the same                            |
-//! | `call_around_while_alive` | a few relays at once      |               | when relayed pings go unanswered    |
+//! | `call_around_while_alive` | a few relays at once      | if it is late | when relayed pings go unanswered    |
 //! | `call_unless_dead`        | the way in use, then both | if it is lost | after 2 s of silence by every way   |
 //!
-//! Only the first two count towards the node's promptness.
+//! Only the first three count towards the node's promptness.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, join, select, select_ok};
-use kelpie_env::{NetError, race};
+use kelpie_env::{Local, NetError, race};
 use kelpie_types::NodeId;
 
 use crate::detours::Way;
@@ -73,6 +75,22 @@ impl Peers {
             if let Some(timing) = timing {
                 timing.end(matches!(reply, Ok(_) | Err(CallError::Busy)));
             }
+        })
+    }
+
+    /// Like [`call`](Self::call), for when no other node can stand in: a loss costs far less than `limit`.
+    pub fn call_reliably<C: Call>(
+        &self,
+        to: NodeId,
+        request: C,
+        limit: Duration,
+    ) -> Local<'static, Outcome<C>> {
+        let (this, timing) = (self.clone(), self.0.promptness.begin(to, C::KIND));
+        self.notice_kind(C::KIND as u8);
+        Box::pin(async move {
+            let reply = this.call_untimed(to, request, limit).await;
+            timing.end(matches!(reply, Ok(_) | Err(CallError::Busy)));
+            reply
         })
     }
 
@@ -233,13 +251,13 @@ impl Peers {
 
     /// Calls a node by way of a few others at once, and gives the first answer.
     async fn call_around<C: Call + Clone>(&self, to: NodeId, request: C, patience: Duration) -> Outcome<C> {
-        let by_one_relay = async || {
-            let Some(via) = self.draw_relay(to, &Way::Listed) else {
-                return self.call(to, request.clone(), patience).await;
-            };
-            let reply = self.send(Way::Relay(via), to, &request, None);
-            self.rt().timeout(patience, reply).await.unwrap_or(Err(CallError::TimedOut))
-        };
-        Ok(select_ok((0..RELAYS_AT_ONCE).map(|_| Box::pin(by_one_relay()))).await?.0)
+        // A small cluster has few to draw from, and a relay that got several copies at once would only fill up.
+        let relays: BTreeSet<_> =
+            (0..RELAYS_AT_ONCE).filter_map(|_| self.draw_relay(to, &Way::Listed)).collect();
+        if relays.is_empty() {
+            return self.call_repeatedly(to, request, patience).await;
+        }
+        let by_relay = |via| Box::pin(self.send_repeatedly(Way::Relay(via), to, &request, patience));
+        Ok(select_ok(relays.into_iter().map(by_relay)).await?.0)
     }
 }

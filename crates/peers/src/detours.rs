@@ -181,7 +181,8 @@ impl Peers {
         let moved = self.0.membership.moved_to(node).map(Way::Moved);
         let kept = matches!(present, Way::Relay(_)).then(|| present.clone());
         let drawn = std::iter::once_with(|| self.draw_relay(node, present).map(Way::Relay)).flatten();
-        for way in moved.into_iter().chain(kept).chain(drawn) {
+        // The relay in use gets a second try, since it may be the only one, and merely unlucky.
+        for way in moved.into_iter().chain(kept.clone()).chain(drawn).chain(kept) {
             if self.carries_data(way.clone(), node, DETOUR_PATIENCE).await {
                 return Some(way);
             }

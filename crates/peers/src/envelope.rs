@@ -110,6 +110,10 @@ pub(crate) struct Echo(pub Bytes);
 impl Call for Echo {
     const KIND: Kind = Kind::Echo;
     type Reply = Bytes;
+
+    fn lane(&self) -> Lane {
+        Lane::Probe
+    }
 }
 
 #[derive(Serialize, Deserialize)]

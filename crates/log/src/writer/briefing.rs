@@ -36,8 +36,11 @@ impl Shared {
         let (stamp, through) = (state.roster.stamp, state.mark.through());
         let mark = (member.mark < Some(through)).then(|| state.mark.clone());
         let brief = Brief { authority: self.authority(seat), roster: state.roster.clone(), mark };
-        let (call, rt, this) =
-            (self.logs.peers().call(seat.node, brief, PATIENCE), self.rt().clone(), Rc::downgrade(self));
+        let (call, rt, this) = (
+            self.logs.peers().call_reliably(seat.node, brief, PATIENCE),
+            self.rt().clone(),
+            Rc::downgrade(self),
+        );
         let retry = if member.down { RETRY_WHEN_DOWN } else { RETRY };
         self.rt().spawn(async move {
             // Silence, like a lack of room, may pass: the seat is tried again after a pause.

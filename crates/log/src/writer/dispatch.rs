@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use kelpie_epoch::View;
 use kelpie_peers::Kind;
 use kelpie_types::{COPIES, Position};
@@ -217,15 +218,21 @@ impl Shared {
             self.send_append(
                 Append { authority: self.authority(seat), records, errand },
                 state.question(now),
+                ranking.0.len() > COPIES,
             );
         }
     }
 
-    fn send_append(self: &Rc<Self>, append: Append, question: Question) {
+    fn send_append(self: &Rc<Self>, append: Append, question: Question, has_spare_member: bool) {
         let seat = append.authority.seat;
         let positions: SmallVec<[Position; 8]> =
             append.records.iter().map(|record| record.position).collect();
-        let (call, this) = (self.logs.peers().call(seat.node, append, PATIENCE), Rc::downgrade(self));
+        let (peers, this) = (self.logs.peers(), Rc::downgrade(self));
+        // With no member to hedge to, a lost message would hold the log up for the whole timeout.
+        let call = match has_spare_member {
+            true => peers.call(seat.node, append, PATIENCE).left_future(),
+            false => peers.call_reliably(seat.node, append, PATIENCE).right_future(),
+        };
         self.rt().spawn(async move {
             let reply = call.await;
             let Some(this) = this.upgrade() else { return };
