@@ -13,6 +13,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [patch-reads](patch-reads.md) | a stand-in's copy is a true third copy |
 | [removing-nodes](removing-nodes.md) | saying what a removal costs, and undoing it |
 | [two-racks](two-racks.md) | a warning, and appends that span racks |
+| [lost-messages](lost-messages.md) | asking whether a late call is still running, and the fault tests that had been eased |
+| [sick-nodes](sick-nodes.md) | probes that carry data, beside the heartbeats |
 | [broken-links](broken-links.md) | going round a cut |
 | [reservations](reservations.md) | a disk belongs to its VM, and migrates by moving its log |
 | [commands](commands.md) | tickets make a command safe to repeat |

@@ -19,7 +19,7 @@ consent is ignored. Without it, it would take the log for an orphan, and the wri
 - A call that had gone down the broken link was waited for while pings were answered, and the pings had begun to take the relay.
   An attach hung for its whole 25 s. Pings for a call now go the way that it went.
 - With one lasting cut in 15% of the random seeds, 4 of 3,000 never became healthy. Each had three keepers or voters, one destroyed,
-  and the cut between the other two. **That is not fixed**: it is a stated limit, and the nemesis now mends the cut in that case.
+  and the cut between the other two. We called that a limit, and had the nemesis mend the cut. It was a bug, and [is fixed](lost-messages.md).
 
 **A new address while agreement is halted** uses the same search: the address where membership last met the node is tried before a relay.
 We didn't simply prefer that address, because a copy of a folder that is started by mistake is met too, just before it is refused.

@@ -13,7 +13,7 @@ Measured in the fake world (`tests/membership/scale.rs` and `detection.rs`), so 
 | One node killed and one frozen, of 5 to 7 (45 seeds) | both down in one epoch, always between 2 and 4 s |
 | A rack of 20 with the first voter in it, of 600 | down in 3.3 s and one epoch |
 | 14 of 20 killed (10 seeds) | all down within 25 s, and nobody goes out |
-| Messages that a node sends when idle | 24 a second, with 10 nodes and with 1,000; no calls |
+| Messages that a node sends when idle | 24 a second, with 10 nodes and with 1,000; no calls, until [probes](sick-nodes.md) were added |
 | 5% loss, duplication and delay for two minutes; or one link cut | no epoch |
 
 One run of 600 real processes with nothing but membership in them, on a busy 32-core machine: an idle node took 0.17% of a

@@ -67,7 +67,9 @@ exact, so it never saw this. The real one now is too, on a drive that is nearly 
 change found two ways for it to lose writes, both fixed by reasoning and without a test: a record that damage brought back could pass for
 re-accepted, and answered writes were given up for a delete that might then never happen.
 
-## What was not a bug
+## What we took for no bug
+
+Both of these were bugs, and [the swarm no longer spares them](lost-messages.md).
 
 - 24 of the first 120 seeds never got back to `ok`. Nearly all were the simulator's own fault: it went on losing
   1% of all messages while it waited, and then health is right to complain.

@@ -144,10 +144,17 @@ pub fn keeper_rolled_back(seed: u64, delay: Duration) {
         cluster.start(2);
         let server = cluster.server(3);
         // At once, before anything could be mended.
-        let read = async { expect_slots(&server.open("disk").await.unwrap(), 20, 1).await };
+        let read = async {
+            // The first try may run out of time while they are late. The second must not.
+            let guest = match server.open("disk").await {
+                Err(_) if delay == TOO_LATE => server.open("disk").await,
+                outcome => outcome,
+            };
+            expect_slots(&guest.unwrap(), 20, 1).await
+        };
         futures::join!(read, async {
-            // Long enough to try a takeover, but too short for the late ones to be given up on.
-            cluster.sleep(secs(6)).await;
+            // No lapse of time may have the late ones given up on.
+            cluster.sleep(secs(30)).await;
             (0..2).for_each(|index| cluster.machine(index).set_extra_latency(delay.min(SLIGHTLY_LATE)));
         });
     });
