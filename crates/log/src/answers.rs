@@ -1,11 +1,11 @@
 //! What keepers said to a poll, and how far they can be trusted: step 3 of a takeover in `docs/log.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::View;
-use kelpie_types::{LogId, NodeId};
+use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::messages::Standing;
 use crate::roster::{Roster, Seat};
@@ -105,7 +105,16 @@ impl Answers {
         let nobody_refused = roster.all_seats().all(|seat| self.trust(seat) != Trust::Unwilling);
         let is_clear =
             self.obstacle().is_none_or(|it| broken(Rule::GiveUpOnSilentKeepers) && !it.too_many_lost);
-        if placement_is_current && nobody_refused && is_clear { Verdict::Weak } else { Verdict::TooFew }
+        // Two hosts may both have been rolled back, to an epoch that had no others. Restamped on their word, an
+        // old roster would outrank the real one. Nothing could commit without a third anyway.
+        let is_corroborated = placement_is_current && self.hosts() >= COPIES;
+        if is_corroborated && nobody_refused && is_clear { Verdict::Weak } else { Verdict::TooFew }
+    }
+
+    /// How many hosts have answered, whether or not they know the log.
+    fn hosts(&self) -> usize {
+        let members = self.by_node.keys().filter_map(|&node| self.view.member(node));
+        members.map(|member| &member.host).collect::<BTreeSet<_>>().len()
     }
 
     /// Why the answers allow no takeover, unless they do or found no log.
@@ -204,6 +213,13 @@ mod tests {
         assert_eq!(answers.verdict(), TooFew);
         answers.by_node.insert(NodeId(3), Standing::default());
         assert_eq!(answers.verdict(), Weak);
+    }
+
+    #[test]
+    fn a_weak_takeover_needs_answers_from_three_hosts() {
+        assert_eq!(fence(&[Unproven], epoch_of(1)).verdict(), TooFew);
+        let last_one_left = Epoch { removed: [NodeId(1), NodeId(2)].into(), ..epoch_of(1) };
+        assert_eq!(fence(&[Unproven, Silent, Silent], last_one_left).verdict(), TooFew);
     }
 
     #[test]

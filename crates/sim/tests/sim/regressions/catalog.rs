@@ -1,5 +1,6 @@
 //! The catalog's own logs.
 
+use kelpie_fake::Machine;
 use kelpie_front::{CacheMode, Control, Error, Health};
 use kelpie_sim::{Cluster, Layout};
 
@@ -27,7 +28,17 @@ fn health_is_unavailable_when_every_keeper_has_lost_the_catalog() {
 
 #[test]
 fn a_founder_restored_to_its_first_folder_does_not_outrank_the_real_catalog() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    restore_founder(1, Machine::kill);
+}
+
+/// Then nothing tells it that it was rolled back, and by its old epoch it has heard from everybody.
+#[test]
+fn nor_does_one_that_was_rebooted_too() {
+    (0..4).for_each(|seed| restore_founder(seed, Machine::power_cut));
+}
+
+fn restore_founder(seed: u64, stop: fn(&Machine)) {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
         // The cluster is formed again, to catch the folder while its node is the catalog's only keeper.
         (0..5).for_each(|index| cluster.destroy(index));
         cluster.found(0);
@@ -40,7 +51,7 @@ fn a_founder_restored_to_its_first_folder_does_not_outrank_the_real_catalog() {
             write_slots(&create(&cluster, name, CacheMode::Writethrough, 1).await, 1, 1).await;
         }
 
-        cluster.machine(0).kill();
+        stop(&cluster.machine(0));
         cluster.machine(0).drive().restore(&alone);
         cluster.machine(0).set_isolated(true);
         cluster.start(0);
@@ -48,13 +59,20 @@ fn a_founder_restored_to_its_first_folder_does_not_outrank_the_real_catalog() {
             cluster.sleep(secs(1)).await;
         }
         // Every try at a takeover on its own would raise its roster's stamp.
+        let list = async || {
+            let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap();
+            disks.map(|disks| disks.len())
+        };
         for _ in 0..4 {
-            assert_eq!(
-                cluster.server(0).call(async |node| node.disks().await).await,
-                Some(Err(Error::Unavailable))
-            );
+            assert_eq!(list().await, Err(Error::Unavailable));
         }
-        cluster.world.heal();
+        // And one that was under way would go on to recruit the real keepers.
+        let heal = async {
+            cluster.sleep(secs(seed)).await;
+            cluster.world.heal();
+        };
+        let (listed, ()) = futures::join!(list(), heal);
+        assert!(listed.is_err() || listed == Ok(names.len()), "wrong answer: {listed:?} disks are listed");
         cluster.sleep(secs(30)).await;
         for name in &names {
             expect_slots(&open(&cluster, name).await, 1, 1).await;
