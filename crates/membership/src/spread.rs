@@ -8,7 +8,7 @@ use kelpie_env::Address;
 use crate::acceptor::Acceptor;
 use crate::heartbeats::Plan;
 use crate::ledger::{Delta, Ledger, Stamp};
-use crate::node::{Node, Phase};
+use crate::node::{Node, Phase, Rival};
 use crate::wire::{Answer, Ask};
 
 /// A node that is further behind than this gets the whole epoch.
@@ -38,6 +38,12 @@ impl Node {
                 if ledger.number > before.number
                     && (before.number == 0 || ledger.cluster == before.cluster) =>
             {
+                if before.is_established && !ledger.is_established {
+                    // A founder that was rolled back to when it was the only voter has made epochs of its own.
+                    // It takes on only higher numbers, so the real ones have to catch up.
+                    self.rival.set(self.rival.get().or(Some(Rival { hash: 0, since: self.now() })));
+                    return self.changed.notify();
+                }
                 self.history.borrow_mut().clear();
                 self.adopt(ledger);
             }

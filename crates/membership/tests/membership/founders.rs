@@ -1,6 +1,7 @@
-//! Clusters that were founded by mistake, by a node whose folder was emptied.
+//! Clusters that were founded by mistake, by a node whose folder was emptied, or brought back by a rollback.
 
 use kelpie_fake::Process;
+use kelpie_membership::Request;
 
 use crate::cluster::{ABANDONED, Cluster, LOG_FILE, secs};
 
@@ -60,5 +61,32 @@ fn a_mistaken_cluster_of_three_hosts_stays_apart_and_stops_nobody() {
         assert!((3..8).all(|index| cluster.outcome(index) == Some(Ok(()))));
         assert_ne!(cluster.view(0).cluster, cluster.view(3).cluster);
         assert_eq!(cluster.view(0).members.len(), 3);
+    }
+}
+
+/// Alone in its epoch, it is the only voter, and each restart makes another epoch.
+#[test]
+fn a_founder_rolled_back_to_when_it_was_alone_does_not_replace_the_real_epoch() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(seed, 7, 1);
+        cluster.start(0);
+        cluster.settle(secs(10));
+        let alone = cluster.machine(0).drive().copy();
+        (1..7).for_each(|index| cluster.start(index));
+        cluster.settle(secs(10));
+        assert_eq!(cluster.request(1, Request::ScrubRate(Some(7))), Ok(()));
+
+        cluster.forks_allowed = true;
+        cluster.machine(0).power_cut();
+        cluster.machine(0).drive().restore(&alone);
+        cluster.machine(0).set_isolated(true);
+        for _ in 0..2 * seed {
+            cluster.start(0);
+            cluster.run_for(secs(3));
+        }
+        cluster.start(0);
+        cluster.world.heal();
+        cluster.settle(secs(120));
+        assert_eq!(cluster.view(0).settings.scrub_rate, Some(7), "seed {seed}: a decision was undone");
     }
 }
