@@ -27,7 +27,7 @@ use std::time::Duration;
 use confirmer::Confirmer;
 use hints::Hints;
 use incumbent::Writers;
-pub use keeper::{Keeper, KeeperReport, KeptLog};
+pub use keeper::{Keeper, KeeperReport, KeptLog, Tenure};
 use kelpie_env::Rt;
 use kelpie_epoch::Nodes;
 use kelpie_peers::Peers;

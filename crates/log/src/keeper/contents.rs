@@ -5,26 +5,42 @@ use kelpie_types::{LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
+use crate::roster::Seat;
+
+/// A keeper in any incarnation. One that has lost some of a log has another from then on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tenure {
+    node: NodeId,
+    id: u64,
+}
+
+impl From<Seat> for Tenure {
+    fn from(seat: Seat) -> Self {
+        Self { node: seat.node, id: seat.tenure }
+    }
+}
 
 /// One keeper's view of one log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeptLog {
     pub log: LogId,
+    pub tenure: Tenure,
     /// How far its checkpoint goes, if it has one.
     pub checkpoint: Option<Position>,
     /// The keepers, and during a move their successors too.
-    pub sets: Vec<Vec<NodeId>>,
+    pub sets: Vec<Vec<Tenure>>,
 }
 
 impl Keeper {
     pub fn kept_logs(&self) -> Vec<KeptLog> {
         let logs = self.logs.borrow();
-        let seated = logs.values().filter(|kept| kept.duty.tenure.is_some());
-        let describe = |kept: &super::Kept| KeptLog {
+        let seated = logs.values().filter_map(|kept| Some((kept, self.seat(kept.duty.tenure?))));
+        let describe = |(kept, seat): (&super::Kept, Seat)| KeptLog {
             log: kept.log,
+            tenure: seat.into(),
             checkpoint: kept.mark.map(|mark| mark.through),
             sets: (kept.duty.roster.iter().flat_map(|roster| roster.sets()))
-                .map(|set| set.iter().map(|seat| seat.node).collect())
+                .map(|set| set.iter().copied().map(Tenure::from).collect())
                 .collect(),
         };
         seated.map(describe).collect()

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-pub use contents::KeptLog;
+pub use contents::{KeptLog, Tenure};
 use kelpie_env::Instant;
 use kelpie_peers::Peers;
 use kelpie_types::{Incarnation, Life, LogId, Position};

@@ -16,6 +16,7 @@ use holdings::{Examine, Holdings, ListHoldings, Verdict};
 use kelpie_catalog::{Catalog, SHARDS};
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{DiskRef, DiskSummary, Stakes};
+use kelpie_log::Tenure;
 use kelpie_types::{COPIES, DiskId, LogId, NodeId, ObjectId, Position};
 
 use crate::Node;
@@ -33,14 +34,16 @@ const DISKS_PER_NODE: usize = 8;
 struct Remainder {
     /// The nodes that keep it, and how far each one's checkpoint goes.
     keepers: BTreeMap<NodeId, Option<Position>>,
-    sets: BTreeSet<Vec<NodeId>>,
+    tenures: BTreeSet<Tenure>,
+    sets: BTreeSet<Vec<Tenure>>,
     staged: BTreeSet<ObjectId>,
 }
 
 impl Remainder {
-    /// A record is committed on three keepers, so it can be lost only with three of one set.
+    /// A record is committed on three keepers, so it can be lost only with three of one set. A keeper that
+    /// knows that it was damaged or rolled back is among them, though it still has something of the log.
     fn may_lack_records(&self) -> bool {
-        let lost = |set: &Vec<NodeId>| set.iter().filter(|node| !self.keepers.contains_key(node)).count();
+        let lost = |set: &Vec<Tenure>| set.iter().filter(|tenure| !self.tenures.contains(tenure)).count();
         self.sets.iter().any(|set| lost(set) >= COPIES)
     }
 
@@ -85,6 +88,7 @@ impl Answers<'_> {
             for kept in &holdings.logs {
                 let remainder = logs.entry(kept.log).or_default();
                 remainder.keepers.insert(node, kept.checkpoint);
+                remainder.tenures.insert(kept.tenure);
                 remainder.sets.extend(kept.sets.iter().cloned());
             }
             for &object in &holdings.staged {

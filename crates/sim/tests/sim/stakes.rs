@@ -139,3 +139,27 @@ fn removed_nodes_bring_back_their_objects_and_nothing_that_has_been_overwritten_
         assert_eq!((read_number(&guest, 0).await, read_number(&guest, BLOCK as u64).await), (4, 1));
     });
 }
+
+/// Two keepers that know that they were rolled back still answer, but no longer for what they had.
+#[test]
+fn the_last_keeper_of_a_write_is_not_removed_unconfirmed_when_the_other_two_have_lost_it() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 2).await;
+        guest.write(0, block(1)).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let before = [0, 1].map(|node| cluster.machine(node).drive().copy());
+        (3..5).for_each(|node| cluster.machine(node).kill());
+        guest.write(0, block(2)).await.unwrap();
+        (0..3).for_each(|node| cluster.machine(node).kill());
+        (0..2).for_each(|node| cluster.machine(node).drive().restore(&before[node]));
+        [0, 1, 3, 4].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+
+        let stakes = stakes(&cluster, &[2]).await;
+        assert!(has(&stakes.latest_writes, "disk"), "{stakes:?}");
+        assert!(is_refused_without_yes(&cluster, &[2]).await);
+        cluster.start(2);
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
+    });
+}
