@@ -29,7 +29,11 @@ On three hosts with a lasting cut and 1% loss, which is the worst mix that we fo
 **The operator.** The swarm now takes two losses at any size, counts no silence as a loss, never mends its cut, and never runs `accept-loss`. It runs
 `member remove` only if its own record of faults shows that a set may have a member that is gone for good and fewer than three above doubt
 (`swarm/nemesis/operator.rs`). That condition is necessary and not sufficient: whether repair got there first depends on timing, and a fault
-that can silence any node is taken to have silenced all.
+that can silence any node is taken to have silenced all. The operator was called in 16 of 1,000 seeds.
+
+Our first condition was tighter: it took a set to have five members whenever five hosts were undisturbed. One seed in 1,000 showed otherwise. A log that is made while one of
+its five keepers is slow starts with four, with no stand-in, and if two of those are then lost, one for good, it waits for the operator. So a slow node now counts against the set.
+Seating a stand-in instead would close that case, and hasn't been built.
 
 **A test that passed by luck.** Our first change moved the random draws, and the storm's test failed: guests' p99 more than doubled during repair. We guessed at the
 new pings. But the old code missed that goal in 5 of 8 seeds, and the test's was one of the other three. Recovery doubled its chunks after each one, before it had measured the link.

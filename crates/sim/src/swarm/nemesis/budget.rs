@@ -88,9 +88,9 @@ impl Budget {
         self.harmed.contains(&index) || self.is_rotten(index)
     }
 
-    /// Those that held data when health was last ok, and haven't been drained since.
-    pub fn hosts(&self) -> &BTreeSet<usize> {
-        &self.hosts
+    /// Of those that held data when health was last ok, and haven't been drained since.
+    pub fn host_count(&self) -> usize {
+        self.hosts.len()
     }
 
     pub fn can_do_without(&self, index: usize) -> bool {

@@ -15,7 +15,7 @@ use budget::Budget;
 pub use faults::Fault;
 use kelpie_env::Task;
 use kelpie_fake::{DriveImage, Process};
-use operator::Disturbances;
+use operator::Disturbed;
 
 use super::RECOVERY;
 use super::stage::Stage;
@@ -32,7 +32,7 @@ pub struct Nemesis {
     stage: Rc<Stage>,
     cluster: Rc<Cluster>,
     budget: Budget,
-    disturbances: Disturbances,
+    disturbed: Disturbed,
     has_rotted: bool,
     /// Nodes whose drives give them a reason to exit.
     ailing: BTreeSet<usize>,
@@ -50,7 +50,7 @@ impl Nemesis {
             stage: stage.clone(),
             cluster: stage.cluster.clone(),
             budget: Budget::new(stage.cluster.clone()),
-            disturbances: Disturbances::default(),
+            disturbed: Disturbed::default(),
             has_rotted: false,
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
@@ -121,7 +121,7 @@ impl Nemesis {
         let index = victim(&stage);
         tracing::info!("{fault:?}, n{index}");
         stage.count_fault();
-        self.disturbances.note(&self.cluster, fault, index);
+        self.disturbed.note(&self.cluster, fault, index);
         self.inflict(fault, index).await;
     }
 
@@ -167,7 +167,7 @@ impl Nemesis {
         let status = kelpie_env::race(cluster.until_healthy(RECOVERY), operator).await;
         tracing::info!("healthy in epoch {}", status.epoch);
         self.budget.renew();
-        self.disturbances = Disturbances::begin(&cluster);
+        self.disturbed = Disturbed::default();
     }
 
     /// Only the seed's usual weather is left, which may slow things down but is no excuse for an error.
@@ -220,11 +220,6 @@ impl Nemesis {
                 self.start(index);
             }
         }
-    }
-
-    fn note_ailing(&mut self, index: usize) {
-        self.ailing.insert(index);
-        self.disturbances.note_ailing(index);
     }
 
     fn empty_folder(&mut self, index: usize) {

@@ -14,59 +14,35 @@ use crate::Cluster;
 const QUORUM: usize = 3;
 const FULL_SET: usize = 5;
 
-/// What has happened since health was last ok, besides the losses that the budget counts.
+/// The nodes that some fault has struck since health was last ok, besides the losses that the budget counts.
+///
+/// Each may have been rebooted, and so be in doubt. Or it may have been silent or slow as a log was made or
+/// moved, and so have been left out of its set.
 #[derive(Default)]
-pub struct Disturbances {
-    /// Nodes that may have been silent for long enough to go out, and so to be left out of sets.
-    silenced: BTreeSet<usize>,
-    /// Nodes whose drives have failed them, so that they may be unable to show what they remember.
-    ailing: BTreeSet<usize>,
-    /// How often each node had been rebooted by then.
-    reboots_before: Vec<u64>,
-}
+pub struct Disturbed(BTreeSet<usize>);
 
-impl Disturbances {
-    pub fn begin(cluster: &Cluster) -> Self {
-        let reboots_before = cluster.nodes().map(|index| cluster.machine(index).reboots()).collect();
-        Self { reboots_before, ..Self::default() }
-    }
-
+impl Disturbed {
     pub fn note(&mut self, cluster: &Cluster, fault: Fault, index: usize) {
         use Fault::*;
         match fault {
             // The budget knows whom these struck.
             Destroy | OlderCopy | OlderVolume | Rot | Join | Drain => {}
             Kill | Restart | Terminate | Pause | StoppedClock | NewAddress | Isolate | Flap | SlowLink
-            | SlowDrive | FailingDrive | Filtered | FrozenDrive => drop(self.silenced.insert(index)),
+            | SlowDrive | FailingDrive | Filtered | FrozenDrive => drop(self.0.insert(index)),
             // These may strike any nodes. A voter whose clock races can also put others out.
             Churn | PowerCut | Blackout | WrongClock | Split | OneWay | Bridge | Storm | BadReads
-            | FullDrives => self.silenced.extend(cluster.nodes()),
+            | FullDrives => self.0.extend(cluster.nodes()),
         }
-    }
-
-    pub fn note_ailing(&mut self, index: usize) {
-        self.ailing.insert(index);
-    }
-
-    fn casts_doubt_on(&self, cluster: &Cluster, index: usize) -> bool {
-        let reboots_before = self.reboots_before.get(index).copied().unwrap_or(0);
-        self.ailing.contains(&index) || cluster.machine(index).reboots() > reboots_before
     }
 }
 
 impl Nemesis {
     /// Whether some set of keepers or voters may have fewer than three members that are above doubt.
     fn may_lack_a_quorum(&self) -> bool {
-        let (cluster, disturbances) = (&self.cluster, &self.disturbances);
-        let is_doubtful =
-            |&index: &usize| self.budget.is_harmed(index) || disturbances.casts_doubt_on(cluster, index);
-        let doubtful: Vec<_> = cluster.nodes().filter(is_doubtful).collect();
-        let full_set_may = doubtful.len() > FULL_SET - QUORUM;
-        // A smaller set has a member on every host that was to be had, and so on each undisturbed one.
-        let disturbed = doubtful.iter().chain(&disturbances.silenced);
-        let disturbed: BTreeSet<_> = disturbed.map(|&index| cluster.member(index).host).collect();
-        let smaller_set_may = self.budget.hosts().difference(&disturbed).count() < QUORUM;
-        full_set_may || smaller_set_may
+        let is_disturbed = |index: &usize| self.budget.is_harmed(*index) || self.disturbed.0.contains(index);
+        let disturbed = self.cluster.nodes().filter(is_disturbed);
+        let hosts: BTreeSet<_> = disturbed.map(|index| self.cluster.member(index).host).collect();
+        self.budget.host_count().min(FULL_SET) < QUORUM + hosts.len()
     }
 
     /// Runs the `member remove` that the status advises, if this is a case that may need it.
