@@ -27,6 +27,9 @@ use crate::envelope::Ping;
 use crate::{Call, Peers};
 
 const RELAYS_AT_ONCE: usize = 3;
+const RETRIES_BY_ANY_WAY: usize = 2;
+/// Longer than the network refuses calls for after it has failed to connect.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 /// How often a node is looked at during the silence that would end a call to it.
 const LOOKS_PER_SILENCE: u32 = 4;
 /// A node that has answered nothing for this long is presumed dead. That only decides when to try without it.
@@ -160,13 +163,26 @@ impl Peers {
         patience: Duration,
         silence: Duration,
     ) -> Outcome<C> {
-        let way = self.way_to(to);
-        match self.call_while_alive(to, request.clone(), patience, silence).await {
-            Err(_) if self.has_other_way(to, &way).await => {
-                self.call_while_alive(to, request, patience, silence).await
+        for _ in 0..RETRIES_BY_ANY_WAY {
+            let way = self.way_to(to);
+            match self.call_while_alive(to, request.clone(), patience, silence).await {
+                Err(error) if self.is_worth_another_try(to, &way, error).await => {}
+                reply => return reply,
             }
-            reply => reply,
         }
+        self.call_while_alive(to, request, patience, silence).await
+    }
+
+    async fn is_worth_another_try(&self, to: NodeId, failed: &Way, error: CallError) -> bool {
+        if self.has_other_way(to, failed).await {
+            return true;
+        }
+        if error != CallError::Net(NetError::Unreachable) {
+            return false;
+        }
+        // One failure to connect has calls refused for a moment, which is longer than a call's own resending takes.
+        self.rt().sleep(RECONNECT_PAUSE).await;
+        true
     }
 
     /// Like [`call_while_alive`](Self::call_while_alive), for a caller that can't wait to learn whether a
