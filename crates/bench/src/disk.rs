@@ -1,19 +1,23 @@
 //! One disk under load: starts requests, matches replies to them, and works out each wait.
 //!
-//! A flush covers only writes that were answered before it was sent, so it is an answer that prompts one.
-//! The flush takes over that write's place in the queue.
+//! A flush covers only writes that were answered before it was sent. In a mix, it is therefore an answer
+//! that prompts one, and the flush takes over that write's place in the queue. A recorded flush has a time of
+//! its own, and is held back in `flushes` until the writes before it have been answered.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use kelpie_nbd_wire::handshake::ability;
 use slab::Slab;
 
 use crate::Fault;
 use crate::block::BLOCK_SIZE;
+use crate::flushes::{Flushes, Written};
+use crate::host::{Operation, Recorded, SMALL_WRITE_MAX};
 use crate::ledger::{Allowed, Ledger};
 use crate::link::{Command, Link};
-use crate::mix::{Kind, Requests};
+use crate::mix::{Kind, Request, Requests};
 use crate::tally::{Measure, Tally};
 
 const UNASKED: Fault = Fault::Protocol("a reply to no request");
@@ -21,24 +25,36 @@ const UNASKED: Fault = Fault::Protocol("a reply to no request");
 /// Where a disk's requests come from.
 pub enum Demand {
     /// The open loop: times at which requests fell due that have yet to start.
-    Backlog(VecDeque<Instant>),
+    Backlog(Requests, VecDeque<Instant>),
     /// The closed loop.
-    Until(Instant),
+    Until(Requests, Instant),
     /// The prefill: this many more requests, and then a flush.
-    Count(u64),
+    Count(Requests, u64),
+    /// Recorded requests that have fallen due, and have yet to start.
+    Replay(VecDeque<(Instant, Recorded)>),
+}
+
+/// What makes a write durable.
+#[derive(Clone, Copy)]
+enum SavedBy {
+    /// A flush is sent once this many writes are waiting for one.
+    PromptedFlush(usize),
+    /// The recorded flush with this number.
+    RecordedFlush(u64),
+    Fua,
 }
 
 enum Flight {
     Read { blocks: Range<u64>, next_block: u64, allowed: Allowed },
-    Write { blocks: Range<u64>, write: u32, flush_at: usize },
-    Flush { covered: Vec<Duration> },
+    Write { blocks: Range<u64>, write: u32, saved_by: SavedBy },
+    Trim { blocks: Range<u64>, trim: u32 },
+    Flush { covered: Vec<Written> },
 }
 
 pub struct Disk<'a> {
     /// Its place in the plan's list.
     pub index: usize,
     pub link: &'a mut Link,
-    requests: Requests,
     ledger: Ledger,
     demand: Demand,
     depth: usize,
@@ -46,21 +62,15 @@ pub struct Disk<'a> {
     flights: Slab<(Instant, Flight)>,
     /// The read whose data is arriving.
     reading: Option<usize>,
-    /// The waits of the writes that were answered since the last flush was sent.
-    unflushed: Vec<Duration>,
+    /// A mix's writes that were answered since the last flush was sent.
+    unflushed: Vec<Written>,
+    recorded_flushes: Flushes,
 }
 
 impl<'a> Disk<'a> {
-    pub fn new(
-        index: usize,
-        link: &'a mut Link,
-        requests: Requests,
-        ledger: Ledger,
-        demand: Demand,
-        depth: usize,
-    ) -> Self {
-        let (flights, unflushed) = (Slab::new(), Vec::new());
-        Self { index, link, requests, ledger, demand, depth, flights, reading: None, unflushed }
+    pub fn new(index: usize, link: &'a mut Link, ledger: Ledger, demand: Demand, depth: usize) -> Self {
+        let (flights, unflushed, recorded_flushes) = Default::default();
+        Self { index, link, ledger, demand, depth, flights, reading: None, unflushed, recorded_flushes }
     }
 
     pub fn in_flight(&self) -> usize {
@@ -68,53 +78,99 @@ impl<'a> Disk<'a> {
     }
 
     pub fn fall_due(&mut self, due: Instant, requests: u32) {
-        if let Demand::Backlog(backlog) = &mut self.demand {
+        if let Demand::Backlog(_, backlog) = &mut self.demand {
             backlog.extend((0..requests).map(|_| due));
+        }
+    }
+
+    pub fn replay(&mut self, due: Instant, request: Recorded) {
+        if let Demand::Replay(backlog) = &mut self.demand {
+            backlog.push_back((due, request));
         }
     }
 
     /// Starts as many requests as the demand and the depth allow.
     pub fn top_up(&mut self, now: Instant) {
-        while self.flights.len() < self.depth {
-            let due = match &mut self.demand {
-                Demand::Backlog(backlog) => backlog.pop_front(),
-                Demand::Until(end) => (now < *end).then_some(now),
-                Demand::Count(0) => None,
-                Demand::Count(left) => {
-                    *left -= 1;
-                    Some(now)
-                }
-            };
-            let Some(due) = due else { break };
-            self.start(due);
-        }
-        if matches!(self.demand, Demand::Count(0)) && self.flights.is_empty() && !self.unflushed.is_empty() {
-            self.flush(now);
+        while self.flights.len() < self.depth && self.start_next(now).is_some() {}
+        let is_filled = matches!(self.demand, Demand::Count(_, 0)) && self.flights.is_empty();
+        if is_filled && !self.unflushed.is_empty() {
+            self.flush_unflushed(now);
         }
     }
 
-    fn start(&mut self, due: Instant) {
-        let request = self.requests.draw();
-        let blocks = request.blocks;
-        let (command, flight) = match request.kind {
-            Kind::Read => {
-                let (next_block, allowed) = (blocks.start, self.ledger.begin_read(blocks.clone()));
-                (Command::Read(blocks.clone()), Flight::Read { blocks, next_block, allowed })
+    /// `None` if nothing is due.
+    fn start_next(&mut self, now: Instant) -> Option<()> {
+        if let Some((due, covered)) = self.recorded_flushes.take_ready() {
+            self.send(due, Command::Flush, Flight::Flush { covered });
+            return Some(());
+        }
+        let (due, request) = match &mut self.demand {
+            Demand::Backlog(requests, backlog) => (backlog.pop_front()?, requests.draw()),
+            Demand::Until(requests, end) => ((now < *end).then_some(now)?, requests.draw()),
+            Demand::Count(requests, left) => {
+                *left = left.checked_sub(1)?;
+                (now, requests.draw())
             }
-            Kind::Write { flush_at } => {
-                let stamp = self.ledger.begin_write(blocks.clone());
-                (
-                    Command::Write(blocks.clone(), stamp),
-                    Flight::Write { blocks, write: stamp.write, flush_at },
-                )
+            Demand::Replay(backlog) => {
+                let (due, request) = backlog.pop_front()?;
+                self.start_recorded(due, request);
+                return Some(());
             }
         };
-        self.link.queue(self.flights.insert((due, flight)), command);
+        self.start_drawn(due, request);
+        Some(())
     }
 
-    fn flush(&mut self, now: Instant) {
+    fn start_drawn(&mut self, due: Instant, request: Request) {
+        let scale = (BLOCK_SIZE / self.link.block_size) as u64;
+        let blocks = request.blocks.start * scale..request.blocks.end * scale;
+        match request.kind {
+            Kind::Read => self.read(due, blocks),
+            Kind::Write { flush_at } => self.write(due, blocks, SavedBy::PromptedFlush(flush_at)),
+        }
+    }
+
+    /// What the server can't do is handled as Linux would: FUA becomes a flush, and a trim is dropped.
+    fn start_recorded(&mut self, due: Instant, request: Recorded) {
+        let Recorded { operation, sectors: blocks, .. } = request;
+        let can = |ability| self.link.abilities & ability != 0;
+        match operation {
+            Operation::Read => self.read(due, blocks),
+            Operation::FuaWrite if can(ability::FUA) => self.write(due, blocks, SavedBy::Fua),
+            Operation::Write | Operation::FuaWrite => {
+                let flush = self.recorded_flushes.begin_write();
+                self.write(due, blocks, SavedBy::RecordedFlush(flush));
+                if operation == Operation::FuaWrite {
+                    self.recorded_flushes.fall_due(due);
+                }
+            }
+            Operation::Flush => self.recorded_flushes.fall_due(due),
+            Operation::Trim if can(ability::TRIM) => {
+                let trim = self.ledger.begin_trim(blocks.clone());
+                self.send(due, Command::Trim(blocks.clone()), Flight::Trim { blocks, trim });
+            }
+            Operation::Trim => {}
+        }
+    }
+
+    fn read(&mut self, due: Instant, blocks: Range<u64>) {
+        let (next_block, allowed) = (blocks.start, self.ledger.begin_read(blocks.clone()));
+        self.send(due, Command::Read(blocks.clone()), Flight::Read { blocks, next_block, allowed });
+    }
+
+    fn write(&mut self, due: Instant, blocks: Range<u64>, saved_by: SavedBy) {
+        let stamp = self.ledger.begin_write(blocks.clone());
+        let command = Command::Write { blocks: blocks.clone(), stamp, fua: matches!(saved_by, SavedBy::Fua) };
+        self.send(due, command, Flight::Write { blocks, write: stamp.write, saved_by });
+    }
+
+    fn flush_unflushed(&mut self, now: Instant) {
         let covered = std::mem::take(&mut self.unflushed);
-        self.link.queue(self.flights.insert((now, Flight::Flush { covered })), Command::Flush);
+        self.send(now, Command::Flush, Flight::Flush { covered });
+    }
+
+    fn send(&mut self, due: Instant, command: Command, flight: Flight) {
+        self.link.queue(self.flights.insert((due, flight)), command);
     }
 
     /// Digests bytes that came from the server at `now`.
@@ -137,13 +193,14 @@ impl<'a> Disk<'a> {
 
     /// Returns whether the read is now complete.
     fn check_block(&mut self, cookie: usize, input: &mut &[u8]) -> Result<bool, Fault> {
-        let Some(data) = self.link.take(input, BLOCK_SIZE) else { return Ok(false) };
+        let block_size = self.link.block_size;
+        let Some(data) = self.link.take(input, block_size) else { return Ok(false) };
         let (_, Flight::Read { blocks, next_block, allowed }) = &mut self.flights[cookie] else {
             unreachable!("only a read's reply has data")
         };
         self.ledger
-            .check(allowed, *next_block, (*data).try_into().expect("a whole block was taken"))
-            .map_err(|wrong| Fault::Wrong { offset: *next_block * BLOCK_SIZE as u64, wrong })?;
+            .check(allowed, *next_block, &data)
+            .map_err(|wrong| Fault::Wrong { offset: *next_block * block_size as u64, wrong })?;
         *next_block += 1;
         Ok(*next_block == blocks.end)
     }
@@ -151,21 +208,35 @@ impl<'a> Disk<'a> {
     fn finish(&mut self, cookie: usize, now: Instant, tally: &mut Tally) {
         let (due, flight) = self.flights.remove(cookie);
         let wait = now - due;
-        let bytes = |blocks: &Range<u64>| (blocks.end - blocks.start) * BLOCK_SIZE as u64;
+        let block_size = self.link.block_size as u64;
+        let bytes = |blocks: &Range<u64>| (blocks.end - blocks.start) * block_size;
         match flight {
             Flight::Read { blocks, .. } => tally.count(self.index, Measure::Read(bytes(&blocks)), wait, now),
-            Flight::Write { blocks, write, flush_at } => {
+            Flight::Write { blocks, write, saved_by } => {
                 tally.count(self.index, Measure::Write(bytes(&blocks)), wait, now);
+                let is_large = matches!(self.demand, Demand::Replay(_)) && bytes(&blocks) > SMALL_WRITE_MAX;
+                let measure = if is_large { Measure::LargeDurableWrite } else { Measure::DurableWrite };
+                let written = Written { measure, wait, answered: now };
                 self.ledger.end_write(blocks, write);
-                self.unflushed.push(wait);
-                if self.unflushed.len() >= flush_at {
-                    self.flush(now);
+                match saved_by {
+                    SavedBy::Fua => tally.count(self.index, measure, wait, now),
+                    SavedBy::RecordedFlush(flush) => self.recorded_flushes.end_write(flush, written),
+                    SavedBy::PromptedFlush(flush_at) => {
+                        self.unflushed.push(written);
+                        if self.unflushed.len() >= flush_at {
+                            self.flush_unflushed(now);
+                        }
+                    }
                 }
+            }
+            Flight::Trim { blocks, trim } => {
+                tally.count(self.index, Measure::Trim, wait, now);
+                self.ledger.end_trim(blocks, trim);
             }
             Flight::Flush { covered } => {
                 tally.count(self.index, Measure::Flush, wait, now);
-                for write_wait in covered {
-                    tally.count(self.index, Measure::DurableWrite, write_wait + wait, now);
+                for written in covered {
+                    tally.count(self.index, written.measure, written.durable_wait(due..now), now);
                 }
             }
         }

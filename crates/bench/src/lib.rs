@@ -3,10 +3,14 @@
 //! [`run()`] shares the disks out among threads. Each thread's `worker` takes start times from `arrivals`
 //! and hands them to a `disk`, which draws a request from its `mix`, sends it down its `link`, checks
 //! the answer against its `ledger`, and counts the wait in a `tally`. `docs/bench.md` defines the figures.
+//! For the main load, [`host`] supplies both the times and the requests, from recordings of real guests.
 
 mod arrivals;
+mod attach;
 mod block;
 mod disk;
+mod flushes;
+pub mod host;
 mod ledger;
 mod link;
 mod mix;
@@ -14,6 +18,7 @@ mod plan;
 mod plot;
 mod report;
 mod run;
+mod shell;
 mod tally;
 mod text;
 mod uri;
@@ -27,8 +32,9 @@ use std::time::Duration;
 pub use ledger::Wrong;
 pub use mix::{Mix, UnknownMix};
 pub use plan::{Action, Contents, Pace, Plan};
-pub use report::{Mark, Phase, Report, Tick};
+pub use report::{Mark, Phase, Report, Tick, WorstDisk};
 pub use run::run;
+pub use shell::output_of;
 pub use uri::{Uri, UriError};
 pub use usage::Process;
 pub use waits::{Summary, Waits};
@@ -61,6 +67,8 @@ pub enum Fault {
     Handshake(#[from] kelpie_nbd_wire::client::OpenError),
     #[error("the disk, or the span of it in use, is under 1 MiB")]
     TooSmall,
+    #[error("the load needs {0} bytes of this disk; enlarge it, or limit the span")]
+    SmallerThanLoad(u64),
     #[error("the server broke the protocol: {0}")]
     Protocol(&'static str),
     #[error("the server hung up")]

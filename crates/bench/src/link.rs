@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
 use crate::Fault;
-use crate::block::{BLOCK_SIZE, Stamp};
+use crate::block::Stamp;
 use crate::uri::{Server, Uri};
 
 /// Requests are gathered into one send until it is this large.
@@ -23,12 +23,17 @@ const BATCH_SIZE: usize = 128 << 10;
 
 pub enum Command {
     Read(Range<u64>),
-    Write(Range<u64>, Stamp),
+    Write { blocks: Range<u64>, stamp: Stamp, fua: bool },
+    Trim(Range<u64>),
     Flush,
     Disconnect,
 }
 
 pub struct Link {
+    /// The unit of its commands' addresses, each of which has a stamp of its own.
+    pub block_size: usize,
+    /// As the server gave them in the handshake.
+    pub abilities: u16,
     socket: OwnedFd,
     unsent: VecDeque<(usize, Command)>,
     /// What the socket would not take, and how much of that it has taken since.
@@ -39,21 +44,22 @@ pub struct Link {
 
 impl Link {
     /// Blocks until the export is open, and also returns its size.
-    pub fn connect(uri: &Uri, patience: Duration) -> Result<(Self, u64), Fault> {
-        let (size, socket) = match &uri.server {
+    pub fn connect(uri: &Uri, block_size: usize, patience: Duration) -> Result<(Self, u64), Fault> {
+        let ((size, abilities), socket) = match &uri.server {
             Server::Tcp(address) => {
                 let mut stream = TcpStream::connect(address)?;
                 stream.set_nodelay(true)?;
                 stream.set_read_timeout(Some(patience))?;
-                (client::open(&mut stream, &uri.export)?, stream.into())
+                (client::open_with_abilities(&mut stream, &uri.export)?, stream.into())
             }
             Server::Unix(path) => {
                 let mut stream = UnixStream::connect(path)?;
                 stream.set_read_timeout(Some(patience))?;
-                (client::open(&mut stream, &uri.export)?, stream.into())
+                (client::open_with_abilities(&mut stream, &uri.export)?, stream.into())
             }
         };
-        Ok((Self { socket, unsent: VecDeque::new(), refused: None, partial: Vec::new() }, size))
+        let unsent = VecDeque::new();
+        Ok((Self { block_size, abilities, socket, unsent, refused: None, partial: Vec::new() }, size))
     }
 
     pub fn socket(&self) -> BorrowedFd<'_> {
@@ -83,7 +89,7 @@ impl Link {
             while scratch.len() < BATCH_SIZE
                 && let Some((cookie, command)) = self.unsent.pop_front()
             {
-                encode(cookie, command, scratch);
+                encode(cookie, command, self.block_size, scratch);
             }
             let sent = send_some(&self.socket, scratch)?;
             self.refused = (sent < scratch.len()).then(|| (scratch[sent..].to_vec(), 0));
@@ -129,20 +135,22 @@ fn send_some(socket: &OwnedFd, bytes: &[u8]) -> Result<usize, Fault> {
     }
 }
 
-fn encode(cookie: usize, command: Command, out: &mut Vec<u8>) {
+fn encode(cookie: usize, command: Command, block_size: usize, out: &mut Vec<u8>) {
+    let flags = if matches!(command, Command::Write { fua: true, .. }) { wire::flag::FUA } else { 0 };
     let (command, blocks, stamp) = match command {
         Command::Read(blocks) => (wire::Command::Read, blocks, None),
-        Command::Write(blocks, stamp) => (wire::Command::Write, blocks, Some(stamp)),
+        Command::Write { blocks, stamp, .. } => (wire::Command::Write, blocks, Some(stamp)),
+        Command::Trim(blocks) => (wire::Command::Trim, blocks, None),
         Command::Disconnect => (wire::Command::Disconnect, 0..0, None),
         Command::Flush => (wire::Command::Flush, 0..0, None),
     };
-    let offset = blocks.start * BLOCK_SIZE as u64;
-    let length = (blocks.end - blocks.start) as usize * BLOCK_SIZE;
-    out.extend(Request { flags: 0, command, cookie: cookie as u64, offset, length: length as u32 }.encode());
+    let offset = blocks.start * block_size as u64;
+    let length = (blocks.end - blocks.start) as usize * block_size;
+    out.extend(Request { flags, command, cookie: cookie as u64, offset, length: length as u32 }.encode());
     if let Some(stamp) = stamp {
         let start = out.len();
         out.resize(start + length, 0);
-        for (block, data) in blocks.zip(out[start..].as_chunks_mut().0) {
+        for (block, data) in blocks.zip(out[start..].chunks_exact_mut(block_size)) {
             Stamp { block, ..stamp }.fill(data);
         }
     }

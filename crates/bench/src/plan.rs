@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::{Error, Mix, Uri};
+use crate::block::{BLOCK_SIZE, SECTOR_SIZE};
+use crate::{Error, Mix, Uri, host};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -21,6 +22,8 @@ pub struct Plan {
     /// When measuring begins, for runs that must line up. Otherwise, as soon as can be.
     pub start_at: Option<SystemTime>,
     pub actions: Vec<Action>,
+    /// Commands that are part of the load, such as snapshots. Unlike `actions`, they don't divide the report.
+    pub background: Vec<Action>,
     /// When somebody else will cause a fault.
     pub mark_at: Option<SystemTime>,
     /// The servers' processes, whose CPU and memory are watched.
@@ -45,6 +48,12 @@ pub enum Pace {
         /// The most requests that fall due on one disk at once.
         burst_max: u32,
     },
+    /// An open loop of the recorded guests of [`crate::host`], whose disks the URIs are, in order. It has no
+    /// use for `mix` and `skew`.
+    Host {
+        /// 1 is as recorded, and 0.5 takes twice as long over everything.
+        speed: f64,
+    },
 }
 
 /// What the disks hold where this run has not written.
@@ -56,6 +65,10 @@ pub enum Contents {
     Prefilled,
     /// This run first writes every block.
     Prefill,
+    /// What [`crate::host::set_up`] wrote, in a run with this id, and whether it made clones.
+    Host { run: u64, clones: bool },
+    /// The server keeps nothing, so only the benchmark itself is measured, and the run is void.
+    Discarded,
 }
 
 /// A shell command, and how long after measuring begins to run it.
@@ -65,23 +78,39 @@ pub struct Action {
     pub command: String,
 }
 
+fn require(holds: bool, complaint: &'static str) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::Plan(complaint)) }
+}
+
 impl Plan {
     pub(crate) fn check(&self) -> Result<(), Error> {
-        let exponent = |skew: f64| (0.0..=10.0).contains(&skew);
-        let require = |holds: bool, complaint| if holds { Ok(()) } else { Err(Error::Plan(complaint)) };
         require(!self.uris.is_empty(), "name at least one disk")?;
         let distinct: std::collections::HashSet<_> = self.uris.iter().collect();
         require(distinct.len() == self.uris.len(), "a disk is named twice")?;
+        self.check_settings()
+    }
+
+    /// All that can be checked before the disks have been made.
+    pub(crate) fn check_settings(&self) -> Result<(), Error> {
+        let exponent = |skew: f64| (0.0..=10.0).contains(&skew);
         require(self.depth > 0 && self.threads > 0, "the depth and the threads must be at least 1")?;
         require(exponent(self.skew), "a skew must be between 0 and 10")?;
         require(!self.patience.is_zero(), "the patience must be above zero")?;
-        let in_time = self.actions.iter().all(|action| action.at < self.duration);
+        let in_time = self.actions.iter().chain(&self.background).all(|action| action.at < self.duration);
         require(in_time, "a command is timed for after the end of the run")?;
         if let Pace::Open { rate, disk_skew, burst_max } = self.pace {
             require((1e-3..=1e8).contains(&rate), "the rate must be between 0.001 and 100,000,000")?;
             require(exponent(disk_skew), "a skew must be between 0 and 10")?;
             require(burst_max > 0, "the largest burst must be at least 1")?;
         }
+        if let Pace::Host { speed } = self.pace {
+            require((1e-3..=1e3).contains(&speed), "the speed must be between 0.001 and 1,000")?;
+            require(self.uris.len() <= host::disks().len(), "a host has fewer disks than that")?;
+        }
         Ok(())
+    }
+
+    pub(crate) fn block_size(&self) -> usize {
+        if matches!(self.pace, Pace::Host { .. }) { SECTOR_SIZE } else { BLOCK_SIZE }
     }
 }

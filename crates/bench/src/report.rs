@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Process, Waits};
+use crate::{Process, Summary, Waits};
 
 /// The step of the timeline.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -50,11 +50,27 @@ pub struct Phase {
     pub mib_per_second: f64,
     pub ios_per_cpu_second: Option<f64>,
     pub share_of_disks_over_1s: f64,
-    /// A write's own wait plus that of the first flush sent after its answer.
+    /// A write's own wait, and then the wait for the flush that covers it.
     pub durable_write: Waits,
+    /// A replay counts those over 64 KiB here instead, since the main number is about small writes.
+    #[serde(default)]
+    pub large_durable_write: Waits,
+    /// The one whose durable writes have the highest p99.
+    #[serde(default)]
+    pub worst_disk: Option<WorstDisk>,
     pub read: Waits,
     pub write: Waits,
     pub flush: Waits,
+    #[serde(default)]
+    pub trim: Waits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorstDisk {
+    pub uri: String,
+    pub durable_writes: u64,
+    #[serde(flatten)]
+    pub waits: Summary,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,6 +164,12 @@ impl Phase {
         }
     }
 
+    pub(crate) fn keep_if_worse(&mut self, disk: WorstDisk) {
+        if self.worst_disk.as_ref().is_none_or(|worst| disk.waits.p99_ms > worst.waits.p99_ms) {
+            self.worst_disk = Some(disk);
+        }
+    }
+
     /// Rates are added, not worked out afresh, because the runs may have started at different times.
     fn add(&mut self, other: &Self) {
         self.seconds = self.seconds.max(other.seconds);
@@ -161,6 +183,11 @@ impl Phase {
         self.read.merge(&other.read);
         self.write.merge(&other.write);
         self.flush.merge(&other.flush);
+        self.trim.merge(&other.trim);
+        self.large_durable_write.merge(&other.large_durable_write);
+        if let Some(disk) = &other.worst_disk {
+            self.keep_if_worse(disk.clone());
+        }
     }
 }
 

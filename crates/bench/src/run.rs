@@ -1,51 +1,43 @@
 //! A run from start to finish: attach, prefill, warm up, measure, and wait for the last answers.
 
 use std::collections::VecDeque;
-use std::process::{Child, Command as Shell, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::arrivals::{Arrivals, disk_rates};
-use crate::block::BLOCK_SIZE;
+use crate::attach::{Attached, attach, disconnect, fill, in_parallel};
 use crate::disk::{Demand, Disk};
+use crate::host::{self, Replay, Replays};
 use crate::ledger::{Ledger, Original};
-use crate::link::{Command, Link};
-use crate::mix::{REQUEST_BLOCKS_MAX, Requests};
+use crate::mix::Requests;
 use crate::report::{Mark, Phase, Report};
+use crate::shell::Running;
 use crate::tally::{Tally, Window};
-use crate::worker::Worker;
-use crate::{Contents, Error, Fault, Mix, Pace, Plan, Process};
+use crate::worker::{Schedule, Worker};
+use crate::{Action, Contents, Error, Pace, Plan, Process};
 
-const ATTACHES_AT_ONCE: usize = 32;
-/// For each thread.
-const PREFILL_DISKS_AT_ONCE: usize = 4;
-const PREFILL_DEPTH: usize = 4;
+/// For threads to start and decode their recordings, which would otherwise make the first requests late.
+const REPLAY_LEAD: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-
-struct Attached {
-    index: usize,
-    link: Link,
-    blocks: u64,
-}
 
 /// A failure once the load has begun is not an error here: it gives a report that is void.
 pub fn run(plan: &Plan) -> Result<Report, Error> {
     plan.check()?;
     plan.pids.iter().try_for_each(|pid| Process::watch(*pid).map(drop))?;
     let began = Instant::now();
-    let mut shares = attach(plan)?;
+    let mut shares =
+        attach(plan, |index| matches!(plan.pace, Pace::Host { .. }).then(|| host::disks()[index].bytes))?;
     let (attach_seconds, disks) = (began.elapsed().as_secs_f64(), plan.uris.len() as u64);
     let mut report = Report { load: describe(plan), disks, attach_seconds, ..Report::default() };
 
     let [prefill_id, id] = rand::random();
-    let run = Run { plan, prefill_id, id, void: AtomicBool::new(false) };
     if plan.contents == Contents::Prefill {
-        in_parallel(&mut shares, |share| run.guard(run.prefill(share)))
-            .into_iter()
-            .try_for_each(|done| done)?;
+        fill(plan, &mut shares, prefill_id, |index| index as u32)?;
     }
-    let window = schedule(plan, &mut report)?;
+    let lead = if matches!(plan.pace, Pace::Host { .. }) { REPLAY_LEAD } else { Duration::ZERO };
+    let run = Run { plan, prefill_id, id, ready: Instant::now() + lead, void: AtomicBool::new(false) };
+    let window = schedule(plan, lead, &mut report)?;
     let (watched, loaded) = thread::scope(|scope| {
         let loading = scope.spawn(|| in_parallel(&mut shares, |share| run.load(share, window)));
         (run.guard(run.watch(window, &mut report)), loading.join().expect("no worker panics"))
@@ -57,53 +49,22 @@ pub fn run(plan: &Plan) -> Result<Report, Error> {
         outcome = outcome.and(done);
     }
     report.void = outcome.and(watched).err().map(|error| error.to_string());
+    if plan.contents == Contents::Discarded {
+        report.void.get_or_insert("the server keeps nothing, so reads were not verified".into());
+    }
     let split = window.mark.unwrap_or(window.end);
     for (phase, length) in report.phases_mut().zip([split - window.start, window.end - split]) {
         phase.set_seconds(length.as_secs_f64());
     }
     report.work_out_ratios();
-    for disk in shares.iter_mut().flatten() {
-        disk.link.queue(0, Command::Disconnect);
-        // Only a courtesy: the socket is closed next.
-        let _ = disk.link.send(&mut Vec::new());
-    }
+    disconnect(shares);
     Ok(report)
 }
 
-fn in_parallel<T: Send, R: Send>(items: &mut [T], work: impl Fn(&mut T) -> R + Sync) -> Vec<R> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.iter_mut().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("no worker panics")).collect()
-    })
-}
-
-/// Returns each thread's disks. They are dealt in turn, so that the busiest go to different threads.
-fn attach(plan: &Plan) -> Result<Vec<Vec<Attached>>, Error> {
-    let connect = |index: usize| {
-        let blame = |fault| Error::Disk { uri: plan.uris[index].clone(), fault };
-        let (link, size) = Link::connect(&plan.uris[index], plan.patience).map_err(blame)?;
-        match size.min(plan.span.unwrap_or(size)) / BLOCK_SIZE as u64 {
-            ..REQUEST_BLOCKS_MAX => Err(blame(Fault::TooSmall)),
-            blocks => Ok(Attached { index, link, blocks }),
-        }
-    };
-    let count = plan.uris.len();
-    let mut firsts: Vec<usize> = (0..count.min(ATTACHES_AT_ONCE)).collect();
-    let batches = in_parallel(&mut firsts, |first| {
-        (*first..count).step_by(ATTACHES_AT_ONCE).map(connect).collect::<Result<Vec<_>, _>>()
-    });
-    let threads = plan.threads.min(count);
-    let mut shares: Vec<Vec<Attached>> = (0..threads).map(|_| Vec::new()).collect();
-    for batch in batches {
-        batch?.into_iter().for_each(|disk| shares[disk.index % threads].push(disk));
-    }
-    Ok(shares)
-}
-
 /// Fixes the times of the start, the marks and the end.
-fn schedule(plan: &Plan, report: &mut Report) -> Result<Window, Error> {
+fn schedule(plan: &Plan, lead: Duration, report: &mut Report) -> Result<Window, Error> {
     let (now, now_wall) = (Instant::now(), SystemTime::now());
-    let start_wall = plan.start_at.unwrap_or(now_wall + plan.warm_up);
+    let start_wall = plan.start_at.unwrap_or(now_wall + lead + plan.warm_up);
     let missed = |_| Error::Plan("the time to start had passed when the disks were ready");
     let start = now + start_wall.duration_since(now_wall).map_err(missed)?;
 
@@ -127,6 +88,9 @@ fn describe(plan: &Plan) -> String {
     match plan.pace {
         Pace::Closed => format!("{mix} on {disks}, closed loop at depth {}", plan.depth),
         Pace::Open { rate, .. } => format!("{mix} on {disks}, open loop at {rate} I/Os a second"),
+        Pace::Host { speed } => {
+            format!("recorded guests on {disks}, at {speed} times their speed, seed {}", plan.seed)
+        }
     }
 }
 
@@ -135,6 +99,8 @@ struct Run<'a> {
     /// These two go into the blocks' stamps.
     prefill_id: u64,
     id: u64,
+    /// The earliest that the load may begin.
+    ready: Instant,
     void: AtomicBool,
 }
 
@@ -144,52 +110,59 @@ impl Run<'_> {
         outcome.inspect_err(|_| self.void.store(true, Ordering::Relaxed))
     }
 
-    fn prefill(&self, share: &mut [Attached]) -> Result<(), Error> {
-        let now = Instant::now();
-        let mut unreported = Tally::new(Window { start: now, mark: None, end: now });
-        for batch in share.chunks_mut(PREFILL_DISKS_AT_ONCE) {
-            let disks = batch.iter_mut().map(|Attached { index, link, blocks }| {
-                let requests = Requests::new(Mix::SeqWrite, *blocks, 0.0, 0);
-                let ledger = Ledger::new(self.prefill_id, *index as u32, None);
-                let demand = Demand::Count(blocks.div_ceil(REQUEST_BLOCKS_MAX));
-                Disk::new(*index, link, requests, ledger, demand, PREFILL_DEPTH)
-            });
-            Worker::new(self.plan, disks.collect(), None, &mut unreported)?.run(&self.void)?;
-        }
-        Ok(())
-    }
-
     fn load(&self, share: &mut [Attached], window: Window) -> (Tally, Result<(), Error>) {
         let plan = self.plan;
         let seed = |index: usize| plan.seed.rotate_left(32) ^ index as u64;
-        let warm_up_start =
-            window.start.checked_sub(plan.warm_up).unwrap_or(window.start).max(Instant::now());
-        let arrivals = match plan.pace {
-            Pace::Closed => None,
+        let warm_up_start = self.warm_up_start(window);
+        let schedule = match plan.pace {
+            Pace::Closed => Schedule::None,
             Pace::Open { rate, disk_skew, burst_max } => {
                 let all = disk_rates(rate, plan.uris.len(), disk_skew);
                 let rates: Vec<f64> = share.iter().map(|disk| all[disk.index]).collect();
-                Some(Arrivals::new(&rates, burst_max, warm_up_start..window.end, !seed(share[0].index)))
+                let during = warm_up_start..window.end;
+                Schedule::Random(Arrivals::new(&rates, burst_max, during, !seed(share[0].index)))
+            }
+            Pace::Host { speed } => {
+                let replays = share.iter().map(|disk| Replay::new(disk.index, disk.bytes, plan.seed));
+                Schedule::Recorded(Replays::new(replays.collect(), speed, warm_up_start..window.end))
             }
         };
-        let original = plan.mix.reads().then_some(match plan.contents {
-            Contents::Sparse => Original::ZerosOrAnyRun,
-            Contents::Prefilled => Original::AnyRun,
-            Contents::Prefill => Original::Run(self.prefill_id),
-        });
-        let disks = share.iter_mut().map(|Attached { index, link, blocks }| {
-            let requests = Requests::new(plan.mix, *blocks, plan.skew, seed(*index));
-            let ledger = Ledger::new(self.id, *index as u32, original);
+        let disks = share.iter_mut().map(|disk| {
+            let requests = || Requests::new(plan.mix, disk.blocks(), plan.skew, seed(disk.index));
             let demand = match plan.pace {
-                Pace::Closed => Demand::Until(window.end),
-                Pace::Open { .. } => Demand::Backlog(VecDeque::new()),
+                Pace::Closed => Demand::Until(requests(), window.end),
+                Pace::Open { .. } => Demand::Backlog(requests(), VecDeque::new()),
+                Pace::Host { .. } => Demand::Replay(VecDeque::new()),
             };
-            Disk::new(*index, link, requests, ledger, demand, plan.depth)
+            let ledger = Ledger::new(self.id, disk.index as u32, self.original(disk.index));
+            Disk::new(disk.index, &mut disk.link, ledger, demand, plan.depth)
         });
         let (disks, mut tally) = (disks.collect(), Tally::new(window));
         thread::sleep(warm_up_start - Instant::now());
-        let done = Worker::new(plan, disks, arrivals, &mut tally).and_then(|worker| worker.run(&self.void));
+        let done = Worker::new(plan, disks, schedule, &mut tally).and_then(|worker| worker.run(&self.void));
+        tally.name_worst_disks(&plan.uris);
         (tally, self.guard(done))
+    }
+
+    fn warm_up_start(&self, window: Window) -> Instant {
+        let planned = window.start.checked_sub(self.plan.warm_up).unwrap_or(window.start);
+        // Recorded guests must agree on the time, for a seed to decide which of their surges meet.
+        if matches!(self.plan.pace, Pace::Host { .. }) {
+            planned.max(self.ready)
+        } else {
+            planned.max(Instant::now())
+        }
+    }
+
+    fn original(&self, index: usize) -> Option<Original> {
+        let reads = self.plan.mix.reads() || matches!(self.plan.pace, Pace::Host { .. });
+        reads.then(|| match self.plan.contents {
+            Contents::Sparse => Original::ZerosOrAnyRun,
+            Contents::Prefilled => Original::AnyRun,
+            Contents::Prefill => Original::Run { run: self.prefill_id, disk: index as u32 },
+            Contents::Host { run, clones } => Original::Run { run, disk: host::filled_as(index, clones) },
+            Contents::Discarded => Original::Discarded,
+        })
     }
 
     /// Runs the plan's commands on time, and samples the servers' processes in between.
@@ -199,36 +172,30 @@ impl Run<'_> {
         }
         let mut own = Process::watch(std::process::id())?;
         report.processes = self.plan.pids.iter().map(|pid| Process::watch(*pid)).collect::<Result<_, _>>()?;
-        let cpu_seconds =
-            |processes: &[Process]| processes.iter().fold(0.0, |sum, one| sum + one.cpu_seconds);
 
-        self.sample_until(window.mark.unwrap_or(window.end), &mut report.processes);
-        report.before.cpu_seconds = cpu_seconds(&report.processes);
-        let mut actions: Vec<_> = self.plan.actions.iter().collect();
+        let split = window.mark.unwrap_or(window.end);
+        let mut actions: Vec<_> = self.plan.actions.iter().chain(&self.plan.background).collect();
         actions.sort_by_key(|action| action.at);
+        let (before, after) = actions.split_at(actions.partition_point(|one| window.start + one.at < split));
         let mut started = Vec::new();
-        for action in actions {
-            if self.sample_until(window.start + action.at, &mut report.processes) {
-                started.push((&action.command, spawn(&action.command)));
+        let mut cpu_seconds_by = |end, actions: &[&Action]| {
+            for action in actions {
+                if self.sample_until(window.start + action.at, &mut report.processes) {
+                    started.push(Running::start(&action.command));
+                }
             }
-        }
-        self.sample_until(window.end, &mut report.processes);
+            self.sample_until(end, &mut report.processes);
+            report.processes.iter().fold(0.0, |sum, process| sum + process.cpu_seconds)
+        };
+        report.before.cpu_seconds = cpu_seconds_by(split, before);
+        let in_all = cpu_seconds_by(window.end, after);
         if let Some(after) = &mut report.after {
-            after.cpu_seconds = cpu_seconds(&report.processes) - report.before.cpu_seconds;
+            after.cpu_seconds = in_all - report.before.cpu_seconds;
         }
         own.sample();
         report.own_cpu_seconds = own.cpu_seconds;
-
-        let mut outcome = Ok(());
-        for (command, child) in started {
-            let why = match child.and_then(|mut child| child.wait()) {
-                Ok(status) if status.success() => continue,
-                Ok(status) => status.to_string(),
-                Err(error) => error.to_string(),
-            };
-            outcome = outcome.and(Err(Error::Command { command: command.clone(), why }));
-        }
-        outcome
+        let outcomes: Vec<_> = started.into_iter().map(Running::wait).collect();
+        outcomes.into_iter().collect()
     }
 
     /// Returns false, early, if the run is void.
@@ -242,9 +209,4 @@ impl Run<'_> {
         }
         false
     }
-}
-
-/// The command's output goes to stderr, to stay out of the report.
-fn spawn(command: &str) -> std::io::Result<Child> {
-    Shell::new("sh").args(["-c", command]).stdin(Stdio::null()).stdout(std::io::stderr()).spawn()
 }

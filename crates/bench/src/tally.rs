@@ -3,10 +3,11 @@
 //! A wait belongs to the phase in which it ended. A request that the fault caught in flight therefore
 //! counts against the time after the fault, and so does one that outlasts the run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use crate::report::{Phase, TICK, Tick};
+use crate::Uri;
+use crate::report::{Phase, TICK, Tick, WorstDisk};
 use crate::waits::Waits;
 
 const STALL: Duration = Duration::from_secs(1);
@@ -25,7 +26,9 @@ pub enum Measure {
     Read(u64),
     Write(u64),
     Flush,
+    Trim,
     DurableWrite,
+    LargeDurableWrite,
 }
 
 pub struct Tally {
@@ -33,14 +36,15 @@ pub struct Tally {
     /// Before the mark, and after.
     pub phases: [Phase; 2],
     stalled: [BTreeSet<usize>; 2],
+    durable_writes_by_disk: [BTreeMap<usize, Waits>; 2],
     pub timeline: Vec<Tick>,
     pub lag: Waits,
 }
 
 impl Tally {
     pub fn new(window: Window) -> Self {
-        let (phases, stalled, timeline, lag) = Default::default();
-        Self { window, phases, stalled, timeline, lag }
+        let (phases, stalled, durable_writes_by_disk, timeline, lag) = Default::default();
+        Self { window, phases, stalled, durable_writes_by_disk, timeline, lag }
     }
 
     pub fn count(&mut self, disk: usize, measure: Measure, wait: Duration, now: Instant) {
@@ -53,7 +57,12 @@ impl Tally {
             Measure::Read(bytes) => (&mut phase.read, Some(bytes)),
             Measure::Write(bytes) => (&mut phase.write, Some(bytes)),
             Measure::Flush => (&mut phase.flush, None),
-            Measure::DurableWrite => (&mut phase.durable_write, None),
+            Measure::Trim => (&mut phase.trim, None),
+            Measure::DurableWrite => {
+                self.durable_writes_by_disk[side].entry(disk).or_insert_with(Waits::coarse).record(wait);
+                (&mut phase.durable_write, None)
+            }
+            Measure::LargeDurableWrite => (&mut phase.large_durable_write, None),
         };
         waits.record(wait);
         if wait > STALL && self.stalled[side].insert(disk) {
@@ -70,11 +79,21 @@ impl Tally {
             tick.bytes += bytes;
         }
         // A durable write's wait is the sum of two, so it has no one place in time.
-        if !matches!(measure, Measure::DurableWrite) && now - wait < self.window.end {
+        let is_durable_write = matches!(measure, Measure::DurableWrite | Measure::LargeDurableWrite);
+        if !is_durable_write && now - wait < self.window.end {
             let (tick, wait_us) = (self.tick(elapsed.saturating_sub(wait)), wait.as_micros() as u64);
             tick.due += 1;
             tick.wait_total_us += wait_us;
             tick.wait_max_us = tick.wait_max_us.max(wait_us);
+        }
+    }
+
+    pub fn name_worst_disks(&mut self, uris: &[Uri]) {
+        for (phase, disks) in self.phases.iter_mut().zip(&self.durable_writes_by_disk) {
+            for (disk, waits) in disks {
+                let uri = uris[*disk].to_string();
+                phase.keep_if_worse(WorstDisk { uri, durable_writes: waits.count(), waits: waits.summary() });
+            }
         }
     }
 

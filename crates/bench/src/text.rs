@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Phase, Report, Summary};
+use crate::{Phase, Report, Summary, Waits};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -48,16 +48,24 @@ impl Report {
         }
         write!(f, "\n  {:14}{:>10}", "wait in ms", "count")?;
         ["p50", "p99", "p99.9", "max"].iter().try_for_each(|heading| write!(f, "{heading:>11}"))?;
+        let summed_up = |name, waits: &Waits| (name, waits.count(), waits.summary());
+        let worst = phase.worst_disk.as_ref().filter(|_| self.disks > 1);
         let rows = [
-            ("durable write", &phase.durable_write),
-            ("read", &phase.read),
-            ("write", &phase.write),
-            ("flush", &phase.flush),
+            Some(summed_up("durable write", &phase.durable_write)),
+            worst.map(|disk| ("  worst disk", disk.durable_writes, disk.waits)),
+            Some(summed_up("  over 64 KiB", &phase.large_durable_write)),
+            Some(summed_up("read", &phase.read)),
+            Some(summed_up("write", &phase.write)),
+            Some(summed_up("flush", &phase.flush)),
+            Some(summed_up("trim", &phase.trim)),
         ];
-        for (name, waits) in rows.into_iter().filter(|(_, waits)| waits.count() > 0) {
-            write!(f, "\n  {name:14}{:>10}", waits.count())?;
-            let Summary { p50_ms, p99_ms, p999_ms, max_ms } = waits.summary();
+        for (name, count, summary) in rows.into_iter().flatten().filter(|(_, count, _)| *count > 0) {
+            write!(f, "\n  {name:14}{count:>10}")?;
+            let Summary { p50_ms, p99_ms, p999_ms, max_ms } = summary;
             [p50_ms, p99_ms, p999_ms, max_ms].iter().try_for_each(|wait| write!(f, "{wait:>11.3}"))?;
+        }
+        if let Some(disk) = worst {
+            write!(f, "\n  the worst disk, by p99: {}", disk.uri)?;
         }
         let percent = 100.0 * phase.share_of_disks_over_1s;
         write!(f, "\n  disks that waited over 1 s: {disks_over_1s} of {} ({percent:.1}%)", self.disks)

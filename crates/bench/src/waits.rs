@@ -12,7 +12,7 @@ const WAIT_MAX_US: u64 = 86_400_000_000;
 #[serde(from = "Stored", into = "Stored")]
 pub struct Waits(Histogram<u64>);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Summary {
     pub p50_ms: f64,
     pub p99_ms: f64,
@@ -38,6 +38,11 @@ impl Default for Waits {
 }
 
 impl Waits {
+    /// To two figures, in an eighth of the memory, for when each of thousands of disks needs one.
+    pub(crate) fn coarse() -> Self {
+        Self(Histogram::new_with_max(WAIT_MAX_US, 2).expect("the bounds are valid"))
+    }
+
     pub(crate) fn record(&mut self, wait: Duration) {
         self.0.saturating_record(wait.as_micros() as u64);
     }

@@ -11,6 +11,7 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 
 use crate::arrivals::Arrivals;
 use crate::disk::Disk;
+use crate::host::Replays;
 use crate::tally::Tally;
 use crate::{Error, Fault, Plan};
 
@@ -20,10 +21,45 @@ const RECEIVE_SIZE: usize = 256 << 10;
 /// How soon a thread with nothing to do notices that the run is void.
 const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
+/// What decides when requests fall due.
+pub enum Schedule {
+    /// Nothing does: the loop is closed.
+    None,
+    Random(Arrivals),
+    Recorded(Replays),
+}
+
+impl Schedule {
+    fn next_due(&self) -> Option<Instant> {
+        match self {
+            Self::None => None,
+            Self::Random(arrivals) => arrivals.next_due(),
+            Self::Recorded(replays) => replays.next_due(),
+        }
+    }
+
+    /// Hands the next arrival to its disk, if it is due. Returns when that was, and the disk's place.
+    fn deliver(&mut self, now: Instant, disks: &mut [Disk]) -> Option<(Instant, usize)> {
+        match self {
+            Self::None => None,
+            Self::Random(arrivals) => {
+                let arrival = arrivals.take_due(now)?;
+                disks[arrival.disk].fall_due(arrival.due, arrival.requests);
+                Some((arrival.due, arrival.disk))
+            }
+            Self::Recorded(replays) => {
+                let (due, place, request) = replays.take_due(now)?;
+                disks[place].replay(due, request);
+                Some((due, place))
+            }
+        }
+    }
+}
+
 pub struct Worker<'a> {
     plan: &'a Plan,
     disks: Vec<Disk<'a>>,
-    arrivals: Option<Arrivals>,
+    schedule: Schedule,
     tally: &'a mut Tally,
     epoll: OwnedFd,
     /// `epoll_wait` rounds its timeout up to a millisecond, which would be added to every wait.
@@ -39,7 +75,7 @@ impl<'a> Worker<'a> {
     pub fn new(
         plan: &'a Plan,
         disks: Vec<Disk<'a>>,
-        arrivals: Option<Arrivals>,
+        schedule: Schedule,
         tally: &'a mut Tally,
     ) -> Result<Self, Error> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
@@ -52,7 +88,7 @@ impl<'a> Worker<'a> {
         Ok(Self {
             plan,
             disks,
-            arrivals,
+            schedule,
             tally,
             epoll,
             timer,
@@ -72,7 +108,7 @@ impl<'a> Worker<'a> {
         }
         while !void.load(Ordering::Relaxed) {
             self.start_due()?;
-            let next_due = self.arrivals.as_ref().and_then(Arrivals::next_due);
+            let next_due = self.schedule.next_due();
             if next_due.is_none() && self.in_flight == 0 {
                 break;
             }
@@ -99,10 +135,9 @@ impl<'a> Worker<'a> {
         if self.in_flight == 0 {
             self.heard = now;
         }
-        while let Some(arrival) = self.arrivals.as_mut().and_then(|arrivals| arrivals.take_due(now)) {
-            self.tally.count_lag(arrival.due, Instant::now());
-            self.disks[arrival.disk].fall_due(arrival.due, arrival.requests);
-            self.pump(arrival.disk, false)?;
+        while let Some((due, place)) = self.schedule.deliver(now, &mut self.disks) {
+            self.tally.count_lag(due, Instant::now());
+            self.pump(place, false)?;
         }
         Ok(())
     }

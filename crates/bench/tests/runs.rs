@@ -31,6 +31,7 @@ async fn with_server(test: impl AsyncFnOnce(Rc<RamDisk>, Plan)) {
         duration: Duration::from_millis(300),
         start_at: None,
         actions: Vec::new(),
+        background: Vec::new(),
         mark_at: None,
         pids: vec![std::process::id()],
         threads: 2,

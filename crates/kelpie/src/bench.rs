@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use humantime::Duration;
+use kelpie_bench::host::{self, Site, Statistics};
 use kelpie_bench::{Action, Contents, Mix, Pace, Plan, Report, Uri};
 
 use crate::error::{Context, Error, Result};
@@ -18,7 +19,7 @@ const OPEN_LOOP_DEPTH: usize = 128;
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Bench {
     #[command(subcommand)]
-    merge: Option<Merge>,
+    other: Option<Other>,
     /// nbd://HOST:PORT/NAME or nbd+unix:///NAME?socket=PATH. Their data is overwritten!
     #[arg(value_name = "URI")]
     uris: Vec<Uri>,
@@ -34,12 +35,6 @@ pub struct Bench {
     /// Requests in flight on each disk [default: 16; with --rate, at most 128]
     #[arg(long)]
     depth: Option<usize>,
-    /// How long to measure
-    #[arg(long, default_value = "30s")]
-    duration: Duration,
-    /// How long to load the disks before measuring
-    #[arg(long, default_value = "2s", value_name = "DURATION")]
-    warm_up: Duration,
     /// The Zipf exponent within a disk; 0 is uniform
     #[arg(long, default_value_t = 1.1)]
     skew: f64,
@@ -49,15 +44,34 @@ pub struct Bench {
     /// The most requests that fall due on a disk at once; 1 for no bursts
     #[arg(long, default_value_t = 32, requires = "rate")]
     burst: u32,
-    /// Use only this much of each disk
-    #[arg(long, value_name = "SIZE")]
-    span: Option<Size>,
     /// First write every block. Needed unless the disks are new or hold only this benchmark's data
     #[arg(long)]
     prefill: bool,
     /// An earlier run prefilled the disks, so zeros are a wrong answer
     #[arg(long, conflicts_with = "prefill")]
     prefilled: bool,
+    /// Each disk is served by one of them
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Decides the requests and their times [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// The flags of every load.
+#[derive(clap::Args)]
+struct Common {
+    /// How long to measure
+    #[arg(long, default_value = "30s")]
+    duration: Duration,
+    /// How long to load the disks before measuring
+    #[arg(long, default_value = "2s", value_name = "DURATION")]
+    warm_up: Duration,
+    /// Use only this much of each disk
+    #[arg(long, value_name = "SIZE")]
+    span: Option<Size>,
     /// When to run the matching --run; the earliest divides the report into before and after
     #[arg(long, value_name = "DURATION")]
     at: Vec<Duration>,
@@ -73,12 +87,6 @@ pub struct Bench {
     /// Count the CPU and memory of these processes
     #[arg(long, value_name = "PID,...", value_delimiter = ',')]
     pids: Vec<u32>,
-    /// Each disk is served by one of them
-    #[arg(long, default_value_t = 4)]
-    threads: usize,
-    /// Decides the requests and their times [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
     /// Give up on a server that is silent for this long
     #[arg(long, default_value = "60s", value_name = "DURATION")]
     patience: Duration,
@@ -86,8 +94,47 @@ pub struct Bench {
     files: Files,
 }
 
+#[derive(clap::Args)]
+struct Host {
+    /// Where each disk is served, with {} for its name, such as nbd://127.0.0.1:7402/{}. Their data is overwritten!
+    #[arg(value_name = "URI", required_unless_present_any = ["manage", "describe", "list"])]
+    uri: Option<String>,
+    /// Creates, clones and snapshots the disks: `kelpie`, or a command that takes the same words. Without it the
+    /// disks must exist, and there are no clones or snapshots
+    #[arg(long, value_name = "COMMAND")]
+    manage: Option<String>,
+    /// Passed on to `disk create`
+    #[arg(long, value_name = "MODE", requires = "manage")]
+    cache: Option<String>,
+    /// Begins the disks' names
+    #[arg(long, default_value = "bench")]
+    name: String,
+    /// Multiplies the rate, by playing the recordings faster or slower
+    #[arg(long, default_value_t = 1.0)]
+    speed: f64,
+    /// Decides where each guest is in its recording, and the order of the snapshots
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Prints more --pids, once the disks have been made
+    #[arg(long, value_name = "COMMAND")]
+    pids_from: Option<String>,
+    /// The server keeps nothing: measure the benchmark itself, in a run that is void
+    #[arg(long, conflicts_with = "manage")]
+    null_server: bool,
+    /// Only print the load's statistics
+    #[arg(long)]
+    describe: bool,
+    /// Only print each disk's name and size in bytes
+    #[arg(long, conflicts_with = "describe")]
+    list: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
 #[derive(clap::Subcommand)]
-enum Merge {
+enum Other {
+    /// The main load: one host's 67 guests at their peak, replayed from recordings of real ones
+    Host(Box<Host>),
     /// Add up the reports of runs made at the same time, or show or plot one again
     Merge {
         #[arg(required = true, value_name = "REPORT")]
@@ -117,15 +164,14 @@ fn unix_time(text: &str) -> std::result::Result<SystemTime, &'static str> {
 
 impl Bench {
     pub fn run(self, output: Output) -> Result {
-        if let Some(Merge::Merge { reports, files }) = &self.merge {
-            let reports = reports.iter().map(|path| load(path)).collect::<Result<_>>()?;
-            let unrelated = "the runs must overlap in time, and all have a mark or all have none";
-            return files.deliver(&Report::merge(reports).ok_or(Error::failed(unrelated))?, output);
-        }
-        match kelpie_bench::run(&self.plan()?) {
-            Ok(report) => self.files.deliver(&report, output),
-            Err(kelpie_bench::Error::Plan(why)) => Err(Error::Usage(why.into())),
-            Err(error) => Err(Error::failed(error)),
+        match &self.other {
+            Some(Other::Host(host)) => host.run(output),
+            Some(Other::Merge { reports, files }) => {
+                let reports = reports.iter().map(|path| load(path)).collect::<Result<_>>()?;
+                let unrelated = "the runs must overlap in time, and all have a mark or all have none";
+                files.deliver(&Report::merge(reports).ok_or(Error::failed(unrelated))?, output)
+            }
+            None => self.common.run(&self.plan()?, output),
         }
     }
 
@@ -138,11 +184,6 @@ impl Bench {
                 }
             }
         }
-        if self.at.len() != self.run.len() {
-            return Err(Error::Usage("give one --at for each --run".into()));
-        }
-        let actions =
-            self.at.iter().zip(&self.run).map(|(at, run)| Action { at: **at, command: run.clone() });
         let (pace, depth) = match self.rate {
             Some(rate) => {
                 (Pace::Open { rate, disk_skew: self.disk_skew, burst_max: self.burst }, OPEN_LOOP_DEPTH)
@@ -155,23 +196,91 @@ impl Bench {
             pace,
             depth: self.depth.unwrap_or(depth),
             skew: self.skew,
-            span: self.span.map(|size| size.0),
             contents: match (self.prefill, self.prefilled) {
                 (true, _) => Contents::Prefill,
                 (_, true) => Contents::Prefilled,
                 _ => Contents::Sparse,
             },
+            threads: self.threads,
+            // Repeating the last run's addresses would find them all in a cache.
+            seed: self.seed.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64),
+            ..self.common.plan()?
+        })
+    }
+}
+
+impl Host {
+    fn run(&self, output: Output) -> Result {
+        let site = Site {
+            uri: self.uri.clone(),
+            name: self.name.clone(),
+            manage: self.manage.clone(),
+            cache: self.cache.clone(),
+        };
+        let mut plan = Plan {
+            pace: Pace::Host { speed: self.speed },
+            contents: if self.null_server { Contents::Discarded } else { Contents::Sparse },
+            // So that making or checking one disk's surge never delays another's requests.
+            threads: host::disks().len(),
+            seed: self.seed,
+            ..self.common.plan()?
+        };
+        if self.describe {
+            return output.show(&Statistics::of(self.seed), Statistics::to_string);
+        }
+        if self.list {
+            let line = |(name, bytes): &(String, u64)| format!("{name} {bytes}");
+            let disks = site.names_and_sizes(plan.span);
+            return output.show(&disks, |disks| disks.iter().map(line).collect::<Vec<_>>().join("\n"));
+        }
+        host::set_up(&site, &mut plan).map_err(explain)?;
+        if let Some(command) = &self.pids_from {
+            for pid in kelpie_bench::output_of(command).map_err(explain)?.split_whitespace() {
+                plan.pids.push(pid.parse().doing(format_args!("understand {pid} as a process id"))?);
+            }
+        }
+        self.common.run(&plan, output)
+    }
+}
+
+impl Common {
+    /// A plan with no disks, for each load to complete.
+    fn plan(&self) -> Result<Plan> {
+        if self.at.len() != self.run.len() {
+            return Err(Error::Usage("give one --at for each --run".into()));
+        }
+        let actions =
+            self.at.iter().zip(&self.run).map(|(at, run)| Action { at: **at, command: run.clone() });
+        Ok(Plan {
+            uris: Vec::new(),
+            mix: Mix::Small,
+            pace: Pace::Closed,
+            depth: OPEN_LOOP_DEPTH,
+            skew: 0.0,
+            span: self.span.map(|size| size.0),
+            contents: Contents::Sparse,
             warm_up: *self.warm_up,
             duration: *self.duration,
             start_at: self.start_at,
             actions: actions.collect(),
+            background: Vec::new(),
             mark_at: self.mark_at,
             pids: self.pids.clone(),
-            threads: self.threads,
-            // Repeating the last run's addresses would find them all in a cache.
-            seed: self.seed.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64),
+            threads: 1,
+            seed: 0,
             patience: *self.patience,
         })
+    }
+
+    fn run(&self, plan: &Plan, output: Output) -> Result {
+        self.files.deliver(&kelpie_bench::run(plan).map_err(explain)?, output)
+    }
+}
+
+fn explain(error: kelpie_bench::Error) -> Error {
+    match error {
+        kelpie_bench::Error::Plan(why) => Error::Usage(why.into()),
+        error => Error::failed(error),
     }
 }
 

@@ -23,21 +23,26 @@ pub enum OpenError {
 
 /// Makes a new connection ready for requests to `export`, and returns the export's size.
 pub fn open(stream: &mut (impl Read + Write), export: &str) -> Result<u64, OpenError> {
+    open_with_abilities(stream, export).map(|(size, _)| size)
+}
+
+/// As [`open`], and also returns the export's [`ability`](crate::handshake::ability) flags.
+pub fn open_with_abilities(stream: &mut (impl Read + Write), export: &str) -> Result<(u64, u16), OpenError> {
     if take(stream)? != *GREETING || u16::from_be_bytes(take(stream)?) & FIXED_NEWSTYLE == 0 {
         return Err(OpenError::Protocol("not a fixed newstyle greeting"));
     }
     stream.write_all(&flags_and_go(export))?;
-    let mut size = None;
+    let mut described = None;
     loop {
         let (reply, body) = receive_reply(stream)?;
         if reply & REPLY_ERROR != 0 {
             return Err(OpenError::Refused { reply, why: String::from_utf8_lossy(&body).into() });
         } else if reply == Reply::Ack as u32 {
-            return size.ok_or(OpenError::Protocol("no size was given"));
+            return described.ok_or(OpenError::Protocol("no size was given"));
         } else if reply == Reply::Info as u32
             && let Some(mut info) = body.strip_prefix(&INFO_EXPORT.to_be_bytes())
         {
-            size = Some(u64::from_be_bytes(take(&mut info)?));
+            described = Some((u64::from_be_bytes(take(&mut info)?), u16::from_be_bytes(take(&mut info)?)));
         }
     }
 }

@@ -1,0 +1,123 @@
+//! Makes, fills and clones the host's disks, and plans a snapshot of each.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{disks, draw, filled_as};
+use crate::attach::{attach, disconnect, fill};
+use crate::shell::output_of;
+use crate::{Action, Contents, Error, Plan, Uri};
+
+const FILL_THREADS: usize = 4;
+
+/// Where the host's disks are to be.
+#[derive(Clone, Debug)]
+pub struct Site {
+    /// With `{}` for a disk's name. It isn't needed if `manage` prints each new disk's URI and nothing else.
+    pub uri: Option<String>,
+    /// Begins every name.
+    pub name: String,
+    /// A shell command that takes Kelpie's words for creating, snapshotting and cloning a disk.
+    pub manage: Option<String>,
+    /// Given to `manage` as `--cache`.
+    pub cache: Option<String>,
+}
+
+/// A disk or an image that is to be filled.
+struct Blank {
+    uri: Uri,
+    bytes: u64,
+    /// For its stamps.
+    number: u32,
+}
+
+/// Gets the disks ready, and adds them, their contents and their snapshots to `plan`.
+pub fn set_up(site: &Site, plan: &mut Plan) -> Result<(), Error> {
+    plan.check_settings()?;
+    let wanted = site.names_and_sizes(plan.span);
+    let clones = site.manage.is_some();
+    let image_of = |index: usize| disks()[index].image.filter(|_| clones);
+
+    let mut blanks = BTreeMap::new();
+    for (index, (name, bytes)) in wanted.iter().enumerate() {
+        let name = image_of(index).map_or(name.clone(), |image| site.image_name(image));
+        if let Entry::Vacant(entry) = blanks.entry(name) {
+            let uri = site.create(entry.key(), *bytes)?;
+            entry.insert(Blank { uri, bytes: *bytes, number: filled_as(index, clones) });
+        }
+    }
+    if plan.contents != Contents::Discarded {
+        let run = rand::random();
+        fill_all(plan, &blanks.values().collect::<Vec<_>>(), run)?;
+        plan.contents = Contents::Host { run, clones };
+    }
+
+    let images: BTreeSet<_> = (0..wanted.len()).filter_map(image_of).collect();
+    for image in images {
+        site.tell(&format!("snapshot create {}@base", site.image_name(image)))?;
+    }
+    let uri_of = |(index, (name, _)): (usize, &(String, u64))| match image_of(index) {
+        Some(image) => site.make(name, &format!("disk clone {}@base {name}", site.image_name(image))),
+        None => Ok(blanks[name].uri.clone()),
+    };
+    plan.uris = wanted.iter().enumerate().map(uri_of).collect::<Result<_, _>>()?;
+
+    if let Some(manage) = site.manage.as_ref().filter(|_| !plan.duration.is_zero()) {
+        for (place, index) in snapshot_order(plan.seed).into_iter().enumerate() {
+            let at = plan.duration.mul_f64((place as f64 + 0.5) / wanted.len() as f64);
+            let command = format!("{manage} snapshot create {}@during >/dev/null", wanted[index].0);
+            plan.background.push(Action { at, command });
+        }
+    }
+    Ok(())
+}
+
+fn fill_all(plan: &Plan, blanks: &[&Blank], run: u64) -> Result<(), Error> {
+    let uris = blanks.iter().map(|blank| blank.uri.clone()).collect();
+    let plan = Plan { uris, threads: FILL_THREADS, ..plan.clone() };
+    plan.check()?;
+    let mut shares = attach(&plan, |index| Some(blanks[index].bytes))?;
+    fill(&plan, &mut shares, run, |index| blanks[index].number)?;
+    disconnect(shares);
+    Ok(())
+}
+
+pub(super) fn snapshot_order(seed: u64) -> Vec<usize> {
+    let mut order: Vec<usize> = (0..disks().len()).collect();
+    order.sort_by_key(|index| draw(!seed, *index));
+    order
+}
+
+impl Site {
+    /// No disk is larger than `span`.
+    pub fn names_and_sizes(&self, span: Option<u64>) -> Vec<(String, u64)> {
+        let sizes = disks().iter().map(|disk| disk.bytes.min(span.unwrap_or(u64::MAX)));
+        sizes.enumerate().map(|(index, bytes)| (format!("{}-{index:02}", self.name), bytes)).collect()
+    }
+
+    fn image_name(&self, image: usize) -> String {
+        format!("{}-image-{image}", self.name)
+    }
+
+    fn create(&self, name: &str, bytes: u64) -> Result<Uri, Error> {
+        let cache = self.cache.as_ref().map_or(String::new(), |mode| format!(" --cache {mode}"));
+        self.make(name, &format!("disk create {name} --size {bytes}{cache}"))
+    }
+
+    /// Has the disk made, if there is anybody to tell, and returns where it is served.
+    fn make(&self, name: &str, words: &str) -> Result<Uri, Error> {
+        let Some(pattern) = &self.uri else {
+            let unknown = |_| Error::Plan("give the disks' URI, or a command that prints each new disk's");
+            return self.tell(words)?.trim().parse().map_err(unknown);
+        };
+        let uri = pattern.replace("{}", name).parse().ok().filter(|_| pattern.contains("{}"));
+        let uri = uri.ok_or(Error::Plan(
+            "expected an NBD URI with {} for a disk's name, such as nbd://HOST:PORT/{}",
+        ))?;
+        self.tell(words).map(|_| uri)
+    }
+
+    fn tell(&self, words: &str) -> Result<String, Error> {
+        self.manage.as_ref().map_or(Ok(String::new()), |manage| output_of(&format!("{manage} {words}")))
+    }
+}

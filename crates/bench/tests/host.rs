@@ -1,0 +1,142 @@
+//! The recorded host's load, against Kelpie's NBD server over disks in memory, some of which misbehave.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_bench::host::{self, Site};
+use kelpie_bench::{Contents, Mix, Pace, Plan, Report};
+use kelpie_nbd::{Listener, Options, Server};
+use kelpie_ramdisk::{Call, RamDisk, RamDisks};
+use tokio::task::{LocalSet, spawn_blocking};
+
+const SIZE: u64 = 1 << 20;
+
+/// Hands `test` the host's disks, filled, and a plan for loading them.
+async fn with_host(test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
+    let folder = tempfile::tempdir().unwrap();
+    let socket = folder.path().join("nbd").display().to_string();
+    let uri = Some(format!("nbd+unix:///{{}}?socket={socket}"));
+    let site = Site { uri, name: "vm".into(), manage: None, cache: None };
+    let served = Rc::new(RamDisks::default());
+    let disks = site.names_and_sizes(Some(SIZE)).iter().map(|(name, size)| served.add(name, *size)).collect();
+    let mut plan = Plan {
+        uris: Vec::new(),
+        mix: Mix::Small,
+        pace: Pace::Host { speed: 1.0 },
+        depth: 128,
+        skew: 0.0,
+        span: Some(SIZE),
+        contents: Contents::Sparse,
+        warm_up: Duration::ZERO,
+        duration: Duration::from_secs(2),
+        start_at: None,
+        actions: Vec::new(),
+        background: Vec::new(),
+        mark_at: None,
+        pids: Vec::new(),
+        threads: 3,
+        seed: 1,
+        patience: Duration::from_secs(60),
+    };
+    let serve_and_test = async {
+        let listener = Listener::bind(&format!("unix:{socket}").parse().unwrap()).unwrap();
+        tokio::task::spawn_local(Server::new(served, Options::default()).serve(listener));
+        let set_up = spawn_blocking(move || host::set_up(&site, &mut plan).map(|()| plan));
+        test(disks, set_up.await.unwrap().unwrap()).await;
+    };
+    LocalSet::new().run_until(serve_and_test).await;
+}
+
+async fn run(plan: Plan) -> Report {
+    spawn_blocking(move || kelpie_bench::run(&plan)).await.unwrap().unwrap()
+}
+
+#[tokio::test]
+async fn a_whole_period_passes_on_an_honest_server_which_sees_every_kind_of_request() {
+    with_host(async |disks, plan| {
+        let report = run(Plan { pace: Pace::Host { speed: 15.0 }, ..plan }).await;
+        assert_eq!(report.void, None);
+        let (phase, load) = (report.before, host::Statistics::of(1));
+        let in_period = |rate: f64| (30.0 * rate).round() as u64;
+        assert_eq!(phase.read.count() + phase.write.count(), in_period(load.ios_per_second));
+        assert_eq!(phase.flush.count(), in_period(load.flushes_per_second));
+        assert_eq!(phase.trim.count(), in_period(load.trims_per_second));
+
+        let calls: Vec<_> = disks.iter().flat_map(|disk| disk.calls()).collect();
+        let with_fua = calls.iter().filter(|call| matches!(call, Call::Write { fua: true, .. }));
+        assert!(with_fua.count() as u64 >= in_period(load.fua_writes_per_second));
+        assert!(calls.iter().any(|call| matches!(call, Call::Write { offset, .. } if offset % 4096 == 3584)));
+    })
+    .await;
+}
+
+/// Keeps spoiling every disk while the load runs. `spoil` is given what the disk and its neighbour began with.
+async fn assert_caught(why: &str, spoil: fn(&RamDisk, &[u8], &[u8])) {
+    with_host(async |disks, plan| {
+        let originals: Vec<_> = disks.iter().map(|disk| disk.contents(0, SIZE as usize)).collect();
+        let keep_spoiling = async {
+            loop {
+                for (index, disk) in disks.iter().enumerate() {
+                    spoil(disk, &originals[index], &originals[(index + 1) % disks.len()]);
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        // The first wrong answer ends it.
+        let plan = Plan { duration: Duration::from_secs(30), ..plan };
+        let void = tokio::select! { report = run(plan) => report.void, () = keep_spoiling => None };
+        assert!(void.as_ref().is_some_and(|void| void.contains(why)), "{void:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn one_wrong_byte_is_caught() {
+    assert_caught("damaged", |disk, _, _| disk.store(700_001, b"??")).await;
+}
+
+#[tokio::test]
+async fn one_sector_of_zeros_is_caught() {
+    assert_caught("at byte 512: zeros", |disk, _, _| disk.store(512, &[0; 512])).await;
+}
+
+#[tokio::test]
+async fn a_lost_write_is_caught() {
+    assert_caught("overwritten", |disk, original, _| disk.store(0, original)).await;
+}
+
+#[tokio::test]
+async fn another_disks_data_is_caught() {
+    assert_caught("another disk", |disk, _, neighbours| disk.store(0, neighbours)).await;
+}
+
+#[tokio::test]
+async fn a_stalled_disk_is_charged_for_all_that_fell_due_and_is_named_as_the_worst() {
+    with_host(async |disks, plan| {
+        let (busiest, calls_before) = (&disks[0], disks[0].calls().len());
+        let name = plan.uris[0].to_string();
+        busiest.hold(0..SIZE);
+        let stall = async {
+            busiest
+                .until_calls(|calls| {
+                    calls[calls_before..].iter().any(|call| matches!(call, Call::Write { .. }))
+                })
+                .await;
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            let held = busiest.calls().split_off(calls_before);
+            busiest.hold(0..0);
+            held
+        };
+        let (report, held) = tokio::join!(run(plan), stall);
+        let since_first_write = held.iter().skip_while(|call| !matches!(call, Call::Write { .. }));
+        assert!(
+            !since_first_write.into_iter().any(|call| *call == Call::Flush),
+            "a flush overtook its writes"
+        );
+        assert_eq!(report.void, None);
+        let worst = report.before.worst_disk.unwrap();
+        assert_eq!(worst.uri, name);
+        assert!(worst.durable_writes > 1000 && worst.waits.p50_ms > 2000.0, "{worst:?}");
+    })
+    .await;
+}
