@@ -1,8 +1,12 @@
-"""The systems under test. Each is six nodes with three copies, serving the same disks over NBD."""
+"""The systems under test. All but the floor are six nodes with three copies, and all serve the same disks over NBD.
+
+`start` makes no disks. `add_disks` makes those that most rows share, and `host_flags` has `kelpie bench host` make its own.
+"""
 
 import contextlib
 import json
 import os
+import shlex
 import shutil
 import signal
 import socket
@@ -16,6 +20,8 @@ NODES = 6
 DISKS = 20
 # Both systems are told to give up on a silent host this soon, so that repair happens while we watch.
 REPAIR_AFTER_SECONDS = 8
+# The most that the recorded host holds by the end of its row: its disks, and again in their snapshots.
+HOST_DATA_MIB = 11 * 1024
 CEPH_SCRIPT = Path(__file__).resolve().parent.parent / "ceph"
 
 
@@ -54,7 +60,7 @@ class Kelpie:
         self.binary, self.folder, self.options = binary, folder, options
         self.nodes, self.env, self.restarted = [], None, []
 
-    def start(self):
+    def start(self, for_host):
         # A killed node's sockets stay open until the kernel has finished its I/O.
         ports = range(self.options.base_port, self.options.base_port + 3 * NODES)
         wait_until(lambda: all(map(is_free, ports)), "the last cluster's ports", 30)
@@ -64,11 +70,18 @@ class Kelpie:
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.nodes = manifest["nodes"]
         self.env = dict(os.environ, KELPIE_API=self.nodes[0]["api"], KELPIE_SECRET_FILE=manifest["secret_file"])
+
+    def add_disks(self):
         self.names = [f"disk{index}" for index in range(DISKS)]
         for name in self.names:
             self.command("disk", "create", name, "--size", f"{self.options.disk_mib}M")
         self.command("disk", "create", "solo", "--size", f"{self.options.solo_mib}M")
         self.solo = self.uri("solo")
+
+    def host_flags(self):
+        secret = self.env["KELPIE_SECRET_FILE"]
+        manage = shlex.join([str(self.binary), "--api", self.env["KELPIE_API"], "--secret-file", secret])
+        return [self.uri("{}"), "--manage", manage, "--pids", ",".join(map(str, self.all_pids()))]
 
     def stop(self, keep_logs_in):
         # The data is about to be deleted, and nothing gentler ends a frozen node.
@@ -134,17 +147,35 @@ class Ceph:
     # Each look costs a Python start-up.
     poll_seconds = 1
 
-    def __init__(self, folder, options):
-        self.folder, self.options = folder, options
+    # Ceph's defaults take over 20 s to mark a silent OSD down. These take about 3.
+    QUICK_DETECTION = {
+        "osd_heartbeat_interval": 1,
+        "osd_heartbeat_grace": 2,
+        "osd_mon_report_interval": 1,
+        "mon_osd_adjust_heartbeat_grace": "false",
+        "paxos_propose_interval": 0.1,
+    }
 
-    def start(self):
+    def __init__(self, folder, options, settings=None):
+        self.folder, self.options, self.settings = folder, options, settings or {}
+
+    def start(self, for_host):
         data_mib = DISKS * self.options.disk_mib + self.options.solo_mib
+        if for_host:
+            data_mib = min(HOST_DATA_MIB, 2 * 70 * self.options.span_mib)
         # Everything must fit on five OSDs once one is out.
         osd_mib = int(3.5 * data_mib / (NODES - 1)) + 2048
         env = dict(os.environ, CEPH_OSD_MIB=str(osd_mib), CEPH_PORT=str(self.options.base_port + 3 * NODES))
         call(CEPH_SCRIPT, "up", self.folder, NODES, env=env)
         self.command("config", "set", "mon", "mon_osd_down_out_interval", REPAIR_AFTER_SECONDS)
+        for name, value in self.settings.items():
+            self.command("config", "set", "global", name, value)
 
+    def host_flags(self):
+        script, folder = shlex.quote(str(CEPH_SCRIPT)), shlex.quote(str(self.folder))
+        return ["--manage", f"{script} manage {folder}", "--pids-from", f"{script} pids {folder} | cut -d' ' -f2"]
+
+    def add_disks(self):
         def serve(name, mib):
             return call(CEPH_SCRIPT, "disk", self.folder, name, f"{mib}M").strip()
 
@@ -184,3 +215,53 @@ class Ceph:
 
     def settle(self):
         wait_until(lambda: self.health() == (True, 0), "Ceph to settle")
+
+
+class Floor:
+    """nbdkit with one copy in plain files, synced on every write. It has no clones or snapshots, and no host to lose."""
+
+    def __init__(self, folder, options):
+        self.folder, self.options, self.server = folder, options, None
+
+    def start(self, for_host):
+        port = self.options.base_port
+        wait_until(lambda: is_free(port), "the last cluster's ports", 30)
+        self.folder.mkdir()
+        listen = ["--foreground", "--exit-with-parent", "--ipaddr", "127.0.0.1", "--port", str(port)]
+        self.server = subprocess.Popen(["nbdkit", *listen, "--filter=fua", "file", f"dir={self.folder}", "fuamode=force"])
+        wait_until(lambda: not is_free(port), "nbdkit to listen", 30)
+
+    def create(self, name, size):
+        with open(self.folder / name, "wb") as file:
+            file.truncate(size)
+        return self.uri(name)
+
+    def add_disks(self):
+        self.solo = self.create("solo", self.options.solo_mib << 20)
+        self.disks = [self.create(f"disk{index}", self.options.disk_mib << 20) for index in range(DISKS)]
+
+    def host_flags(self):
+        for line in call(self.options.kelpie, "bench", "host", "--list").splitlines():
+            name, size = line.split()
+            self.create(name, int(size))
+        return [self.uri("{}"), "--pids", self.server.pid]
+
+    def stop(self, keep_logs_in):
+        if self.server:
+            self.server.kill()
+            self.server.wait()
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def uri(self, name):
+        return f"nbd://127.0.0.1:{self.options.base_port}/{name}"
+
+    def uris(self, spared=1):
+        return self.disks
+
+    def node_pids(self):
+        return [self.server.pid]
+
+    all_pids = node_pids
+
+    def settle(self):
+        """Every write was synced, so nothing is left to do."""

@@ -3,15 +3,17 @@
 import contextlib
 import json
 import os
+import shlex
 import signal
 import statistics
 import subprocess
 import threading
 import time
 
-from .clusters import NODES, REPAIR_AFTER_SECONDS, Failure, call, wait_until
+from .clusters import NODES, REPAIR_AFTER_SECONDS, Failure, Floor, call, wait_until
 
 SLOT_BYTES = 4 << 20
+HOST_PEAK_RATE = 3300
 REPAIR_PATIENCE_SECONDS = 600
 
 
@@ -26,23 +28,26 @@ def longest_wait(phase):
 class Trial:
     """One row on one running cluster."""
 
-    def __init__(self, cluster, name, folder, options):
-        self.cluster, self.name, self.folder, self.options = cluster, name, folder, options
+    def __init__(self, cluster, name, folder, options, seed):
+        self.cluster, self.name, self.folder, self.options, self.seed = cluster, name, folder, options, seed
         self.peak_load = ["--mix", "mixed", "--rate", options.rate]
         self.node_mib = 0
 
     def seconds(self, in_full):
         return max(1, in_full * self.options.scale)
 
-    @contextlib.contextmanager
     def load(self, uris, flags, seconds, warm_up, file="report"):
+        pids = ",".join(map(str, self.cluster.all_pids()))
+        return self.bench([*uris, *flags, "--prefilled", "--pids", pids], seconds, warm_up, file)
+
+    @contextlib.contextmanager
+    def bench(self, words, seconds, warm_up, file="report"):
         """Runs the load beside the block, then fills in the report that it yielded."""
         path, report, nodes = self.folder / f"{file}.json", {}, self.cluster.node_pids()
-        argv = [self.options.kelpie, "bench", *uris, *flags, "--prefilled", "--out", path,
-                "--duration", f"{round(seconds * 1000)}ms", "--warm-up", f"{round(warm_up * 1000)}ms",
-                "--pids", ",".join(map(str, self.cluster.all_pids()))]
+        argv = [self.options.kelpie, "bench", *words, "--out", path,
+                "--duration", f"{round(seconds * 1000)}ms", "--warm-up", f"{round(warm_up * 1000)}ms"]
         with open(path.with_suffix(".txt"), "w") as text:
-            bench = subprocess.Popen(map(str, argv), stdout=text, stderr=subprocess.PIPE, text=True)
+            self.process = bench = subprocess.Popen(map(str, argv), stdout=text, stderr=subprocess.PIPE, text=True)
         try:
             yield report
             complaint = bench.communicate()[1]
@@ -71,7 +76,27 @@ class Trial:
         with self.load(uris, flags, before + after, warm_up) as report:
             sleep_until(start + before)
             yield report, lambda label: marks.append({"unix": time.time(), "label": label})
-        report["marks"] = [mark for mark in marks if mark["unix"] < start + before + after]
+        self.plot(report, marks, before + after)
+
+    @contextlib.contextmanager
+    def marked_host_load(self, before, after):
+        """As `marked_load`. Making the disks takes an unknown time, so the benchmark says when the mark has come."""
+        reached, marks = self.folder / "mark", []
+        reached.unlink(missing_ok=True)
+        words = ["host", *self.cluster.host_flags(), "--seed", self.seed, "--span", f"{self.options.span_mib}M",
+                 "--speed", self.options.rate / HOST_PEAK_RATE,
+                 "--at", f"{round(before * 1000)}ms", "--run", f"touch {shlex.quote(str(reached))}"]
+        # The long warm-up lets the write-back of the filling drain.
+        with self.bench(words, before + after, self.seconds(15)) as report:
+            while not reached.exists():
+                if self.process.poll() is not None:
+                    raise Failure(self.process.stderr.read().strip())
+                time.sleep(0.005)
+            yield report, lambda label: marks.append({"unix": time.time(), "label": label})
+        self.plot(report, marks, before + after)
+
+    def plot(self, report, marks, seconds):
+        report["marks"] = [mark for mark in marks if mark["unix"] < report["started_unix"] + seconds]
         path = self.folder / "report.json"
         path.write_text(json.dumps(report))
         call(self.options.kelpie, "bench", "merge", path, "--plot", self.folder / "plot.svg", "--title", self.name)
@@ -105,31 +130,50 @@ class Fault:
         raise Failure(f"not back to three copies after {REPAIR_PATIENCE_SECONDS} s")
 
 
-def fault_row(harm, before, after, lost=0):
-    """`harm` runs on its own thread from the mark on, and leaves `lost` hosts frozen."""
+def even_load(trial, lost, before, after):
+    return trial.marked_load(trial.cluster.uris(spared=max(1, lost)), trial.peak_load, before, after)
+
+
+def bursty_load(trial, lost, before, after):
+    flags = [*trial.peak_load, "--disk-skew", 2, "--burst", 512, "--seed", trial.seed]
+    return trial.marked_load(trial.cluster.uris(spared=NODES - 1), flags, before, after)
+
+
+def recorded_load(trial, lost, before, after):
+    return trial.marked_host_load(before, after)
+
+
+def suffer(fault, harm, lost):
+    """Runs `harm` on its own thread, and returns the seconds until there are three copies again."""
+    errors = []
+
+    def do_harm():
+        try:
+            harm(fault)
+        except (Failure, OSError) as error:
+            errors.append(error)
+
+    harming = threading.Thread(target=do_harm, daemon=True)
+    harming.start()
+    repair_seconds = fault.seconds_to_three_copies(lost, harming)
+    if errors:
+        raise Failure(errors[0])
+    return repair_seconds
+
+
+def fault_row(harm, before, after, lost=0, load=even_load):
+    """`harm` runs from the mark on, and leaves `lost` hosts frozen. The floor is spared it."""
 
     def row(trial):
         cluster, pids = trial.cluster, trial.cluster.node_pids()
         # Failure detection takes as long in a short run as in a full one.
         seconds_after = max(trial.seconds(after), 2 * REPAIR_AFTER_SECONDS)
-        uris, errors = cluster.uris(spared=max(1, lost)), []
-        with trial.marked_load(uris, trial.peak_load, trial.seconds(before), seconds_after) as (report, note):
-            fault = Fault(cluster, pids, note, seconds_after)
-
-            def do_harm():
-                try:
-                    harm(fault)
-                except (Failure, OSError) as error:
-                    errors.append(error)
-
-            harming = threading.Thread(target=do_harm, daemon=True)
-            harming.start()
-            repair_seconds = fault.seconds_to_three_copies(lost, harming)
-            if errors:
-                raise Failure(errors[0])
+        figures = {}
+        with load(trial, lost, trial.seconds(before), seconds_after) as (report, note):
+            if not isinstance(cluster, Floor):
+                figures["repair"] = suffer(Fault(cluster, pids, note, seconds_after), harm, lost)
         for pid in pids[NODES - lost :]:
             os.kill(pid, signal.SIGCONT)
-        figures = {"repair": repair_seconds}
         for side in ("before", "after"):
             phase = report[side]
             figures |= {
@@ -137,9 +181,12 @@ def fault_row(harm, before, after, lost=0):
                 f"p99_{side}": phase["durable_write"]["p99_ms"],
                 f"p999_{side}": phase["durable_write"]["p999_ms"],
                 f"longest_{side}": longest_wait(phase),
+                f"worst_p99_{side}": phase["worst_disk"]["p99_ms"],
+                f"read_p99_{side}": phase["read"]["p99_ms"],
                 f"stalled_{side}": 100 * phase["share_of_disks_over_1s"],
             }
         growth = figures["p999_after"] / figures["p999_before"]
+        figures["p99_growth"] = figures["p99_after"] / figures["p99_before"]
         return figures | {"growth": growth, "efficiency": report["before"]["ios_per_cpu_second"]}
 
     return row
@@ -288,6 +335,7 @@ FOR_ALL = {
     "mixed": saturate("mixed"),
     "seq-write": stream("seq-write"),
     "freeze": fault_row(freeze, 30, 30, lost=1),
+    "bursts": fault_row(freeze, 30, 30, lost=1, load=bursty_load),
 }
 FOR_KELPIE = {
     "hot-disk": hot_disk,
@@ -299,4 +347,12 @@ FOR_KELPIE = {
     "restart": fault_row(restart, 10, 15),
     "second-failure": fault_row(freeze_two, 10, 30, lost=2),
 }
-ROWS = FOR_ALL | FOR_KELPIE
+# It makes its own disks, on a cluster of its own.
+HOST = "host"
+ROWS = {HOST: fault_row(freeze, 30, 30, lost=1, load=recorded_load)} | FOR_ALL | FOR_KELPIE
+
+
+def applies(row, system):
+    if system in ("floor", "ceph-quick"):
+        return row in (HOST, "freeze", "bursts")
+    return system != "ceph" or row not in FOR_KELPIE

@@ -19,6 +19,10 @@ def at_least(limit):
     return f"≥ {limit:,}", lambda line, median: median("kelpie", line.key) >= limit
 
 
+NEAR_THE_FLOOR = (
+    "≤ 3× the floor",
+    lambda line, median: median("kelpie", line.key) <= 3 * median("floor", line.key),
+)
 UNDER_HEALTHY_CEPH = (
     "a fifth of Ceph's before",
     lambda line, median: 5 * median("kelpie", line.key) <= median("ceph", "freeze.p999_before"),
@@ -48,7 +52,30 @@ def fault_lines(row, title):
     ]
 
 
+def main_number_lines(row, title):
+    return [
+        Line(f"{row}.p99_after", f"**{title}, one host frozen: durable-write p99, ms**", LESS, NEAR_THE_FLOOR),
+        Line(f"{row}.p999_after", "**… p99.9, ms**", LESS, NEAR_THE_FLOOR),
+        Line(f"{row}.p99_growth", "… p99 over that before", LESS, at_most(1.5)),
+        Line(f"{row}.growth", "… p99.9 over that before", LESS, at_most(1.5)),
+        Line(f"{row}.worst_p99_after", "… the worst disk's p99, ms", LESS),
+        Line(f"{row}.read_p99_after", "… read p99, ms", LESS),
+        Line(f"{row}.longest_after", "… longest wait, ms", LESS, at_most(2000)),
+        Line(f"{row}.stalled_after", "… disks that waited over 1 s, %", LESS),
+        Line(f"{row}.repair", "… back to three copies, s", LESS),
+        Line(f"{row}.p99_before", "Before the freeze: durable-write p99, ms", LESS),
+        Line(f"{row}.p999_before", "… p99.9, ms", LESS),
+        Line(f"{row}.worst_p99_before", "… the worst disk's p99, ms", LESS),
+        Line(f"{row}.longest_before", "… longest wait, ms", LESS),
+        Line(f"{row}.stalled_before", "… disks that waited over 1 s, %", LESS),
+        Line(f"{row}.rate_before", "… I/Os a second; under the rate offered means overload", MORE),
+        Line(f"{row}.efficiency", "… I/Os per CPU-second", MORE),
+    ]
+
+
 LINES = [
+    *main_number_lines("host", "Recorded guests on one gateway"),
+    *main_number_lines("bursts", "Bursts of 512 on one gateway"),
     Line("freeze.longest_after", "**One host frozen, mixed sizes: longest wait, ms**", LESS,
          times_ceph(100)),
     Line("freeze.p999_after", "**… durable-write p99.9, ms**", LESS, UNDER_HEALTHY_CEPH),
