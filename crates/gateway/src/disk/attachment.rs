@@ -92,7 +92,13 @@ impl Attachment {
         }
         let is_uncommitted = |step: &&Step| step.position > old.writer.committed();
         let was_salvaged = new.head.borrow().salvaged.is_some();
-        assert!(was_salvaged || lost.iter().all(is_uncommitted), "only a salvage loses a committed write");
+        if !was_salvaged && !lost.iter().all(is_uncommitted) {
+            // Three keepers that were rolled back and rebooted can't tell. That mustn't end this node too.
+            tracing::error!(
+                disk = self.name,
+                "the log has lost committed writes, which are being saved again"
+            );
+        }
         for step in lost.into_iter().rev() {
             // Another writer's checkpoint may have declared the staged object dead.
             let op = match step.op {

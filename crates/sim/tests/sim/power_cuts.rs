@@ -128,3 +128,26 @@ fn three_keepers_that_know_that_they_were_rolled_back_serve_nothing() {
         assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 1);
     });
 }
+
+/// Beyond the promise, and no keeper can tell. But the gateway still has the write, and other guests to serve.
+#[test]
+fn a_gateway_whose_saved_write_three_rollbacks_have_erased_saves_it_again() {
+    Cluster::simulate(0, Layout::of(6), async |cluster| {
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let (keepers, _) = locate(&cluster, "disk").await;
+        let gateway = cluster.nodes().find(|node| !keepers.contains(node)).unwrap();
+        let guest = cluster.server(gateway).open("disk").await.unwrap();
+        guest.write(0, block(1)).await.unwrap();
+        cluster.sleep(QUIET).await;
+        let (rolled_back, late) = keepers.split_at(3);
+        let before: Vec<_> = rolled_back.iter().map(|&node| cluster.machine(node).drive().copy()).collect();
+        late.iter().for_each(|&node| cluster.machine(node).kill());
+        guest.write(0, block(2)).await.unwrap();
+        for (&node, image) in rolled_back.iter().zip(&before) {
+            cluster.machine(node).power_cut();
+            cluster.machine(node).drive().restore(image);
+        }
+        keepers.iter().for_each(|&node| cluster.start(node));
+        assert_eq!(read_number(&guest, 0).await, 2, "wrong answer");
+    });
+}
