@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::messages::{Answer, Change, Query, Request};
 use crate::shard::{ID_STRIDE, Shard};
-use crate::{Catalog, Fate, Listing, SHARDS};
+use crate::{Catalog, Fate, Listing, Recalled, SHARDS};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// A shard's owner answered with something that doesn't go with the question.
@@ -77,9 +77,11 @@ impl Catalog {
         self.list_by(Query::Clones(disk), deadline).await
     }
 
-    /// The disks that a shard listed at this checkpoint.
-    pub fn listed_in(checkpoint: &Bytes) -> Option<Vec<DiskSummary>> {
-        codec::decode::<Shard>(checkpoint).ok().map(|shard| shard.listed())
+    /// The disks that a shard listed at this checkpoint, brought up to date by whatever records keepers have.
+    pub fn listed_in(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<BTreeMap<DiskId, Recalled>> {
+        let changes: Vec<Change> =
+            records.iter().map(|record| codec::decode(record).ok()).collect::<Option<_>>()?;
+        Some(codec::decode::<Shard>(checkpoint).ok()?.recall(&changes))
     }
 
     async fn list_by(&self, query: Query, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {

@@ -19,7 +19,7 @@ use kelpie_peers::Peers;
 use kelpie_types::{LogId, Map, codec};
 pub use messages::{Fate, Listing};
 use shard::Shard;
-pub use shard::{Chore, is_among};
+pub use shard::{Chore, Recalled, is_among};
 
 pub const SHARDS: u64 = 16;
 

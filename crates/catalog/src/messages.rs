@@ -72,7 +72,7 @@ pub(crate) enum Change {
     Unlist(DiskId),
     /// Records before this may have been lost. Only a shard's own writer logs it.
     Salvaged,
-    /// The command with this ticket is refused, so no other try of it may publish its disk.
+    /// The command with this ticket is refused, so no ticket taken before now may publish a disk of this name.
     Refuse {
         name: String,
         ticket: u64,

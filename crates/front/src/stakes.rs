@@ -28,7 +28,7 @@ pub struct Stakes {
     pub last_copies: Vec<DiskRef>,
     /// Disks whose logs would have lost three keepers, and so perhaps their latest saved writes.
     pub latest_writes: Vec<DiskRef>,
-    /// The same for the catalog, whose latest changes are names.
+    /// The same for the catalog, whose latest changes are names. Also any shard that could not be read.
     pub catalog_shards: Vec<u64>,
     /// Disks that couldn't be looked over in time.
     pub unexamined: Vec<DiskRef>,

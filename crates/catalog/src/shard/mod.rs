@@ -4,6 +4,7 @@
 //! Ids are handed out in order, so an id that was handed out and has no entry is dead too: tombstones
 //! take no space.
 
+mod recall;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::ops::Range;
 
 use kelpie_front::{DiskSummary, Error, Refusal};
 use kelpie_types::{DiskId, LogId, Novelty, Recent};
+pub use recall::Recalled;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{shard_of_disk, shard_of_name};
@@ -22,8 +24,10 @@ pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
 /// How many ids a salvage skips: more than lost records can have handed out.
 const IDS_SKIPPED: u64 = 1 << 24;
 
-/// The subject under which refused tickets are remembered among the removals. No disk has this name.
-const REFUSAL: &str = "";
+/// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
+fn refusal_of(name: &str) -> String {
+    format!("refused {name}")
+}
 
 /// Whether a disk is in one shard's range of ids. The other shards' ids lie between its own.
 pub fn is_among(disk: DiskId, ids: &Range<DiskId>) -> bool {
@@ -180,7 +184,10 @@ impl Shard {
     /// The outcome rests on the name, not on the reservation, which a copy of this message may have ended.
     fn publish(&mut self, disk: DiskId, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
         let is_ours = self.entries.get(&disk).is_some_and(|entry| entry.ticket == Some(ticket));
-        let was_refused = self.removals.judge(ticket, seen, REFUSAL) == Novelty::Repeat;
+        let was_refused = matches!(
+            self.removals.judge(ticket, seen, &refusal_of(name)),
+            Novelty::Repeat | Novelty::Superseded
+        );
         let is_superseded = self.removals.judge(ticket, seen, name) == Novelty::Superseded;
         let is_reserved = |entry: &&mut Entry| entry.phase == Phase::Creating && entry.summary.name == name;
         let outcome = match self.was_published(name, ticket, seen) {
@@ -216,7 +223,7 @@ impl Shard {
     fn refuse(&mut self, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
         let was_published = self.was_published(name, ticket, seen)?;
         if !was_published {
-            self.removals.record(ticket, REFUSAL);
+            self.removals.record(ticket, &refusal_of(name));
         }
         Ok(was_published)
     }

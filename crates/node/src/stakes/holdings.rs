@@ -3,11 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kelpie_front::DiskRef;
 use kelpie_inode::{Census, Meta, Op, Unreadable};
 use kelpie_log::KeptLog;
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, NodeId, ObjectId, Position, Slot, codec};
+use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -30,6 +31,8 @@ pub(super) struct Holdings {
     pub logs: Vec<KeptLog>,
     /// The objects that those logs' records point to, which no inode names yet.
     pub staged: Vec<ObjectId>,
+    /// The records that it keeps of the catalog's shards, which their checkpoints may not cover yet.
+    pub catalog_records: Vec<(LogId, Vec<Bytes>)>,
     pub in_use: Vec<DiskRef>,
     /// In some way that the epoch's losses don't show.
     pub may_have_lost_copies: bool,
@@ -73,6 +76,11 @@ impl Node {
                 .iter()
                 .filter_map(|kept| kept.log.disk())
                 .flat_map(|disk| self.staged_in_log(disk))
+                .collect(),
+            catalog_records: logs
+                .iter()
+                .filter(|kept| kept.log.disk().is_none())
+                .map(|kept| (kept.log, self.keeper.record_heads(kept.log)))
                 .collect(),
             logs,
             in_use: self.gateway.disks_in_use(),

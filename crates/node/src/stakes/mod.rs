@@ -10,12 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use holdings::{Examine, Holdings, ListHoldings, Verdict};
-use kelpie_catalog::{Catalog, SHARDS};
+use kelpie_catalog::{Catalog, Recalled, SHARDS};
 use kelpie_epoch::{Member, State, View};
-use kelpie_front::{DiskRef, DiskSummary, Stakes};
+use kelpie_front::{DiskRef, Stakes};
 use kelpie_log::Tenure;
 use kelpie_types::{COPIES, DiskId, LogId, NodeId, ObjectId, Position};
 
@@ -37,6 +38,8 @@ struct Remainder {
     tenures: BTreeSet<Tenure>,
     sets: BTreeSet<Vec<Tenure>>,
     staged: BTreeSet<ObjectId>,
+    /// Of a catalog shard, in no order.
+    records: BTreeSet<Bytes>,
 }
 
 impl Remainder {
@@ -91,6 +94,9 @@ impl Answers<'_> {
                 remainder.tenures.insert(kept.tenure);
                 remainder.sets.extend(kept.sets.iter().cloned());
             }
+            for (shard, records) in &holdings.catalog_records {
+                logs.entry(*shard).or_default().records.extend(records.iter().cloned());
+            }
             for &object in &holdings.staged {
                 logs.entry(object.disk.into()).or_default().staged.insert(object);
             }
@@ -113,8 +119,9 @@ impl Node {
         let holdings = join_all(view.members.iter().map(ask)).await.into_iter().flatten().collect();
         let answers = Answers { view, leaving, holdings };
         let logs = answers.remainders();
-        let listed = self.listed_disks(&logs).await;
-        let refer = |disk: DiskId| DiskRef { name: listed.get(&disk).map(|it| it.name.clone()), id: disk.0 };
+        let (listed, unread_shards) = self.listed_disks(&logs).await;
+        let refer =
+            |disk: DiskId| DiskRef { name: listed.get(&disk).and_then(|it| it.name.clone()), id: disk.0 };
 
         let absent = || view.members.iter().filter(|member| answers.is_absent(member));
         let silent = absent().filter(|member| !leaving.contains(&member.id) && member.state != State::Out);
@@ -125,9 +132,12 @@ impl Node {
         let reserved =
             listed.iter().filter(|(_, disk)| disk.reserved_at.iter().any(|node| names.contains(node)));
         stakes.in_use = attached.cloned().chain(reserved.map(|(&disk, _)| refer(disk))).collect();
+        stakes.catalog_shards = unread_shards;
         if answers.may_lose_data() {
             let is_at_risk = |log| logs.get(&log).is_none_or(Remainder::may_lack_records);
-            stakes.catalog_shards = (0..SHARDS).filter(|&shard| is_at_risk(LogId(shard))).collect();
+            let is_in_doubt =
+                |shard: &u64| is_at_risk(LogId(*shard)) || stakes.catalog_shards.contains(shard);
+            stakes.catalog_shards = (0..SHARDS).filter(is_in_doubt).collect();
             let disks: BTreeSet<_> =
                 logs.keys().filter_map(|log| log.disk()).chain(listed.keys().copied()).collect();
             stakes.latest_writes =
@@ -150,18 +160,25 @@ impl Node {
         stakes
     }
 
-    /// From the catalog if it answers, and otherwise from the newest checkpoints of its shards that are left.
-    async fn listed_disks(&self, logs: &BTreeMap<LogId, Remainder>) -> BTreeMap<DiskId, DiskSummary> {
-        let recall = async |shard| {
-            let keeper = logs.get(&shard)?.best_keeper(shard)?;
-            Catalog::listed_in(&self.logs.read_mark_from(keeper, shard).await?.state)
-        };
+    /// From the catalog if it answers, and otherwise from what is left of its shards' checkpoints and records.
+    /// Also returns the shards that couldn't be read either way.
+    async fn listed_disks(
+        &self,
+        logs: &BTreeMap<LogId, Remainder>,
+    ) -> (BTreeMap<DiskId, Recalled>, Vec<u64>) {
         let deadline = self.rt().now() + CATALOG_TIMEOUT;
-        let disks = match self.rt().deadline(deadline, self.catalog.list(deadline)).await {
-            Ok(Ok(disks)) => disks,
-            _ => join_all((0..SHARDS).map(LogId).map(recall)).await.into_iter().flatten().flatten().collect(),
+        if let Ok(Ok(disks)) = self.rt().deadline(deadline, self.catalog.list(deadline)).await {
+            return (disks.into_iter().map(|disk| (DiskId(disk.id), disk.into())).collect(), Vec::new());
+        }
+        let recall = async |shard| {
+            let left = logs.get(&shard)?;
+            let checkpoint = self.logs.read_mark_from(left.best_keeper(shard)?, shard).await?.state;
+            Catalog::listed_in(&checkpoint, &left.records)
         };
-        disks.into_iter().map(|disk| (DiskId(disk.id), disk)).collect()
+        let shards = join_all((0..SHARDS).map(LogId).map(recall)).await;
+        let unread =
+            (0..SHARDS).zip(&shards).filter(|(_, disks)| disks.is_none()).map(|(shard, _)| shard).collect();
+        (shards.into_iter().flatten().flatten().collect(), unread)
     }
 
     async fn examine_all(
