@@ -37,3 +37,6 @@ in the inode. The times and sizes measured are in [docs/performance.md](../docs/
 **Found later, by the outside audit.** A `writeback` gateway was cut off for 9 s, another node took a snapshot meanwhile, and the
 guest got errors when the link came back. The snapshot lacked writes that had been answered, so they had to stay lost, so the
 gateway fenced itself: no wrong answer, but a broken guest. Such a snapshot now waits up to 17 s for the absent gateway.
+
+That only moved the harm to longer cuts, which a reserved VM with `--outage wait` is meant to outlast: the audit broke one with a snapshot 20 s in. A reserved disk's log says
+whether there may be cached writes, so its snapshot is now refused after the wait if there may, and doesn't wait at all otherwise. The price is that a dead node's disk takes no snapshot until the node is back or is detached by force.

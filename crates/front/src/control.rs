@@ -144,6 +144,10 @@ pub enum Refusal {
     ExportEnded,
     #[error("node {node} does not answer, and its VM may still be running; if it is not, add --force")]
     NodeSilent { node: String },
+    #[error(
+        "node {node} is out of touch, and may have cached writes that this would cost its VM; wait for it, or give them up with `kelpie disk detach --force`"
+    )]
+    CachedWrites { node: String },
     #[error("the socket can't be served: {why}")]
     BadSocket { why: String },
     #[error("an owner is 1 to 256 bytes long, with no control characters")]

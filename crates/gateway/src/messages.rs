@@ -15,7 +15,13 @@ pub(crate) struct Request {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Command {
     Describe(Settle),
-    Act { ticket: u64, seen: u64, action: Action },
+    Act {
+        ticket: u64,
+        seen: u64,
+        action: Action,
+        /// The sender's own reason to refuse it, which only the writer can make final.
+        objection: Option<Box<Refusal>>,
+    },
     Flatten,
 }
 

@@ -90,19 +90,25 @@ impl Gateway {
         action: Action,
         deadline: Instant,
     ) -> Result<(), Error> {
-        self.command(disk, Command::Act { ticket, seen, action }, deadline).await.map(drop)
+        self.command(disk, Command::Act { ticket, seen, action, objection: None }, deadline).await.map(drop)
     }
 
+    /// With an `objection` it is refused, unless a copy of it has been carried out already.
     pub async fn change_reservation(
         &self,
         disk: DiskId,
         ticket: Ticket,
         change: ReservationChange,
+        objection: Option<Refusal>,
         deadline: Instant,
     ) -> Result<ReservationOutcome, Error> {
-        let action = Action::Reservation(change);
+        let (action, objection) = (Action::Reservation(change), objection.map(Box::new));
         match self
-            .command(disk, Command::Act { ticket: ticket.id, seen: ticket.disk_seen, action }, deadline)
+            .command(
+                disk,
+                Command::Act { ticket: ticket.id, seen: ticket.disk_seen, action, objection },
+                deadline,
+            )
             .await?
         {
             Reply::Reservation(outcome) => Ok(*outcome),

@@ -10,6 +10,8 @@ use crate::{Action, Application, Meta, Op, Page, ReservationChange, Step, Verdic
 
 /// More than any with a valid owner and path takes, and far less than a log record may.
 const RESERVATION_CHANGE_SIZE_MAX: usize = 2 << 10;
+/// Enough for a name and a few words.
+const INTENT_SIZE_MAX: usize = 256;
 
 impl Action {
     /// Whether its own fields are in range, whatever the disk's state.
@@ -20,6 +22,7 @@ impl Action {
                 check_name(name).is_ok()
             }
             Self::Reservation(change) => change.is_well_formed(),
+            Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
             _ => true,
         }
     }

@@ -196,11 +196,10 @@ impl Meta {
         subject.is_some_and(|subject| self.recent.judge(ticket, seen, &subject) == Novelty::Forgotten)
     }
 
-    /// Whether an earlier copy of the command was refused.
-    pub fn has_refused(&self, ticket: u64, seen: u64) -> bool {
-        Action::Refused
-            .subject()
-            .is_some_and(|subject| self.recent.judge(ticket, seen, &subject) == Novelty::Repeat)
+    /// Whether the command has been refused since this ticket was taken, under it or under another.
+    pub fn has_refused(&self, ticket: u64, seen: u64, action: &Action) -> bool {
+        let novelty = action.refusal().subject().map(|subject| self.recent.judge(ticket, seen, &subject));
+        matches!(novelty, Some(Novelty::Repeat | Novelty::Superseded))
     }
 
     pub fn apply(&mut self, position: Position, op: &Op) {
@@ -312,7 +311,7 @@ impl Meta {
             Action::Reservation(change) => {
                 self.set_reservation(change.apply(self.reservation.clone(), position))
             }
-            Action::Refused => {}
+            Action::Refused { .. } => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }
         self.snapshots

@@ -81,8 +81,11 @@ pub enum Action {
     Flattened,
     /// The catalog knows of the change made at this position.
     Listed(Position),
-    /// The command with this ticket was refused, so no copy of it that is still on its way may take effect.
-    Refused,
+    /// A command was refused, so no attempt at it that is still on its way may take effect.
+    Refused {
+        /// What all attempts at that command have in common.
+        intent: String,
+    },
     /// Later writes go to new objects.
     Freeze,
     /// The log was salvaged, so objects may have blocks from records that are lost. It also freezes.
@@ -146,6 +149,22 @@ impl Op {
 }
 
 impl Action {
+    /// The record of this action's refusal. It stops the same command only, and not all with its subject,
+    /// or a stranger who kept being refused an `attach` could keep the operator's `detach` from ever landing.
+    pub fn refusal(&self) -> Self {
+        let intent = match self {
+            Self::Resize { size } => format!("resize {size}"),
+            Self::Snapshot { name, .. } => format!("create @{name}"),
+            Self::Rollback { name } => format!("rollback @{name}"),
+            Self::Reservation(ReservationChange::Attach(it)) => format!("attach {} {}", it.node, it.force),
+            Self::Reservation(ReservationChange::Migrate { to, .. }) => format!("migrate {to}"),
+            Self::Reservation(ReservationChange::Detach { node, force }) => format!("detach {node} {force}"),
+            Self::Refused { intent } => intent.clone(),
+            _ => self.subject().unwrap_or_default(),
+        };
+        Self::Refused { intent }
+    }
+
     /// Commands with the same subject supersede each other. Those without one are harmless to repeat.
     pub(crate) fn subject(&self) -> Option<String> {
         match self {
@@ -156,7 +175,7 @@ impl Action {
             Self::Resize { .. } => Some("size".into()),
             Self::Delete { .. } => Some("delete".into()),
             Self::Reservation(_) => Some("reservation".into()),
-            Self::Refused => Some("refusal".into()),
+            Self::Refused { intent } => Some(format!("refused {intent}")),
             Self::Flattened | Self::Listed(_) | Self::Freeze | Self::Salvaged => None,
         }
     }

@@ -231,12 +231,14 @@ proptest! {
 }
 
 #[test]
-fn a_refusal_is_remembered_for_its_own_ticket_alone() {
+fn a_refusal_is_remembered_for_the_tickets_taken_before_it() {
     let (mut meta, rollback) = (blank(), Action::Rollback { name: "a".into() });
     assert_eq!(meta.vet(7, 0, &rollback), Err(Refusal::NoSuchSnapshot));
-    meta.apply(Position(1), &Op::Act { ticket: 7, action: Box::new(Action::Refused) });
+    meta.apply(Position(1), &Op::Act { ticket: 7, action: Box::new(rollback.refusal()) });
     let snapshot = Action::Snapshot { name: "a".into(), created: 0 };
     meta.apply(Position(2), &Op::Act { ticket: 8, action: Box::new(snapshot) });
-    assert!(meta.has_refused(7, 0) && !meta.has_refused(9, 0));
-    assert_eq!(meta.vet(9, 0, &rollback), Ok(Verdict::Append));
+    assert!(meta.has_refused(7, 0, &rollback) && meta.has_refused(6, 0, &rollback));
+    assert!(!meta.has_refused(9, 1, &rollback));
+    assert!(!meta.has_refused(6, 0, &Action::Rollback { name: "b".into() }));
+    assert_eq!(meta.vet(9, 1, &rollback), Ok(Verdict::Append));
 }

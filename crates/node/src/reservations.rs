@@ -29,9 +29,10 @@ impl Node {
     ) -> Result<Option<Grant>, Error> {
         check_name(name)?;
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
-        let change = self.prepare(disk, name, command, ticket).await?;
+        let change = self.prepare(name, command, ticket)?;
+        let objection = self.check_target(disk, &change).await.err();
         let ReservationOutcome { before, after } =
-            self.gateway.change_reservation(disk, ticket, change.clone(), deadline).await?;
+            self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await?;
         let failed = self.update_sockets(disk, before.iter().chain(&after)).await;
         let (node, granted) = match &change {
             ReservationChange::Attach(application) => {
@@ -43,7 +44,11 @@ impl Node {
             ReservationChange::Detach { node, .. } => {
                 // A node that has been removed can be detached, but a misspelt one shouldn't seem to be.
                 let had_part = before.is_some_and(|held| held.part_at(node).is_some());
-                return if had_part { Ok(None) } else { self.node_named(node).map(|_| None) };
+                return if had_part {
+                    Ok(None)
+                } else {
+                    self.node_named(node).map(|_| None).map_err(Error::from)
+                };
             }
         };
         // An earlier copy of this command may have been carried out, and since been undone.
@@ -56,10 +61,9 @@ impl Node {
         Ok(Some(Grant { export, reservation: reservation.info() }))
     }
 
-    /// Makes every check that doesn't need the disk's log.
-    async fn prepare(
+    /// Makes the checks whose outcome can never change.
+    fn prepare(
         &self,
-        disk: DiskId,
         name: &str,
         command: ReservationCommand,
         ticket: Ticket,
@@ -67,7 +71,7 @@ impl Node {
         match command {
             ReservationCommand::Attach { node, owner, socket, outage, force } => {
                 owner.as_deref().map_or(Ok(()), check_owner)?;
-                self.check_target(disk, &node, socket.as_ref()).await?;
+                check_form(&node, socket.as_ref())?;
                 let token =
                     Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
                 let (ticket, disk_name) = (ticket.id, name.into());
@@ -76,34 +80,29 @@ impl Node {
                 Ok(ReservationChange::Attach(application))
             }
             ReservationCommand::Migrate { to, socket } => {
-                self.check_target(disk, &to, socket.as_ref()).await?;
+                check_form(&to, socket.as_ref())?;
                 Ok(ReservationChange::Migrate { to, socket })
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
         }
     }
 
-    fn node_named(&self, name: &str) -> Result<NodeId, Error> {
+    fn node_named(&self, name: &str) -> Result<NodeId, Refusal> {
         Ok(self.peers.view().named(name).ok_or(Refusal::NoSuchNode)?.id)
     }
 
     /// The node needn't be running, unless it is to say whether it can serve a socket.
-    async fn check_target(
-        &self,
-        disk: DiskId,
-        node: &str,
-        socket: Option<&GuestSocket>,
-    ) -> Result<(), Error> {
-        let id = self.node_named(node)?;
-        let Some(socket) = socket.cloned() else { return Ok(()) };
-        let verdict = if socket.path.len() > PATH_LENGTH_MAX {
-            Err(format!("its path is longer than {PATH_LENGTH_MAX} bytes"))
-        } else {
-            let call =
-                self.peers.call_by_any_way(id, CheckSocket { disk, socket }, SOCKET_CALL_TIMEOUT, SILENCE);
-            call.await.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")))
+    async fn check_target(&self, disk: DiskId, change: &ReservationChange) -> Result<(), Refusal> {
+        let (ReservationChange::Attach(Application { node, socket, .. })
+        | ReservationChange::Migrate { to: node, socket }) = change
+        else {
+            return Ok(());
         };
-        verdict.map_err(|why| Refusal::BadSocket { why }.into())
+        let id = self.node_named(node)?;
+        let Some(socket) = socket.clone() else { return Ok(()) };
+        let call = self.peers.call_by_any_way(id, CheckSocket { disk, socket }, SOCKET_CALL_TIMEOUT, SILENCE);
+        let verdict = call.await.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")));
+        verdict.map_err(|why| Refusal::BadSocket { why })
     }
 
     /// Has each node with a socket in these reservations look at the disk. Returns those that didn't.
@@ -121,6 +120,14 @@ impl Node {
         };
         join_all(nodes.into_iter().map(failure)).await.into_iter().flatten().collect()
     }
+}
+
+fn check_form(node: &str, socket: Option<&GuestSocket>) -> Result<(), Refusal> {
+    check_name(node).map_err(|_| Refusal::NoSuchNode)?;
+    if socket.is_some_and(|socket| socket.path.len() > PATH_LENGTH_MAX) {
+        return Err(Refusal::BadSocket { why: format!("its path is longer than {PATH_LENGTH_MAX} bytes") });
+    }
+    Ok(())
 }
 
 fn check_owner(owner: &str) -> Result<(), Refusal> {

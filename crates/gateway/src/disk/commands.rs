@@ -36,7 +36,9 @@ impl Gateway {
         let work = async {
             match request.command {
                 Command::Describe(settle) => disk.describe(&session, settle).await,
-                Command::Act { ticket, seen, action } => disk.act(&session, ticket, seen, action).await,
+                Command::Act { ticket, seen, action, objection } => {
+                    disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await
+                }
                 Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),
             }
         };
@@ -69,7 +71,14 @@ impl Disk {
         Ok(Reply::Described(Box::new(Description { meta, settled: base.through, pending, attached_to })))
     }
 
-    async fn act(&self, session: &Session, ticket: u64, seen: u64, action: Action) -> Result<Reply, Deposed> {
+    async fn act(
+        &self,
+        session: &Session,
+        ticket: u64,
+        seen: u64,
+        action: Action,
+        mut objection: Option<Refusal>,
+    ) -> Result<Reply, Deposed> {
         let needs_vacancy = match &action {
             Action::Rollback { .. } | Action::Delete { .. } => true,
             Action::Reservation(ReservationChange::Attach(application)) => {
@@ -95,12 +104,14 @@ impl Disk {
             }
             self.is_vacated().await;
         }
-        if matches!(action, Action::Snapshot { .. }) && vet() == Ok(Verdict::Append) {
-            self.wait_for_absent_gateway(session).await?;
-        }
-        let mut objection = None;
-        if vet() == Ok(Verdict::Append) {
-            objection = self.object_to_detach(session, &action).await;
+        if objection.is_none() && vet() == Ok(Verdict::Append) {
+            objection = match &action {
+                // The first would lack those writes for good. The second lets another node end their attachment.
+                Action::Snapshot { .. } | Action::Reservation(ReservationChange::Migrate { .. }) => {
+                    self.wait_for_cached_writes(session).await?
+                }
+                _ => self.object_to_detach(session, &action).await,
+            };
         }
         session.writer.confirm().await?;
 
@@ -109,14 +120,14 @@ impl Disk {
             return Ok(Reply::Forgotten);
         }
         let user = self.has_client().then(|| self.gateway.peers.me()).or(cut_off);
-        let verdict = match (vet(), user) {
-            (Ok(Verdict::Append), Some(node)) if needs_vacancy => {
+        let verdict = match (vet(), objection, user) {
+            (Ok(Verdict::Append), Some(objection), _) => Err(objection),
+            (Ok(Verdict::Append), None, Some(node)) if needs_vacancy => {
                 Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) })
             }
-            (Ok(Verdict::Append), _) => objection.map_or(Ok(Verdict::Append), Err),
-            (verdict, _) => verdict,
+            (verdict, ..) => verdict,
         };
-        let verdict = session.make_refusal_final(ticket, seen, verdict);
+        let verdict = session.make_refusal_final(ticket, seen, &action, verdict);
         let is_about_reservation = matches!(action, Action::Reservation(_));
         let before = session.head.borrow().reservation.clone();
         if verdict == Ok(Verdict::Append) {
@@ -144,18 +155,28 @@ impl Disk {
         })
     }
 
-    /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks.
-    /// A snapshot without them would end its attachment, so it is given time to come back and take
-    /// the log, and with it the command.
-    async fn wait_for_absent_gateway(&self, session: &Session) -> Result<(), Deposed> {
-        let rt = self.gateway.rt();
-        while session.head.borrow().cache == CacheMode::Writeback
-            && rt.now() - session.began < ABSENT_GATEWAY_WAIT
-            && self.defer_to_gateway(session).await? != Absentee::None
-        {
+    /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks. It is
+    /// given time to come back and take the log, and with it the command. If it doesn't, a client of the bare
+    /// name loses them. A VM's are given up only by force, so then this returns a refusal.
+    async fn wait_for_cached_writes(&self, session: &Session) -> Result<Option<Refusal>, Deposed> {
+        let (rt, cache) = (self.gateway.rt(), session.head.borrow().cache);
+        let is_overdue = || rt.now() - session.began >= ABSENT_GATEWAY_WAIT;
+        loop {
+            let Some(attached) = session.head.borrow().attached else { return Ok(None) };
+            let is_reserved = attached.part.is_some();
+            let may_have_some =
+                if is_reserved { attached.unflushed_since.is_some() } else { cache == CacheMode::Writeback };
+            let is_given_up = is_overdue() && !is_reserved;
+            if !may_have_some || is_given_up || self.defer_to_gateway(session).await? == Absentee::None {
+                return Ok(None);
+            }
+            if is_reserved && is_overdue() {
+                return Ok(Some(Refusal::CachedWrites {
+                    node: self.gateway.peers.view().name_of(attached.gateway),
+                }));
+            }
             rt.sleep(SETTLE_WAIT / 4).await;
         }
-        Ok(())
     }
 }
 
@@ -172,21 +193,22 @@ impl Session {
         }
     }
 
-    /// The reason for a refusal may pass, and the network may deliver the same command again. So a
-    /// refusal goes on record, and a command that has one there stays refused.
+    /// The reason for a refusal may pass, and a copy of the command or an earlier attempt at it may
+    /// still be on its way. So a refusal goes on record, and stops every ticket that was taken before it.
     fn make_refusal_final(
         &self,
         ticket: u64,
         seen: u64,
+        action: &Action,
         verdict: Result<Verdict, Refusal>,
     ) -> Result<Verdict, Refusal> {
-        let was_refused = self.head.borrow().has_refused(ticket, seen);
+        let was_refused = self.head.borrow().has_refused(ticket, seen, action);
         match verdict {
             Ok(Verdict::Append) if was_refused => return Err(Refusal::Superseded),
             // These reasons never pass.
             Ok(_) | Err(Refusal::Superseded | Refusal::NoSuchDisk) => {}
             Err(_) if was_refused => {}
-            Err(_) => drop(self.append_command(Op::act(ticket, Action::Refused))),
+            Err(_) => drop(self.append_command(Op::act(ticket, action.refusal()))),
         }
         verdict
     }

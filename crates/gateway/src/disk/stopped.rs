@@ -84,6 +84,7 @@ impl Disk {
             ticket,
             seen: SEEN_WHILE_STOPPED,
             action: ref delete @ Action::Delete { with_snapshots: true },
+            objection: None,
         } = command
         else {
             return Some(Err(refusal(stopped)));

@@ -107,14 +107,19 @@ impl Commands {
                 Some(Err(Error::Refused(refusal))) if in_doubt => {
                     break (Outcome::RefusedOnRepeat(refusal), None);
                 }
-                Some(Err(Error::Refused(refusal))) => return (Outcome::Refused(refusal), None),
+                Some(Err(Error::Refused(refusal))) => break (Outcome::Refused(refusal), None),
                 Some(Err(Error::Unavailable)) if !in_doubt => return (Outcome::Unavailable, None),
                 _ => in_doubt = true,
             }
             self.stage.cluster.sleep(RETRY).await;
         };
-        if outcome == Outcome::Done {
-            self.stage.work.borrow_mut().commands += 1;
+        self.stage.work.borrow_mut().commands += u64::from(outcome == Outcome::Done);
+        // A stopped disk's log can't take the record that makes a refusal final.
+        let is_stopped = matches!(
+            outcome,
+            Outcome::Refused(Refusal::Stopped { .. }) | Outcome::RefusedOnRepeat(Refusal::Stopped { .. })
+        );
+        if !is_stopped {
             let tickets = held_up.into_iter().chain([ticket]);
             self.spent.borrow_mut().extend(tickets.map(|ticket| (command.clone(), ticket)));
         }

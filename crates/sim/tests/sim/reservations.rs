@@ -149,6 +149,92 @@ pub fn cached_write_dies_with_its_gateway() {
 }
 
 #[test]
+fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        snapshot(&cluster, "vm", "before").await;
+        guest.write(SLOT, block(1)).await.unwrap();
+        cluster.machine(0).set_isolated(true);
+        guest.write(0, block(2)).await.unwrap();
+
+        let server = cluster.server(1);
+        let take = || server.execute("vm", DiskCommand::CreateSnapshot { snapshot: "s".into() });
+        let change = async |command| {
+            let work = async |node: Rc<kelpie_node::Node>| {
+                node.reserve("vm", command, node.ticket("vm").await?).await
+            };
+            server.call(work).await.unwrap().map(drop)
+        };
+        let held_back = Err(Error::Refused(Refusal::CachedWrites { node: "n0".into() }));
+        assert_eq!(take().await, held_back);
+        assert_eq!(change(ReservationCommand::Migrate { to: "n1".into(), socket: None }).await, held_back);
+        let unforced = ReservationCommand::Detach { node: "n0".into(), force: false };
+        assert_eq!(change(unforced).await, Err(Refusal::NodeSilent { node: "n0".into() }.into()));
+        assert_eq!(change(attach(0, OutagePolicy::Wait, None)).await, Ok(()));
+        for harmless in [
+            DiskCommand::Resize { size: 2 * SIZE },
+            DiskCommand::SetLimits { limits: Default::default() },
+            DiskCommand::Flatten,
+            DiskCommand::DeleteSnapshot { snapshot: "before".into() },
+        ] {
+            assert_eq!(server.execute("vm", harmless).await, Ok(()));
+        }
+        cluster.sleep(secs(120)).await;
+
+        cluster.machine(0).set_isolated(false);
+        assert_eq!(guest.flush().await, Ok(()));
+        assert_eq!(read_number(&guest, 0).await, 2);
+        assert_eq!(take().await, Ok(()));
+        assert_eq!(read_number(&open(&cluster, "vm@s").await, 0).await, 2);
+    });
+}
+
+#[test]
+fn an_attach_that_was_held_up_does_nothing_once_its_repeat_was_refused_a_socket() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        serve_sockets(&cluster).await;
+        for disk in ["one", "two"] {
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        }
+        let (server, at_path) = (cluster.server(1), || attach(0, OutagePolicy::Fail, Some("/run/vm")));
+        reserve(&cluster, "one", at_path()).await.unwrap();
+        let held_up = server.call(async |node| node.ticket("two").await).await.unwrap().unwrap();
+        let repeat = reserve(&cluster, "two", at_path()).await;
+        assert!(matches!(repeat, Err(Error::Refused(Refusal::BadSocket { .. }))), "{repeat:?}");
+        reserve(&cluster, "one", detach(0)).await.unwrap();
+
+        let late = server.call(async move |node| node.reserve("two", at_path(), held_up).await).await;
+        assert_eq!(late.unwrap().map(drop), Err(Refusal::Superseded.into()));
+    });
+}
+
+#[test]
+fn a_disk_that_was_reserved_just_before_its_node_died_is_at_stake() {
+    for seed in 0..6 {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            let disks = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+            for disk in disks {
+                execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
+                    .await;
+                if disk == "l" {
+                    reserve(&cluster, "a", detach(0)).await.unwrap();
+                }
+                reserve(&cluster, disk, attach(0, OutagePolicy::Fail, None)).await.unwrap();
+            }
+            cluster.machine(0).kill();
+            cluster.sleep(secs(5)).await;
+
+            let stakes = cluster.server(1).call(async |node| node.stakes(&["n0".into()]).await).await;
+            let in_use = stakes.unwrap().unwrap().in_use;
+            assert_eq!(
+                in_use.iter().map(|disk| disk.name.as_deref().unwrap()).collect::<Vec<_>>(),
+                disks[1..]
+            );
+        });
+    }
+}
+
+#[test]
 fn a_crash_is_only_a_pause_for_a_writeback_vm_that_has_flushed_or_been_idle() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let (export, mut guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;

@@ -18,7 +18,7 @@ use snapshots::read_snapshot;
 use super::client::Request;
 use super::commands::{Commands, Outcome, STUCK};
 use super::stage::{Phase, Stage};
-use crate::judge::SECTOR;
+use crate::judge::{SECTOR, Tick};
 
 const SNAPSHOTS_MAX: usize = 4;
 
@@ -55,13 +55,24 @@ pub struct Tenant {
     old_clients: VecDeque<Busy>,
     /// The last client, from its leaving until another has the disk.
     departed: Option<Departure>,
+    /// When its VM reserved the disk, if it has one.
+    reserved_at: Option<Tick>,
 }
 
 impl Tenant {
     pub fn new(stage: &Rc<Stage>, number: usize) -> Self {
         let name = format!("disk{number}");
         let (stage, commands) = (stage.clone(), Commands::new(stage, &name));
-        Self { stage, name, commands, disk: None, client: None, old_clients: VecDeque::new(), departed: None }
+        Self {
+            stage,
+            name,
+            commands,
+            disk: None,
+            client: None,
+            old_clients: VecDeque::new(),
+            departed: None,
+            reserved_at: None,
+        }
     }
 
     pub fn disk_name(&self) -> Option<String> {

@@ -118,6 +118,7 @@ impl Tenant {
             VmDeed::Intrude => self.intrude(vm, ended_exports).await,
             VmDeed::Release if self.release(vm).await => {
                 ended_exports.extend(slot.take().map(|vm| vm.export));
+                self.reserved_at = None;
                 self.perform(*stage.random().pick(&[Deed::Rollback, Deed::Delete])).await;
             }
             VmDeed::Release => {}
@@ -127,6 +128,13 @@ impl Tenant {
                 self.perform(*stage.random().pick(&deeds)).await;
             }
         }
+    }
+
+    /// Whether this may be a refusal for the sake of a VM's cached writes, or a copy's after such a refusal.
+    pub(super) fn may_protect_cached_writes(&self, refusal: &Refusal) -> bool {
+        matches!(refusal, Refusal::CachedWrites { .. } | Refusal::Superseded)
+            && self.disk.as_ref().is_some_and(|disk| disk.cache == CacheMode::Writeback)
+            && self.reserved_at.is_some_and(|tick| !self.stage.is_calm_since(tick))
     }
 
     fn node_name(&self, index: usize) -> String {
@@ -155,6 +163,7 @@ impl Tenant {
                 (refused, _) => panic!("wrong answer: {}: reserving it gave {refused:?}", self.name),
             }
         };
+        self.reserved_at = Some(reserved_at);
         let hosts = vec![Host::new(index)];
         let new = Vm { export, reserved_at, outage, unsaved: Rc::default(), hosts, is_spent: false };
         if let Some(old) = slot.take() {
@@ -274,6 +283,11 @@ impl Tenant {
             }
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
             (Outcome::RefusedOnRepeat(Refusal::NoSuchNode), _) => return vm.is_spent = true,
+            (Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal), _)
+                if self.may_protect_cached_writes(&refusal) =>
+            {
+                return;
+            }
             (refused, _) => panic!("wrong answer: {}: migrating gave {refused:?}", self.name),
         }
         vm.hosts.push(Host::new(index));

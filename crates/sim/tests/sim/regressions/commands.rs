@@ -46,6 +46,48 @@ fn a_late_copy_of_a_refused_delete_does_nothing() {
 }
 
 #[test]
+fn a_first_attempt_that_was_held_up_does_nothing_once_its_repeat_has_been_refused() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        snapshot(&cluster, "disk", "old").await;
+        let server = cluster.server(1);
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "new".into(), cache: None };
+        let mut held_up = Vec::new();
+        for (disk, command) in [
+            ("clone", clone),
+            ("disk", DiskCommand::Rollback { snapshot: "old".into() }),
+            ("disk", DiskCommand::Delete { with_snapshots: true }),
+        ] {
+            held_up.push(Repeatable::new(&server, disk, command.clone()).await);
+            assert!(matches!(server.execute(disk, command).await, Err(Error::Refused(_))));
+        }
+        drop(guest);
+        snapshot(&cluster, "disk", "new").await;
+        for first in held_up {
+            assert_eq!(
+                first.send(&server).await,
+                Some(Err(Refusal::Superseded.into())),
+                "{:?}",
+                first.command
+            );
+        }
+        execute(&cluster, "disk", DiskCommand::Rollback { snapshot: "old".into() }).await;
+    });
+}
+
+#[test]
+fn a_refusal_is_not_in_the_way_of_a_different_command() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let server = cluster.server(1);
+        let grow = Repeatable::new(&server, "disk", DiskCommand::Resize { size: 2 * SIZE }).await;
+        let shrunk = server.execute("disk", DiskCommand::Resize { size: SIZE / 2 }).await;
+        assert_eq!(shrunk, Err(Refusal::WouldShrink { size: SIZE }.into()));
+        assert_eq!(grow.send(&server).await, Some(Ok(())));
+    });
+}
+
+#[test]
 fn a_command_repeated_after_it_has_been_forgotten_is_neither_refused_nor_done_again() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
