@@ -110,13 +110,21 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
 }
 
 /// Whether the session's disk had been out of service for 25 s when `failed` ended: another request had
-/// been sent 25 to 30 s before, and waited in vain.
+/// been sent 25 to 30 s before, and waited in vain, and the disk hadn't gone on serving others meanwhile.
 fn was_out_of_service(session: &Session, failed: &Request) -> bool {
     session.requests.iter().any(|other| {
         let waited_in_vain = matches!(other.reply, Reply::Error(_)) && other.span.length() >= EARLIEST_ERROR;
         waited_in_vain
             && (EARLIEST_ERROR..=LONGEST_STALL).contains(&failed.span.end.saturating_sub(other.span.start))
+            && !was_serving(session, Span { start: other.span.start, end: failed.span.end })
     })
+}
+
+/// Whether requests were served for more than a moment, and not just as `span` began or ended.
+fn was_serving(session: &Session, span: Span) -> bool {
+    let is_inside = |r: &&&Request| r.span.start > span.start + SLACK && r.span.end + SLACK < span.end;
+    let ends = session.requests.iter().filter(|r| r.succeeded()).filter(is_inside).map(|r| r.span.end);
+    ends.clone().max().zip(ends.min()).is_some_and(|(last, first)| last - first > SLACK)
 }
 
 /// When a `writeback` session's node first died, other than cleanly, with writes unflushed.

@@ -100,6 +100,19 @@ fn a_request_may_fail_sooner_while_an_older_one_shows_its_disk_to_be_out_of_serv
 }
 
 #[test]
+fn one_request_that_times_out_on_a_working_disk_excuses_no_other() {
+    for (served_at, is_excused) in [([2, 26], true), ([10, 11], true), ([10, 15], false)] {
+        let (mut story, session) = attached();
+        story.request(session, Op::FLUSH, span(1, 26), Reply::Error(5));
+        for at in served_at {
+            story.request(session, Op::FLUSH, span(at, at), Reply::Done(Default::default()));
+        }
+        story.request(session, Op::FLUSH, span(19, 27), Reply::Error(5));
+        if is_excused { story.passes() } else { story.breaks(Rule::EarlyError) }
+    }
+}
+
+#[test]
 fn only_a_dying_gateway_hangs_up() {
     let (mut story, session) = attached();
     story.detach(session, 5, Ending::ByServer);
