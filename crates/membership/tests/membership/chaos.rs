@@ -94,8 +94,14 @@ impl Storm {
                 self.cluster.start(victim);
             }
             6..=8 if self.weather != Weather::Silence => {
-                self.cluster.machine(forgetful).kill();
-                self.cluster.machine(forgetful).drive().restore(&self.copies[forgetful]);
+                // Without a reboot, the run directory gives the rollback away.
+                let machine = self.cluster.machine(forgetful);
+                if self.below(4) > 0 {
+                    machine.reboot()
+                } else {
+                    machine.kill()
+                }
+                machine.drive().restore(&self.copies[forgetful]);
                 self.cluster.start(forgetful);
             }
             9 => self.copies[forgetful] = self.cluster.machine(forgetful).drive().copy(),
