@@ -33,7 +33,8 @@ that can silence any node is taken to have silenced all. The operator was called
 
 Our first condition was tighter: it took a set to have five members whenever five hosts were undisturbed. One seed in 1,000 showed otherwise. A log that is made while one of
 its five keepers is slow starts with four, with no stand-in, and if two of those are then lost, one for good, it waits for the operator. So a slow node now counts against the set.
-Seating a stand-in instead would close that case, and hasn't been built.
+Seating a stand-in instead would close that case, and hasn't been built. That alone would let a paused node excuse any wait, so the operator now also reads the nodes'
+sets, and acts only if one of them has fewer than three members that were neither lost, rebooted nor failed by their drives.
 
 **A test that passed by luck.** Our first change moved the random draws, and the storm's test failed: guests' p99 more than doubled during repair. We guessed at the
 new pings. But the old code missed that goal in 5 of 8 seeds, and the test's was one of the other three. Recovery doubled its chunks after each one, before it had measured the link.

@@ -20,6 +20,7 @@ pub(crate) struct Host {
     pub drive: Drive,
     /// The run directory.
     pub markers: RefCell<BTreeMap<String, Vec<u8>>>,
+    reboots: Cell<u64>,
     /// The process that is alive, if any.
     pub process: RefCell<Option<Process>>,
     pub isolated: Cell<bool>,
@@ -60,6 +61,7 @@ impl Machine {
             clock: Clock::new(executor.clone(), clock_reading),
             drive: Drive::new(executor.clone()),
             markers: RefCell::default(),
+            reboots: Cell::default(),
             process: RefCell::default(),
             isolated: Cell::default(),
             filter: Cell::default(),
@@ -97,6 +99,12 @@ impl Machine {
     pub fn reboot(&self) {
         self.kill();
         self.0.markers.take();
+        self.0.reboots.update(|reboots| reboots + 1);
+    }
+
+    /// Including power cuts.
+    pub fn reboots(&self) -> u64 {
+        self.0.reboots.get()
     }
 
     /// A reboot that loses or tears whatever wasn't synced, by this process or by earlier ones.

@@ -165,6 +165,15 @@ impl Node {
         self.membership.until_abandoned(holds_nothing).await
     }
 
+    /// The names in each set that this node knows of: the voters, and the keepers of the logs that it keeps.
+    pub fn known_sets(&self) -> Vec<Vec<String>> {
+        let view = self.peers.view();
+        let keepers = self.keeper.kept_logs().into_iter().flat_map(|kept| kept.sets);
+        let keepers = keepers.map(|set| set.iter().map(|tenure| tenure.node).collect());
+        let sets = keepers.chain([view.voters.clone()]);
+        sets.map(|set| set.into_iter().map(|node| view.name_of(node)).collect()).collect()
+    }
+
     /// Saves every acknowledged write and hands over all logs. The process should then end.
     pub async fn shutdown(&self) -> Result<(), ShutdownError> {
         self.stopping.set(true);

@@ -10,7 +10,7 @@ use crate::roster::Seat;
 /// A keeper in any incarnation. One that has lost some of a log has another from then on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tenure {
-    node: NodeId,
+    pub node: NodeId,
     id: u64,
 }
 

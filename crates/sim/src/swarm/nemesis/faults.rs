@@ -237,7 +237,7 @@ impl Nemesis {
     }
 
     fn fail_drive(&mut self, index: usize) {
-        self.ailing.insert(index);
+        self.note_ailing(index);
         let drive = self.cluster.machine(index).drive();
         match self.cluster.random().below(2) {
             0 => drive.fail_writes(0.1),
@@ -249,7 +249,7 @@ impl Nemesis {
         let random = self.cluster.random();
         let (kind, chance) = (random.below(3), *random.pick(&[0.1, 0.7, 1.0]));
         for index in self.some_nodes(&[0.0, 1.0, 1.0]) {
-            self.ailing.insert(index);
+            self.note_ailing(index);
             let drive = self.cluster.machine(index).drive();
             match kind {
                 0 => drive.fail_reads(chance),
@@ -261,7 +261,7 @@ impl Nemesis {
 
     fn fill_drives(&mut self) {
         for index in self.some_nodes(&[0.0, 0.5, 1.0]) {
-            self.ailing.insert(index);
+            self.note_ailing(index);
             let drive = self.cluster.machine(index).drive();
             drive.set_capacity(drive.used_space() + self.cluster.random().below(64) * 4096);
         }

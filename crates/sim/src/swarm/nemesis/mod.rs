@@ -15,7 +15,7 @@ use budget::Budget;
 pub use faults::Fault;
 use kelpie_env::Task;
 use kelpie_fake::{DriveImage, Process};
-use operator::Disturbed;
+use operator::{Disturbed, Doubts};
 
 use super::RECOVERY;
 use super::stage::Stage;
@@ -33,6 +33,7 @@ pub struct Nemesis {
     cluster: Rc<Cluster>,
     budget: Budget,
     disturbed: Disturbed,
+    doubts: Doubts,
     has_rotted: bool,
     /// Nodes whose drives give them a reason to exit.
     ailing: BTreeSet<usize>,
@@ -51,6 +52,7 @@ impl Nemesis {
             cluster: stage.cluster.clone(),
             budget: Budget::new(stage.cluster.clone()),
             disturbed: Disturbed::default(),
+            doubts: Doubts::default(),
             has_rotted: false,
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
@@ -168,6 +170,7 @@ impl Nemesis {
         tracing::info!("healthy in epoch {}", status.epoch);
         self.budget.renew();
         self.disturbed = Disturbed::default();
+        self.doubts = Doubts::begin(&cluster);
     }
 
     /// Only the seed's usual weather is left, which may slow things down but is no excuse for an error.
@@ -220,6 +223,11 @@ impl Nemesis {
                 self.start(index);
             }
         }
+    }
+
+    fn note_ailing(&mut self, index: usize) {
+        self.ailing.insert(index);
+        self.doubts.note_ailing(index);
     }
 
     fn empty_folder(&mut self, index: usize) {

@@ -1,4 +1,4 @@
-//! The one case that needs an operator, worked out from what the nemesis did and from nothing that a node says.
+//! The one case that needs an operator. The nemesis's faults must allow for it, and such a set must really exist.
 //!
 //! A set of keepers or voters goes on by itself if three of them are known to have forgotten nothing, or once
 //! all have answered. So it can wait for ever only if one of them is gone for good, and fewer than three are
@@ -36,7 +36,47 @@ impl Disturbed {
     }
 }
 
+/// Why a node that has lost nothing may be unable to prove that, since health was last ok. Silence is no reason.
+#[derive(Default)]
+pub struct Doubts {
+    ailing: BTreeSet<usize>,
+    reboots_before: Vec<u64>,
+}
+
+impl Doubts {
+    pub fn begin(cluster: &Cluster) -> Self {
+        let reboots_before = cluster.nodes().map(|index| cluster.machine(index).reboots()).collect();
+        Self { reboots_before, ailing: BTreeSet::new() }
+    }
+
+    pub fn note_ailing(&mut self, index: usize) {
+        self.ailing.insert(index);
+    }
+
+    fn fall_on(&self, cluster: &Cluster, index: usize) -> bool {
+        let reboots_before = self.reboots_before.get(index).copied().unwrap_or(0);
+        self.ailing.contains(&index) || cluster.machine(index).reboots() > reboots_before
+    }
+}
+
 impl Nemesis {
+    /// Whether some set that a node knows of does have fewer than three members that are above doubt.
+    async fn lacks_a_quorum(&self) -> bool {
+        let (cluster, budget) = (&self.cluster, &self.budget);
+        let is_sound = |&index: &usize| {
+            !budget.is_harmed(index) && !budget.is_gone(index) && !self.doubts.fall_on(cluster, index)
+        };
+        let sound: BTreeSet<_> =
+            cluster.nodes().filter(is_sound).map(|index| cluster.member(index).name.clone()).collect();
+        for server in cluster.nodes().filter_map(|index| cluster.try_server(index)) {
+            let sets = server.call(async |node| node.known_sets()).await.unwrap_or_default();
+            if sets.iter().any(|set| set.iter().filter(|&name| sound.contains(name)).count() < QUORUM) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Whether some set of keepers or voters may have fewer than three members that are above doubt.
     fn may_lack_a_quorum(&self) -> bool {
         let is_disturbed = |index: &usize| self.budget.is_harmed(*index) || self.disturbed.0.contains(index);
@@ -50,7 +90,7 @@ impl Nemesis {
         let cluster = &self.cluster;
         // Whatever was on a node that went earlier had left it by the time that health was ok.
         let is_newly_gone = |index| self.budget.is_gone(index) && self.budget.is_harmed(index);
-        if !cluster.nodes().any(is_newly_gone) || !self.may_lack_a_quorum() {
+        if !cluster.nodes().any(is_newly_gone) || !self.may_lack_a_quorum() || !self.lacks_a_quorum().await {
             return;
         }
         let server = cluster.any_server().await;
