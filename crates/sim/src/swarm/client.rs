@@ -12,6 +12,7 @@ use kelpie_front::{IoError, Volume};
 use kelpie_node::Handle;
 
 use super::stage::Stage;
+use super::stopwatch::Stopwatch;
 use crate::Server;
 use crate::judge::{Era, History, Reader, SECTOR, Stamp, Tick, Write, ZEROS, fill, stamps};
 
@@ -192,10 +193,8 @@ impl Client {
     async fn perform(&self, request: Request) -> bool {
         let (stage, name, rt) = (&self.stage, &self.name, self.stage.cluster.rt());
         let (handle, fenced) = stage.random().pick(&self.handles);
-        let (began, issued, pauses) = (rt.now(), stage.tick(), stage.pauses.get());
-        let own_clock = self.server.process.rt();
-        let began_by_own_clock = own_clock.now();
-        self.active_at.set(began);
+        let (stopwatch, issued) = (Stopwatch::start(stage, &self.server), stage.tick());
+        self.active_at.set(rt.now());
         let must_fail = self.superseded.get() || fenced.get();
         // P4 lets a cached write be lost, so a gateway whose clock misleads it may still answer one.
         let is_cached = self.writeback
@@ -208,13 +207,11 @@ impl Client {
             Request::Zero { sectors, fua } => self.change(handle, sectors, true, fua).await,
             Request::Flush => self.flush(handle).await,
         };
-        let took = rt.now() - began;
+        let took = stopwatch.elapsed();
         self.active_at.set(rt.now());
-        let is_timed_truly = stage.clocks_are_sound_since(issued);
         tracing::trace!("{name}, era {}: {request:?} took {took:?}: {outcome:?}", self.era);
         let may_wait = self.vm.as_ref().is_some_and(|vm| vm.waits_out_outages);
-        let has_time_limit = stage.pauses.get() == pauses && is_timed_truly && !may_wait;
-        assert!(took < STALL_MAX || !has_time_limit, "{name}: {request:?} stalled for {took:?}");
+        assert!(may_wait || !stopwatch.has_exceeded(STALL_MAX), "{name}: {request:?} stalled for {took:?}");
         stage.work.borrow_mut().fenced_probes += u64::from(must_fail);
         let Err(error) = outcome else {
             assert!(
@@ -232,8 +229,7 @@ impl Client {
             IoError::TimedOut | IoError::NoSpace if may_wait => false,
             IoError::WritesLost => is_loss_known,
             IoError::Fenced | IoError::ShuttingDown => true,
-            IoError::TimedOut | IoError::NoSpace if is_timed_truly => took >= ERROR_AFTER,
-            IoError::TimedOut | IoError::NoSpace => own_clock.now() - began_by_own_clock >= ERROR_AFTER,
+            IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
             IoError::OutOfRange | IoError::ReadOnly => false,
         };
         let has_cause = self.superseded.get() || !self.is_healthy() || is_doomed || is_loss_known;

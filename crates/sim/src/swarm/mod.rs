@@ -6,6 +6,7 @@ mod commands;
 mod nemesis;
 mod plan;
 mod stage;
+mod stopwatch;
 mod tenant;
 mod timing;
 
@@ -21,6 +22,7 @@ pub use plan::Extras;
 use plan::Plan;
 pub use stage::Work;
 use stage::{Phase, Stage};
+use stopwatch::Stopwatch;
 use tenant::Tenant;
 
 use crate::Cluster;
@@ -104,11 +106,10 @@ async fn watch_status(stage: Rc<Stage>) {
     loop {
         cluster.sleep(rt.jitter(Duration::from_secs(4))).await;
         let server = cluster.any_server().await;
-        let (began, asked, pauses) = (rt.now(), stage.tick(), stage.pauses.get());
+        let stopwatch = Stopwatch::start(&stage, &server);
         if let Some(status) = server.status().await {
-            let took = rt.now() - began;
-            let has_time_limit = stage.pauses.get() == pauses && stage.clocks_are_sound_since(asked);
-            assert!(took < Duration::from_millis(2100) || !has_time_limit, "status took {took:?}");
+            let took = stopwatch.elapsed();
+            assert!(!stopwatch.has_exceeded(Duration::from_millis(2100)), "status took {took:?}");
             assert_eq!(status.health == kelpie_front::Health::Ok, status.problems.is_empty(), "{status:?}");
         }
     }

@@ -124,8 +124,8 @@ impl Plan {
             layout,
             area: Area(windows),
             tenants: 1 + random.below(3) as usize,
-            // Drawn apart.
-            has_vm: Random::new(seed.rotate_left(16) ^ 2).chance(0.4),
+            // Drawn apart, from the limits too.
+            has_vm: Random::new(seed.rotate_left(16) ^ 3).chance(0.4),
             depth: *random.pick(&[4, 8, 16, 32]),
             burst_gap: millis(&[700, 1500, 4000]),
             deed_gap: millis(&[300, 1000, 2500]),

@@ -1,6 +1,7 @@
 //! What the tenants, their clients and the nemesis share.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -76,8 +77,8 @@ pub struct Stage {
     ticks: Cell<Tick>,
     /// Since when the cluster has been healthy and left alone.
     pub calm_since: Cell<Tick>,
-    /// Counts pauses, which void time limits.
-    pub pauses: Cell<u64>,
+    /// How often each node has been paused.
+    pauses: RefCell<BTreeMap<usize, u64>>,
     /// Since when no clock has been stopped, or been off by more than a few percent.
     pub clocks_sound_since: Cell<Tick>,
     pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
@@ -99,7 +100,7 @@ impl Stage {
             work: RefCell::default(),
             ticks: Cell::new(0),
             calm_since: Cell::new(NEVER),
-            pauses: Cell::default(),
+            pauses: RefCell::default(),
             clocks_sound_since: Cell::new(0),
             snapshots: RefCell::default(),
             clients: RefCell::default(),
@@ -154,8 +155,12 @@ impl Stage {
         work.at_rest.faults += u64::from(self.resting_gateway().is_some());
     }
 
-    pub fn count_pause(&self) {
-        self.pauses.update(|pauses| pauses + 1);
+    pub fn count_pause(&self, index: usize) {
+        *self.pauses.borrow_mut().entry(index).or_default() += 1;
+    }
+
+    pub fn pauses_of(&self, index: usize) -> u64 {
+        self.pauses.borrow().get(&index).copied().unwrap_or(0)
     }
 
     /// A command or an attachment is beginning through this node, which is a good moment for a fault.

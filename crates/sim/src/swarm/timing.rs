@@ -85,7 +85,7 @@ pub async fn churn(stage: Rc<Stage>) {
                 cluster.start(index);
             }
             Blow::Pause => {
-                stage.count_pause();
+                stage.count_pause(index);
                 process.pause();
                 stage.dally(Duration::from_secs(10)).await;
                 process.resume();

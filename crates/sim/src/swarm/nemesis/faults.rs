@@ -72,11 +72,11 @@ impl Nemesis {
             Fault::Blackout => self.black_out().await,
             Fault::Pause => {
                 machine.process().inspect(|process| process.pause());
-                stage.count_pause();
+                stage.count_pause(index);
             }
             Fault::StoppedClock => {
                 machine.process().inspect(|process| process.suspend());
-                stage.count_pause();
+                stage.count_pause(index);
                 self.count_clock_fault();
             }
             Fault::WrongClock => {

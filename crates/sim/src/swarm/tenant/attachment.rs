@@ -78,14 +78,17 @@ impl Tenant {
         let was_healthy = rival.is_some_and(|rival| rival.is_healthy());
         let at_rest = u64::from(rival.is_some_and(|rival| rival.is_resting()));
         stage.work.borrow_mut().at_rest.attaches += at_rest;
-        let began = stage.tick();
+        let (began, began_at) = (stage.tick(), stage.cluster.rt().now());
+        let weather = &stage.plan.weather;
+        let may_be_held_up =
+            || weather.straggle > 0.0 && stage.cluster.rt().now() - began_at < weather.straggle_max;
         match self.connect(&server).await {
             Ok(handles) => {
                 stage.work.borrow_mut().at_rest.takeovers += at_rest;
                 self.begin_era(server, handles).await;
             }
             // A message may be held up for longer than an impatient client waits.
-            Err(None) if stage.plan.weather.straggle > 0.0 => {}
+            Err(None) if may_be_held_up() => {}
             Err(failure) => {
                 if was_healthy && stage.is_calm_since(began) {
                     let is_refused = matches!(failure, Some(Error::Refused(_)));
