@@ -24,7 +24,7 @@ use kelpie_types::ObjectId;
 pub use meta::{Attached, Meta, Snapshot, Verdict};
 pub use op::{Action, Op, Step};
 pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, page_of, slot_runs};
-pub use reservation::{Application, LastWrite, Part, Reservation, ReservationChange};
+pub use reservation::{Application, LastWrite, Part, Reservation, ReservationChange, Server};
 
 /// An inode page could not be read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -214,8 +214,11 @@ impl Meta {
                     }
                 }
             }
-            &Op::Attach { id, gateway, part } => {
+            &Op::Attach { id, gateway, life, part } => {
                 self.end_attachment();
+                if let Some((reservation, part)) = self.reservation.as_mut().zip(part) {
+                    reservation.note_server(part, life);
+                }
                 self.attached =
                     Some(Attached { id, gateway, serial: 0, position, part, unflushed_since: None });
             }

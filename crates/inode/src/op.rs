@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_front::Limits;
-use kelpie_types::{BLOCK_SIZE, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, DiskId, Life, NodeId, ObjectId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::ReservationChange;
@@ -24,6 +24,7 @@ pub enum Op {
     Attach {
         id: u64,
         gateway: NodeId,
+        life: Life,
         /// Its part in the disk's reservation, unless it came by the bare name.
         part: Option<Position>,
     },

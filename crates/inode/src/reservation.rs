@@ -4,7 +4,7 @@
 //! ordered with every write.
 
 use kelpie_front::{GuestSocket, OutagePolicy, Refusal, ReservationInfo, ReservedNode, Token};
-use kelpie_types::Position;
+use kelpie_types::{Life, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::Verdict;
@@ -37,6 +37,22 @@ pub struct Part {
     pub socket: Option<GuestSocket>,
     /// The VM's newest write through this node. A node that lost the log learns here what it got in.
     pub last_write: Option<LastWrite>,
+    pub server: Server,
+}
+
+/// The process that last attached through a part. Two can run under one name, if the first was only paused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Server {
+    pub life: Life,
+    /// How often that has changed, so that no value comes back.
+    changes: u64,
+}
+
+impl Server {
+    #[must_use]
+    pub fn succeeded_by(self, life: Life) -> Self {
+        if life == self.life { self } else { Self { life, changes: self.changes.wrapping_add(1) } }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +116,11 @@ impl Reservation {
         }
     }
 
+    pub(crate) fn note_server(&mut self, id: Position, life: Life) {
+        let part = self.parts.iter_mut().find(|part| part.id == id).expect("an attachment has its part");
+        part.server = part.server.succeeded_by(life);
+    }
+
     pub(crate) fn note_write(&mut self, id: Position, write: LastWrite) {
         let part = self.parts.iter_mut().find(|part| part.id == id);
         part.expect("an attachment ends with its part").last_write = Some(write);
@@ -111,7 +132,13 @@ impl Reservation {
         let socket = socket.clone();
         match self.parts.iter_mut().find(|part| part.node == node) {
             Some(part) => part.socket = socket.or(part.socket.take()),
-            None => self.parts.push(Part { id: position, node: node.into(), socket, last_write: None }),
+            None => self.parts.push(Part {
+                id: position,
+                node: node.into(),
+                socket,
+                last_write: None,
+                server: Server::default(),
+            }),
         }
         assert!(self.parts.len() <= 2, "a third part is refused before it is appended");
     }

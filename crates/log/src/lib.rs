@@ -98,6 +98,11 @@ impl Logs {
         self.0.rounds.get()
     }
 
+    /// This run of the process.
+    pub fn life(&self) -> Life {
+        self.0.life
+    }
+
     fn peers(&self) -> &Peers {
         &self.0.peers
     }

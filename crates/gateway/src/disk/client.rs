@@ -107,7 +107,8 @@ impl Disk {
             let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
             session.writer.set_name(name);
             self.log_attachment(&session.head.borrow(), name);
-            session.append_command(Op::Attach { id: attachment.id, gateway: self.gateway.peers.me(), part });
+            let (gateway, life) = (self.gateway.peers.me(), self.gateway.logs.life());
+            session.append_command(Op::Attach { id: attachment.id, gateway, life, part });
             self.attachment.replace(Some(attachment.clone()));
             attachment
         });

@@ -303,3 +303,30 @@ fn a_connection_that_stops_answering_is_closed_before_the_next_gets_in() {
         assert_same(&new.read_all(), &image, "the disk after the old write was sent again");
     });
 }
+
+/// The host was paused, and somebody started its node again elsewhere, on an empty folder or on a backup.
+#[test]
+fn a_paused_node_serves_its_vm_no_more_once_a_namesake_has() {
+    for from_backup in [false, true] {
+        let mut cluster = Cluster::start(6);
+        let mut image = cluster.fill("vm", SIZE);
+        let export = cluster.attach("vm", 1, "");
+        let mut old = cluster.connect(1, &export);
+        image.scribble(&mut old, 0, BLOCK);
+        cluster.freeze(&[1]);
+        old.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
+
+        let namesake = cluster.plan_node();
+        ["name", "host"].into_iter().for_each(|flag| cluster.set_flag(namesake, flag, "n1"));
+        if from_backup {
+            cluster.shell(&format!("cp -a n1 n{namesake}"));
+        }
+        cluster.revive(&[namesake]);
+        let mut new = eventually("the export to open", || cluster.try_connect(namesake, &export));
+        image.scribble(&mut new, 0, BLOCK);
+        cluster.thaw(&[1]);
+        assert!(old.receive().is_err(), "the held write was made");
+        assert!(old.write(0, &pattern(BLOCK)).is_err(), "the old connection still writes");
+        assert_same(&new.read_all(), &image, "vm");
+    }
+}

@@ -25,7 +25,10 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta, is_flushed: bool) -> Self {
-        assert!(disk.connection(|other| other == pass).is_none(), "an export has one connection at a node");
+        assert!(
+            disk.connection(|other| other.part == pass.part).is_none(),
+            "an export has one connection at a node"
+        );
         let router = Rc::new(Router::new(disk.clone(), pass, meta, is_flushed));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
         Self { router, cache: meta.cache }

@@ -25,8 +25,8 @@ use std::rc::{Rc, Weak};
 pub(crate) use connection::Connection;
 use kelpie_env::Instant;
 use kelpie_front::{Error, Refusal, ReservedExport, Token};
-use kelpie_inode::{Meta, Part, Reservation};
-use kelpie_types::Position;
+use kelpie_inode::{Meta, Part, Reservation, Server};
+use kelpie_types::{Life, Position};
 use serde::{Deserialize, Serialize};
 
 use self::router::Router;
@@ -38,12 +38,18 @@ use crate::{Gateway, Settle};
 pub(crate) struct Pass {
     token: Token,
     pub part: Position,
+    /// Who served the part when the connection was opened, and the process that it was opened at.
+    /// If any other has served it since, the VM has connected there, and this connection is a relic.
+    opened_after: Server,
+    opened_at: Life,
 }
 
 impl Pass {
     fn find(self, meta: &Meta) -> Option<(&Reservation, &Part)> {
         let reservation = meta.reservation.as_ref().filter(|reservation| reservation.token == self.token)?;
-        Some((reservation, reservation.part(self.part)?))
+        let part = reservation.part(self.part)?;
+        let servers = [self.opened_after, self.opened_after.succeeded_by(self.opened_at)];
+        servers.contains(&part.server).then_some((reservation, part))
     }
 }
 
@@ -72,7 +78,12 @@ impl Gateway {
         let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
         let reservation = meta.reservation.as_ref().filter(|held| held.token == export.token);
         let part = reservation.and_then(|held| held.part_at(&me.name)).ok_or(Refusal::ExportEnded)?;
-        Ok(Pass { token: export.token, part: part.id })
+        Ok(Pass {
+            token: export.token,
+            part: part.id,
+            opened_after: part.server,
+            opened_at: self.logs.life(),
+        })
     }
 
     /// `meta` is from [`Self::look_up`], and `is_flushed` as for [`kelpie_front::Exports::open_flushed`].
@@ -86,7 +97,7 @@ impl Gateway {
         let pass = self.pass_for(export, meta)?;
         let disk = self.disk(export.disk);
         // The older connection always wins, or two QEMUs that reconnect would take turns to write.
-        let is_free = || disk.connection(|other| other == pass).is_none().then_some(());
+        let is_free = || disk.connection(|other| other.part == pass.part).is_none().then_some(());
         if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_free)).await.is_err() {
             return Err(Refusal::InUse { node: self.peers.view().name_of(self.peers.me()) }.into());
         }
