@@ -16,6 +16,10 @@ would open other domains' monitors, so the guide makes that one folder searchabl
 started elsewhere and later moved back to the same path, the old QEMU, still reconnecting, looks just like the new one. A file beside the socket therefore notes each client's process and its export.
 A process that the node's own exit cut off may return only to the same export. With that check removed, the replaced QEMU got the new reservation, and the new VM couldn't start, over both protocols.
 
+That was too little. An outside test replaced a client while its node kept running, and the same process connected again and wrote to the new VM's disk, in 12 tries of 12. We had reasoned from QEMU, which
+reconnects only when its connection breaks, but other clients do so after an error or a timeout of their own. Now every process stays bound to its export. It is released only if both sides agree that it is done: it left in good order, and the detach that
+followed had no `--force`. Leaving isn't enough, since the operator may force out a client that is between two connections. Nor is a plain detach, which succeeds at just such a moment.
+
 Thought about only: *refusing to reuse a path.* Domains' XML names the path, and the same one on every host. And *remembering every process for ever,* which would stop a running QEMU from having a disk unplugged and plugged in again.
 
 The same file lets the node listen before it has joined its cluster, which is before systemd starts libvirt's VMs.

@@ -110,6 +110,8 @@ pub struct Listing {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
+    /// No disk has had this id yet.
+    Unissued,
     Creating,
     Alive,
     /// For ever: this is the proof on which its log and objects are freed.

@@ -143,6 +143,9 @@ pub trait Listeners: 'static {
     ) -> Result<(), String>;
     /// Stops accepting there. Connections that are open stay so, and their volumes give only errors.
     fn close(&self, socket: &GuestSocket);
+    /// `export` has been detached from there without force. The processes that had given it up may be
+    /// served whatever is there next. No other process that has had it ever is.
+    fn release(&self, socket: &GuestSocket, export: &str);
 }
 
 #[cfg(test)]

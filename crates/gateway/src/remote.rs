@@ -34,6 +34,8 @@ impl Gateway {
                 // Its log, and with it the record of who deleted it, is gone.
                 Ok(Fate::Dead) if deletes && maybe_done => return Err(Error::Unknown),
                 Ok(Fate::Dead) => return Err(Refusal::NoSuchDisk.into()),
+                // Anybody can ask about such an id, by making up an export's name.
+                Ok(Fate::Unissued) if !changes => return Err(Refusal::NoSuchDisk.into()),
                 _ => rt.sleep(RETRY).await,
             }
         }

@@ -16,8 +16,10 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::Hangup;
+use crate::lookups::{Lookups, abandonment};
 use crate::option::{ALLOCATION_CONTEXT, ALLOCATION_CONTEXT_ID, ClientOption};
 use crate::request::Agreement;
+use crate::socket::Socket;
 
 const FLAGS: u16 = FIXED_NEWSTYLE | NO_ZEROES;
 /// What follows the answer to `EXPORT_NAME`, unless the client can do without.
@@ -57,6 +59,8 @@ pub enum Outcome<V> {
 pub struct SoleExport<'a> {
     pub disk: &'a str,
     pub export: &'a str,
+    /// The client has had another reservation there, so it must show that it was given this one.
+    pub needs_secret: bool,
     pub was_opened: Cell<bool>,
 }
 
@@ -66,6 +70,8 @@ pub struct Handshake<'a, E> {
     sole: Option<&'a SoleExport<'a>>,
     /// A fleet's list runs to megabytes, so only a few clients are sent one at a time.
     listings: &'a Semaphore,
+    lookups: &'a Lookups,
+    socket: Socket,
     no_zeroes: bool,
     structured: bool,
     /// The export for which `base:allocation` was selected.
@@ -80,6 +86,8 @@ impl<'a, E: Exports> Handshake<'a, E> {
         exports: &'a E,
         sole: Option<&'a SoleExport<'a>>,
         listings: &'a Semaphore,
+        lookups: &'a Lookups,
+        socket: Socket,
         patience: Duration,
     ) -> Self {
         let patience = Patience(patience);
@@ -89,6 +97,8 @@ impl<'a, E: Exports> Handshake<'a, E> {
             exports,
             sole,
             listings,
+            lookups,
+            socket,
             no_zeroes: false,
             structured: false,
             allocation: None,
@@ -114,9 +124,17 @@ impl<'a, E: Exports> Handshake<'a, E> {
         loop {
             let data = self.receive(stream).await?;
             let option = ClientOption::parse(self.code, &data);
-            let listings = self.listings;
-            let _turn = if option == ClientOption::List { listings.acquire().await.ok() } else { None };
-            let outcome = self.answer(option, encryption).await?;
+            let (listings, socket) = (self.listings, self.socket);
+            let answering = async {
+                let turn = if option == ClientOption::List { listings.acquire().await.ok() } else { None };
+                (turn, self.answer(option, encryption).await)
+            };
+            let (_turn, outcome) = tokio::select! {
+                biased;
+                answered = answering => answered,
+                () = abandonment(socket) => return Err(Hangup::Left),
+            };
+            let outcome = outcome?;
             self.send(stream).await?;
             if let Some(outcome) = outcome {
                 return Ok(outcome);
@@ -192,7 +210,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
                 self.meta_context(export, allocation, set)
             }
             ClientOption::Info(name) => {
-                let found = async { self.exports.describe(self.resolve(name)?).await };
+                let found = self.look_up(async || self.exports.describe(self.resolve(name)?).await);
                 match found.await {
                     Ok(info) => self.describe(name, info),
                     Err(error) => self.refuse(&error),
@@ -222,14 +240,21 @@ impl<'a, E: Exports> Handshake<'a, E> {
     {
         match self.sole {
             None => Ok(name),
-            Some(sole) if ["", sole.disk, sole.export].contains(&name) => Ok(sole.export),
+            Some(sole) if name == sole.export => Ok(sole.export),
+            Some(sole) if sole.needs_secret => Err(Refusal::ExportEnded.into()),
+            Some(sole) if ["", sole.disk].contains(&name) => Ok(sole.export),
             Some(_) => Err(Refusal::NoSuchDisk.into()),
         }
     }
 
+    /// A VM's own socket has a bound of its own, so its clients never queue behind strangers.
+    async fn look_up<T>(&self, lookup: impl AsyncFnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        if self.sole.is_some() { Box::pin(lookup()).await } else { self.lookups.run(lookup).await }
+    }
+
     async fn open(&self, name: &str) -> Result<(VolumeInfo, Outcome<E::Volume>), Error> {
         let export = self.resolve(name)?;
-        let volume = self.exports.open(export).await?;
+        let volume = self.look_up(async || self.exports.open(export).await).await?;
         self.sole.inspect(|sole| sole.was_opened.set(true));
         let allocation = self.allocation.as_deref() == Some(name);
         let agreement = Agreement { structured: self.structured, allocation };

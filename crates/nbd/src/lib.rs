@@ -12,6 +12,7 @@ mod handshake;
 mod inbox;
 mod intake;
 mod listener;
+mod lookups;
 mod option;
 mod outbox;
 mod overtaking;
@@ -24,7 +25,7 @@ mod tls;
 mod transmission;
 
 pub use listener::{BindError, Endpoint, EndpointError, Listener};
-pub use server::{Options, Server};
+pub use server::{Departure, Options, Server};
 pub use tls::{PskError, Tls};
 
 /// Why a connection ended other than by agreement.

@@ -19,6 +19,7 @@ use tracing::{debug, info, warn};
 use crate::budget::{Account, Budget};
 use crate::handshake::{Encryption, Handshake, Outcome, SoleExport};
 use crate::inbox::{Inbox, Spare};
+use crate::lookups::Lookups;
 use crate::overtaking::Roads;
 use crate::socket::Socket;
 use crate::transmission::{Dismissal, transmit};
@@ -55,6 +56,17 @@ impl Default for Options {
     }
 }
 
+/// How a connection to a VM's own socket ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Departure {
+    /// The client never had the disk.
+    Unopened,
+    /// It said that it was done with the disk.
+    Orderly,
+    /// It may be about to connect again.
+    Abrupt,
+}
+
 /// One for the node, however many listeners it has. It must be used inside a `LocalSet`.
 pub struct Server<E> {
     exports: Rc<E>,
@@ -62,6 +74,7 @@ pub struct Server<E> {
     budget: Rc<Budget>,
     spare: Spare,
     listings: Semaphore,
+    lookups: Lookups,
     /// Connections by age. Dropping a sender dismisses its connection.
     negotiating: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
     transmitting: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
@@ -94,6 +107,7 @@ impl<E: Exports> Server<E> {
             options,
             spare: Spare::default(),
             listings: Semaphore::new(LISTINGS_MAX),
+            lookups: Lookups::new(),
             negotiating: RefCell::default(),
             transmitting: RefCell::default(),
             roads: Roads::default(),
@@ -122,14 +136,24 @@ impl<E: Exports> Server<E> {
     }
 
     /// Serves one client of a VM's own socket, which leads to this reserved export and to nothing else.
-    /// Says whether the client had the disk, and then ended the connection in good order.
-    pub async fn serve_reserved(&self, stream: UnixStream, disk: &str, export: &str) -> bool {
-        let (socket, sole) =
-            (Socket::Unix(stream.as_raw_fd()), SoleExport { disk, export, was_opened: false.into() });
+    /// With `needs_secret`, the client must give the export's own name.
+    pub async fn serve_reserved(
+        &self,
+        stream: UnixStream,
+        disk: &str,
+        export: &str,
+        needs_secret: bool,
+    ) -> Departure {
+        let socket = Socket::Unix(stream.as_raw_fd());
+        let sole = SoleExport { disk, export, needs_secret, was_opened: false.into() };
         let result = self.converse(stream, socket, Some(&sole)).await;
-        let has_finished = sole.was_opened.get() && matches!(result, Ok(()) | Err(Hangup::Left));
+        let departure = match result {
+            _ if !sole.was_opened.get() => Departure::Unopened,
+            Ok(()) => Departure::Orderly,
+            Err(_) => Departure::Abrupt,
+        };
         report(disk, result);
-        has_finished
+        departure
     }
 
     /// Stops accepting and reading, answers what is under way, and returns once every volume is dropped.
@@ -205,8 +229,14 @@ impl<E: Exports> Server<E> {
         sole: Option<&SoleExport<'_>>,
     ) -> Result<(), Hangup> {
         let (seat, mut dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
-        let mut handshake =
-            Handshake::new(&*self.exports, sole, &self.listings, self.options.handshake_time_max);
+        let mut handshake = Handshake::new(
+            &*self.exports,
+            sole,
+            &self.listings,
+            &self.lookups,
+            socket,
+            self.options.handshake_time_max,
+        );
         let encryption = match (&self.options.tls, socket) {
             (None, _) => Encryption::Unavailable,
             (Some(_), Socket::Tcp(_)) => Encryption::Required,

@@ -45,6 +45,14 @@ impl Socket {
         }
     }
 
+    /// Whether no request that could be answered will ever be read from it.
+    pub fn is_exhausted(self) -> bool {
+        let (Self::Tcp(fd) | Self::Unix(fd)) = self else { return false };
+        let events = hangups(fd);
+        let is_closed = events & (libc::POLLHUP | libc::POLLERR) != 0;
+        is_closed || (events != 0 && queue_length(fd, libc::FIONREAD) == 0)
+    }
+
     /// Whether requests have lain unread for `time`, and in such bulk that more may be waiting to be sent.
     pub fn was_neglected_for(self, time: Duration) -> bool {
         matches!(self, Self::Tcp(fd) if has_bulk(fd) && silence(fd) >= time)

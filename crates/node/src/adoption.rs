@@ -73,7 +73,7 @@ impl Node {
         match self.catalog.fate(disk, self.rt().now() + PATIENCE).await {
             Ok(Fate::Dead) => self.keeper.destroy(log),
             // Its maker is still seating it, or its reservation will be buried.
-            Ok(Fate::Creating) => {}
+            Ok(Fate::Unissued | Fate::Creating) => {}
             // A disk's log doesn't depend on the catalog's being well.
             Ok(Fate::Alive) | Err(_) => self.gateway.adopt(disk).await,
         }

@@ -33,7 +33,7 @@ impl Node {
         let objection = self.check_target(disk, &change).await.err();
         let ReservationOutcome { before, after } =
             self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await?;
-        let failed = self.update_sockets(disk, before.iter().chain(&after)).await;
+        let failed = self.update_sockets(disk, &change, before.as_ref(), after.as_ref()).await;
         let (node, granted) = match &change {
             ReservationChange::Attach(application) => {
                 let is_own =
@@ -109,13 +109,23 @@ impl Node {
     async fn update_sockets(
         &self,
         disk: DiskId,
-        reservations: impl Iterator<Item = &Reservation>,
+        change: &ReservationChange,
+        before: Option<&Reservation>,
+        after: Option<&Reservation>,
     ) -> Vec<String> {
-        let parts = reservations.flat_map(|held| &held.parts).filter(|part| part.socket.is_some());
+        let released_at = |node: &str| {
+            let is_unforced = matches!(change, ReservationChange::Detach { force: false, .. });
+            let has_gone = after.is_none_or(|held| held.part_at(node).is_none());
+            let held = before.filter(|_| is_unforced && has_gone)?;
+            Some((held.part_at(node)?.socket.clone()?, held.token))
+        };
+        let parts =
+            before.into_iter().chain(after).flat_map(|held| &held.parts).filter(|part| part.socket.is_some());
         let nodes: BTreeSet<_> = parts.map(|part| part.node.clone()).collect();
         let failure = async |node: String| {
             let Ok(id) = self.node_named(&node) else { return Some(node) };
-            let call = self.peers.call_by_any_way(id, UpdateSocket(disk), SOCKET_CALL_TIMEOUT, SILENCE);
+            let request = UpdateSocket { disk, released: released_at(&node) };
+            let call = self.peers.call_by_any_way(id, request, SOCKET_CALL_TIMEOUT, SILENCE);
             (call.await != Ok(true)).then_some(node)
         };
         join_all(nodes.into_iter().map(failure)).await.into_iter().flatten().collect()

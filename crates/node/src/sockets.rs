@@ -23,6 +23,8 @@ use crate::Node;
 
 const FILE: &str = "sockets";
 const DRAFT_FILE: &str = "sockets.new";
+/// Each takes a file descriptor, and the whole file is written at every change.
+const SOCKETS_MAX: usize = 1024;
 const LOOK_TIMEOUT: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_secs(2);
 
@@ -41,7 +43,11 @@ impl Call for CheckSocket {
 
 /// Tells a node that a disk's reservation has changed. It says whether it now listens as that demands.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct UpdateSocket(pub DiskId);
+pub(crate) struct UpdateSocket {
+    pub disk: DiskId,
+    /// What the node served, if the change was a detach of it without force.
+    pub released: Option<(GuestSocket, Token)>,
+}
 
 impl Call for UpdateSocket {
     const KIND: Kind = Kind::UpdateSocket;
@@ -87,6 +93,12 @@ impl Sockets {
         Some((disk, found.disk_name.clone()))
     }
 
+    fn check_room(&self, disk: DiskId) -> Result<(), String> {
+        let served = self.served.borrow();
+        let has_room = served.len() < SOCKETS_MAX || served.contains_key(&disk);
+        if has_room { Ok(()) } else { Err(format!("that node serves {SOCKETS_MAX} sockets already")) }
+    }
+
     /// Listens for the disk as `wanted` says, or not at all.
     fn set(&self, disk: DiskId, wanted: Option<Served>) -> Result<(), String> {
         if let Some(old) = self.served.borrow_mut().remove(&disk) {
@@ -96,6 +108,7 @@ impl Sockets {
         if let Some((_, other)) = self.disk_at(&served.socket) {
             return Err(format!("{} serves disk {other}", served.socket.path));
         }
+        self.check_room(disk)?;
         let export = ReservedExport { disk, token: served.token }.name();
         self.listeners()?.open(&served.socket, &served.disk_name, &export, served.outage)?;
         self.served.borrow_mut().insert(disk, served);
@@ -167,12 +180,17 @@ impl Node {
         match self.sockets.disk_at(&socket) {
             Some((same, _)) if same == disk => Ok(()),
             Some((_, other)) => Err(format!("{} serves disk {other}", socket.path)),
-            None => self.sockets.listeners()?.check(&socket),
+            None => self.sockets.check_room(disk).and(self.sockets.listeners()?.check(&socket)),
         }
     }
 
     pub(crate) async fn update_socket(self: Rc<Self>, _: NodeId, request: UpdateSocket) -> bool {
-        self.follow_reservation(request.0).await
+        let UpdateSocket { disk, released } = request;
+        let has_followed = self.follow_reservation(disk).await;
+        if let (Some((socket, token)), Ok(listeners)) = (released, self.sockets.listeners()) {
+            listeners.release(&socket, &ReservedExport { disk, token }.name());
+        }
+        has_followed
     }
 
     /// Makes this node's socket for the disk what the disk's log says, and tells whether it could.

@@ -52,7 +52,7 @@ pub async fn serve<E: Exports>(
     }
 }
 
-/// Serves one QEMU until it leaves, or until `stop`. Says whether the connection ended in good order.
+/// Serves one QEMU until it leaves, or until `stop`. Says whether it had stopped its device first, as for an unplug.
 pub async fn serve_client<E: Exports>(
     exports: Rc<E>,
     target: Target,
@@ -62,8 +62,8 @@ pub async fn serve_client<E: Exports>(
     let name = target.name.clone();
     let end = session::run(exports, target, stream, stop).await;
     match &end {
-        Ok(()) => debug!(disk = &*name, "a vhost-user client left"),
+        Ok(_) => debug!(disk = &*name, "a vhost-user client left"),
         Err(reason) => warn!(disk = &*name, %reason, "closed a vhost-user connection"),
     }
-    end.is_ok()
+    end.unwrap_or(false)
 }

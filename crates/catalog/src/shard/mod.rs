@@ -145,7 +145,8 @@ impl Shard {
         match self.phase(disk) {
             Some(Phase::Listed | Phase::Hidden) => Fate::Alive,
             Some(Phase::Buried) => Fate::Dead,
-            None if disk < self.next && !self.in_doubt.iter().any(|ids| ids.contains(&disk)) => Fate::Dead,
+            None if disk >= self.next => Fate::Unissued,
+            None if !self.in_doubt.iter().any(|ids| ids.contains(&disk)) => Fate::Dead,
             Some(Phase::Creating) | None => Fate::Creating,
         }
     }

@@ -55,7 +55,8 @@ proptest! {
             for (&disk, before) in disks.iter().zip(before) {
                 let after = shard.fate(disk);
                 match before {
-                    Fate::Creating => {}
+                    Fate::Unissued => {}
+                    Fate::Creating => prop_assert_ne!(after, Fate::Unissued),
                     Fate::Alive if matches!(change, Change::Bury(buried) if buried == disk) => {
                         prop_assert_eq!(after, Fate::Dead)
                     }
@@ -131,6 +132,7 @@ fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
     assert_eq!(shard.names.len(), 2);
     let fates = [dead, reserved, before, unheard_of, after].map(|disk| shard.fate(disk));
     assert_eq!(fates, [Fate::Dead, Fate::Alive, Fate::Creating, Fate::Alive, Fate::Creating]);
+    assert_eq!(shard.fate(shard.next), Fate::Unissued);
 
     shard.apply(&Change::Bury(unheard_of));
     relist(&mut shard, unheard_of);

@@ -1,6 +1,8 @@
 //! Guests, operators and peers that ask for more than a node can give. See docs/bounds.md.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -290,4 +292,44 @@ fn a_peer_that_sends_absurd_requests_aborts_no_node() {
     assert_eq!(number(&cluster.run("disk show vm")["size"]), MIB);
     assert_eq!(cluster.names("snapshot list vm"), ["sane"]);
     cluster.assert_heals(&[("vm", &image)]);
+}
+
+/// It looks like a reserved export, of a disk that has never been made.
+fn made_up_export(number: usize) -> String {
+    format!("_{:x}-{:032x}", (1 << 40) + number, 7)
+}
+
+/// Asks for the export by the old option `EXPORT_NAME`, and doesn't wait for the answer.
+fn begin_open(cluster: &Cluster, export: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(cluster.flag(0, "nbd")).unwrap();
+    stream.read_exact(&mut [0; 18]).unwrap();
+    let length = (export.len() as u32).to_be_bytes();
+    stream.write_all(&[b"\0\0\0\x03IHAVEOPT\0\0\0\x01", &length[..], export.as_bytes()].concat()).unwrap();
+    stream
+}
+
+#[test]
+fn an_export_of_a_disk_that_was_never_made_is_refused_as_unknown() {
+    let cluster = Cluster::start(3);
+    let ended = cluster.try_connect(0, "_nonsense").err().unwrap();
+    assert_eq!(cluster.try_connect(0, &made_up_export(0)).err(), Some(ended));
+}
+
+#[test]
+fn strangers_who_open_exports_in_an_outage_take_little_memory_and_none_once_they_have_gone() {
+    const STRANGERS: usize = 900;
+    let mut cluster = Cluster::start(3);
+    cluster.freeze(&[1, 2]);
+    let descriptors = || fs::read_dir(format!("/proc/{}/fd", cluster.pid(0))).unwrap().count();
+    fs::write(format!("/proc/{}/clear_refs", cluster.pid(0)), RESET_PEAK).unwrap();
+    let (memory_before, descriptors_before) = (peak_memory(&cluster, 0), descriptors());
+
+    let began = std::time::Instant::now();
+    let strangers: Vec<_> =
+        (0..STRANGERS).map(|number| begin_open(&cluster, &made_up_export(number))).collect();
+    strangers.iter().for_each(|stream| stream.shutdown(Shutdown::Both).unwrap());
+    until("their connections to be closed", descriptors, |&now| now < descriptors_before + STRANGERS / 10);
+    assert!(began.elapsed() < kelpie_front::PATIENCE, "their opens ran until they timed out");
+    let growth = peak_memory(&cluster, 0).saturating_sub(memory_before);
+    assert!(growth < STRANGERS * (64 << 10), "the node grew by {growth} bytes");
 }

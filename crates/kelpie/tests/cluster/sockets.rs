@@ -1,6 +1,8 @@
 //! A reservation's own socket: where it may be, what it serves, and when it comes and goes.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::Shutdown;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -114,6 +116,8 @@ fn a_socket_comes_back_whatever_its_node_has_lost_unless_it_was_detached_meanwhi
         drop(client);
         cluster.await_ok();
     }
+    // Or the note would stay, to keep this process from the next reservation.
+    cluster.run("disk detach vm --node n0");
     for loses_folder in [false, true] {
         attach(&cluster, &path, "--owner vm");
         if loses_folder {
@@ -146,8 +150,87 @@ fn a_path_can_be_given_to_a_new_vm_while_the_old_one_is_still_connected() {
     attach(&cluster, &path, "--owner old");
     let mut old = Client::connect_unix(&path, "").unwrap();
     old.write(0, &[1; BLOCK]).unwrap();
-    attach(&cluster, &path, "--owner new --force");
-    let mut new = Client::connect_unix(&path, "").unwrap();
+    let export = attach(&cluster, &path, "--owner new --force");
+    let mut new = Client::connect_unix(&path, &export).unwrap();
     assert_eq!(old.write(0, &[2; BLOCK]), Err(EIO));
     assert_eq!(new.read(0, BLOCK).unwrap(), [1; BLOCK]);
+}
+
+/// Ends the reservation of `vm` at n0 by force, in each way that there is.
+const FORCED_ENDS: [&str; 3] = [
+    "disk detach vm --node n0 --force",
+    "disk attach vm --node n1 --force",
+    "disk attach vm --node n0 --force",
+];
+
+#[test]
+fn a_replaced_process_gets_no_later_reservation_through_its_nbd_socket() {
+    let (mut cluster, top) = start();
+    let mut last = None;
+    for (number, end) in FORCED_ENDS.into_iter().enumerate() {
+        for (has_left, next) in [(false, "vm"), (true, "vm"), (false, "other"), (true, "other")] {
+            let path = top.path().join(format!("sockets/{number}-{has_left}-{next}"));
+            attach(&cluster, &path, "--force");
+            let mut old = Client::connect_unix(&path, "").unwrap();
+            old.write(0, &[1; BLOCK]).unwrap();
+            let old = (!has_left).then_some(old);
+            cluster.run(end);
+            cluster.attach(next, 0, &format!("--force --socket {}", path.display()));
+
+            assert!(Client::connect_unix(&path, "").is_err(), "it got {next} after `{end}`");
+            drop(old);
+            assert!(Client::connect_unix(&path, next).is_err(), "it got {next} after `{end}` and leaving");
+            cluster.shell(&format!("qemu-io -f raw -c 'write 0 4k' 'nbd+unix://?socket={}'", path.display()));
+            last = Some(path);
+        }
+    }
+    // Neither a clean detach of the VM that replaced it nor a restart makes a difference.
+    let path = last.unwrap();
+    cluster.run("disk detach other --node n0");
+    cluster.kill(&[0]);
+    cluster.revive(&[0]);
+    let export = attach(&cluster, &path, "--force");
+    assert!(Client::connect_unix(&path, "").is_err());
+    Client::connect_unix(&path, &export).unwrap().flush().unwrap();
+}
+
+#[test]
+fn a_process_is_served_again_only_if_it_gave_its_disk_up_before_a_plain_detach() {
+    let (cluster, top) = start();
+    let path = top.path().join("sockets/vm");
+    for _ in 0..2 {
+        attach(&cluster, &path, "");
+        Client::connect_unix(&path, "").unwrap().flush().unwrap();
+        cluster.run("disk detach vm --node n0");
+    }
+    // As a client does that has timed out, and means to connect again.
+    attach(&cluster, &path, "");
+    Client::connect_unix(&path, "").unwrap().stream.shutdown(Shutdown::Both).unwrap();
+    cluster.run("disk detach vm --node n0");
+    attach(&cluster, &path, "");
+    assert!(Client::connect_unix(&path, "").is_err());
+}
+
+/// A connection on which the node has answered vhost-user's first question.
+fn greet_vhost(path: &Path) -> Option<UnixStream> {
+    let (mut stream, get_features) = (UnixStream::connect(path).unwrap(), [1u32, 1, 0].map(u32::to_ne_bytes));
+    stream.write_all(get_features.as_flattened()).ok()?;
+    stream.read_exact(&mut [0; 20]).ok().map(|()| stream)
+}
+
+#[test]
+fn a_process_gets_a_later_reservation_through_its_vhost_socket_only_after_a_plain_detach() {
+    let (cluster, top) = start();
+    let ends = FORCED_ENDS.into_iter().chain(["disk detach vm --node n0"]);
+    for (number, (end, has_left)) in ends.flat_map(|end| [(end, false), (end, true)]).enumerate() {
+        let path = top.path().join(format!("sockets/{number}"));
+        let flags = format!("--force --vhost {}", path.display());
+        cluster.attach("vm", 0, &flags);
+        let old = Some(greet_vhost(&path).unwrap()).filter(|_| !has_left);
+        cluster.run(end);
+        cluster.attach("vm", 0, &flags);
+        drop(old);
+        let was_released = has_left && !end.contains("--force");
+        assert_eq!(greet_vhost(&path).is_some(), was_released, "after `{end}`; it had left: {has_left}");
+    }
 }

@@ -307,6 +307,8 @@ impl Listeners for Paths {
     fn close(&self, socket: &GuestSocket) {
         self.0.borrow_mut().remove(&socket.path).expect("it was open");
     }
+
+    fn release(&self, _: &GuestSocket, _: &str) {}
 }
 
 async fn serve_sockets(cluster: &Cluster) -> Rc<Paths> {
@@ -353,5 +355,28 @@ fn a_node_serves_the_sockets_that_the_logs_name_whatever_became_of_it() {
                 assert_eq!(*paths.0.borrow(), BTreeMap::new());
             }
         }
+    });
+}
+
+#[test]
+fn a_socket_beyond_a_nodes_limit_is_refused_until_another_has_gone() {
+    const SOCKETS_MAX: usize = 1024;
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let paths = serve_sockets(&cluster).await;
+        let at = |disk| attach(0, OutagePolicy::Fail, Some(&format!("/run/{disk}")));
+        let disks: Vec<&'static str> =
+            (0..=SOCKETS_MAX).map(|number| &*format!("d{number}").leak()).collect();
+        for &disk in &disks {
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        }
+        for &disk in &disks[1..] {
+            reserve(&cluster, disk, at(disk)).await.unwrap();
+        }
+        let refusal = reserve(&cluster, "d0", at("d0")).await;
+        assert!(matches!(refusal, Err(Error::Refused(Refusal::BadSocket { .. }))), "{refusal:?}");
+        reserve(&cluster, "d1", at("moved")).await.unwrap();
+        reserve(&cluster, "d1", detach(0)).await.unwrap();
+        reserve(&cluster, "d0", at("d0")).await.unwrap();
+        assert_eq!(paths.0.borrow().len(), SOCKETS_MAX);
     });
 }

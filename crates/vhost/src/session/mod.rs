@@ -65,12 +65,13 @@ struct Session<E: Exports> {
     saving: Fuse<LocalBoxFuture<'static, ()>>,
 }
 
+/// Says whether the guest's device had been stopped by the end.
 pub async fn run<E: Exports>(
     exports: Rc<E>,
     target: Target,
     stream: UnixStream,
     stop: impl Future,
-) -> Result<(), Hangup> {
+) -> Result<bool, Hangup> {
     // Nothing is asked of the cluster yet: in an outage, a guest that reconnects must still get its errors.
     let mut control = Control::start(stream.into_std()?, is_snapshot(&target.export))?;
     let mut chores = interval(CHORE_PERIOD);
@@ -109,7 +110,7 @@ pub async fn run<E: Exports>(
     session.saving = Fuse::terminated();
     // Even a disk whose requests wait for ever mustn't keep the node from stopping.
     let _ = timeout(PATIENCE, session.save()).await;
-    end
+    end.map(|()| !session.rings.iter().any(Ring::is_started))
 }
 
 impl<E: Exports> Session<E> {

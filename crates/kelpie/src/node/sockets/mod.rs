@@ -165,4 +165,11 @@ impl Listeners for Sockets {
     fn close(&self, socket: &GuestSocket) {
         self.close_where(|service| service.socket == *socket);
     }
+
+    fn release(&self, socket: &GuestSocket, export: &str) {
+        let found = self.directories.resolve(Path::new(&socket.path)).and_then(|path| self.at(&path));
+        if let Err(cause) = found.and_then(|found| Ok(found.release(export)?)) {
+            warn!(path = socket.path, %cause, "cannot note that a VM has given up its socket");
+        }
+    }
 }

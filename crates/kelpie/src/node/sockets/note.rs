@@ -1,8 +1,9 @@
-//! The private file beside a reservation's socket: what it serves, and which processes are connected.
+//! The private file beside a reservation's socket: what it serves, and which processes have had what.
 //!
 //! A VM that uses a socket never sees its secret export name. So if the path is given to a new reservation,
-//! the old VM's QEMU, reconnecting, would look just like the new one. The note outlives the node's process,
-//! and tells the next which processes it cut off. Each may come back only to the export that it had.
+//! the old VM's QEMU, reconnecting, would look just like the new one. So a process is bound to the export
+//! that it had. That ends only when it exits, or when it has given the disk up and a detach without force follows.
+//! The note outlives the socket and the node's process for as long as any process is bound.
 //!
 //! It is never synced. After a power cut those processes are gone, and the node knows what to serve.
 
@@ -12,6 +13,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use kelpie_front::{GuestSocket, OutagePolicy};
+use kelpie_nbd::Departure;
 use kelpie_vhost::note_path;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
@@ -38,9 +40,11 @@ pub struct Client {
     /// Unknown if the node can't see it, as from another container.
     pub process: Option<Process>,
     pub export: String,
-    /// Unset if an earlier process of this node had the connection.
+    /// Unset if the connection has ended, or an earlier process of this node had it.
     #[serde(skip)]
     pub connection: Option<u64>,
+    /// It gave the disk up in good order, and so isn't trying to come back.
+    pub has_finished: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,8 +78,31 @@ impl Note {
         // A crash may have left the end of a longer note behind this one.
         let mut values = serde_json::Deserializer::from_reader(io::BufReader::new(file)).into_iter();
         let mut note: Self = values.next()?.ok()?;
-        note.clients.retain(|client| client.process.is_some_and(Process::is_alive));
+        note.forget_exited();
         Some(note)
+    }
+
+    pub fn forget_exited(&mut self) {
+        self.clients
+            .retain(|client| client.connection.is_some() || client.process.is_some_and(Process::is_alive));
+    }
+
+    /// Whether the process is bound to some other export than this.
+    pub fn has_had_other(&self, process: Process, export: &str) -> bool {
+        self.clients.iter().any(|client| client.process == Some(process) && client.export != export)
+    }
+
+    /// A process keeps one entry for each export that it has had, which tells how it last left.
+    pub fn end_connection(&mut self, connection: u64, departure: Departure) {
+        let own = self.clients.iter().position(|client| client.connection == Some(connection));
+        let Client { process, export, .. } = self.clients.remove(own.expect("it was noted"));
+        if departure != Departure::Unopened {
+            let is_same = |other: &Client| other.process == process && other.export == export;
+            self.clients.retain(|other| other.connection.is_some() || !is_same(other));
+            let has_finished = departure == Departure::Orderly;
+            self.clients.push(Client { process, export, connection: None, has_finished });
+        }
+        self.forget_exited();
     }
 
     /// Removes the file if there is nothing to note.

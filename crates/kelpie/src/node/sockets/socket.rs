@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::Protocol;
+use kelpie_nbd::Departure;
 use rustix::fs::{Access, Mode};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
@@ -27,6 +28,8 @@ const MODE: u32 = 0o660;
 const BACKLOG: i32 = 16;
 /// Only one can have the disk, but tools may look while it does. A vhost-user socket takes only one.
 const NBD_CONNECTIONS_MAX: usize = 8;
+/// Of connections and of living processes that are bound to an export. Forgetting one could let it back in.
+const CLIENTS_MAX: usize = 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
 pub struct Servers {
@@ -40,10 +43,18 @@ pub struct Servers {
 enum Rejection {
     #[error("it has too many connections")]
     Crowded,
+    #[error("too many processes that have used it are still running")]
+    Overused,
     #[error("process {0} had an export there that has been ended; stop that VM")]
     Replaced(i32),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+struct Admission {
+    connection: u64,
+    /// The client's process, if it is bound to another export.
+    replaced: Option<Process>,
 }
 
 pub struct Socket {
@@ -109,7 +120,14 @@ impl Socket {
             accepting.abort();
             remove_if_present(&self.path)?;
         }
-        self.note.borrow().store(&self.path)
+        self.change_note(Note::forget_exited)
+    }
+
+    /// See [`kelpie_front::Listeners::release`].
+    pub fn release(&self, export: &str) -> io::Result<()> {
+        self.change_note(|note| {
+            note.clients.retain(|client| !(client.has_finished && client.export == export))
+        })
     }
 
     fn change_note(&self, change: impl FnOnce(&mut Note)) -> io::Result<()> {
@@ -127,61 +145,68 @@ impl Socket {
                 accepted = listener.accept() => accepted,
             };
             let service = self.service().expect("closing ends this task");
-            let admitted = accepted
-                .map_err(Rejection::from)
-                .and_then(|(stream, _)| self.admit(&stream, &service).map(|connection| (stream, connection)));
+            let admitted = accepted.map_err(Rejection::from).and_then(|(stream, _)| {
+                let admission = self.admit(&stream, &service)?;
+                let replaced = admission.replaced;
+                spawn_local(self.clone().serve(stream, admission, service.clone(), servers.clone()));
+                Ok(replaced)
+            });
             match admitted {
-                Ok((stream, connection)) => {
-                    let serving = self.clone().serve(stream, connection, service, servers.clone());
-                    spawn_local(serving);
+                Ok(None) => continue,
+                Ok(Some(replaced)) => {
+                    let cause = Rejection::Replaced(replaced.pid);
+                    warn!(disk = service.disk, %cause, "refused a client at a VM's socket, unless it names the new export");
                 }
-                Err(cause) => {
-                    warn!(disk = service.disk, %cause, "refused a client at a VM's socket");
-                    // This also bounds what a client can add to the log.
-                    tokio::time::sleep(ACCEPT_RETRY).await;
-                }
+                Err(cause) => warn!(disk = service.disk, %cause, "refused a client at a VM's socket"),
             }
+            // This also bounds what a client can add to the log.
+            tokio::time::sleep(ACCEPT_RETRY).await;
         }
     }
 
-    /// Notes the client before it is served, and returns its connection's number.
-    fn admit(&self, stream: &UnixStream, service: &Service) -> Result<u64, Rejection> {
+    /// Notes the client before it is served.
+    fn admit(&self, stream: &UnixStream, service: &Service) -> Result<Admission, Rejection> {
         let process = stream.peer_cred()?.pid().and_then(Process::find);
-        let connections_max = match service.socket.protocol {
-            Protocol::Nbd => NBD_CONNECTIONS_MAX,
-            Protocol::Vhost => 1,
+        let mut note = self.note.borrow_mut();
+        note.forget_exited();
+        let replaced = process.filter(|&process| note.has_had_other(process, &service.export));
+        let connections_max = match (service.socket.protocol, replaced) {
+            (Protocol::Nbd, _) => NBD_CONNECTIONS_MAX,
+            (Protocol::Vhost, None) => 1,
+            // It has no way to name an export.
+            (Protocol::Vhost, Some(replaced)) => return Err(Rejection::Replaced(replaced.pid)),
         };
-        let note = self.note.borrow();
         let is_connected = |client: &&Client| client.connection.is_some() && client.export == service.export;
-        let was_cut_off_from_another = |process: &Process| {
-            let mut cut_off = note.clients.iter().filter(|client| client.connection.is_none());
-            cut_off.any(|client| client.process == Some(*process) && client.export != service.export)
-        };
-        if let Some(replaced) = process.filter(was_cut_off_from_another) {
-            return Err(Rejection::Replaced(replaced.pid));
-        }
         if note.clients.iter().filter(is_connected).count() >= connections_max {
             return Err(Rejection::Crowded);
+        }
+        if note.clients.len() >= CLIENTS_MAX {
+            return Err(Rejection::Overused);
         }
         drop(note);
 
         let connection = self.connections_made.replace(self.connections_made.get() + 1);
-        let client = Client { process, export: service.export.clone(), connection: Some(connection) };
+        let client = Client {
+            process,
+            export: service.export.clone(),
+            connection: Some(connection),
+            has_finished: false,
+        };
         let noted = self.change_note(|note| note.clients.push(client));
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
-        Ok(connection)
+        Ok(Admission { connection, replaced })
     }
 
     async fn serve(
         self: Rc<Self>,
         stream: UnixStream,
-        connection: u64,
+        Admission { connection, replaced }: Admission,
         service: Service,
         servers: Rc<Servers>,
     ) {
         let Service { socket, disk, export, outage } = &service;
-        let has_finished = match socket.protocol {
-            Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export).await,
+        let departure = match socket.protocol {
+            Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export, replaced.is_some()).await,
             Protocol::Vhost => {
                 let target = kelpie_vhost::Target {
                     name: disk[..].into(),
@@ -190,21 +215,16 @@ impl Socket {
                 };
                 let mut stopping = servers.stopping.subscribe();
                 let stop = stopping.wait_for(|&is_stopping| is_stopping);
-                kelpie_vhost::serve_client(servers.exports.clone(), target, stream, stop).await
+                let has_finished =
+                    kelpie_vhost::serve_client(servers.exports.clone(), target, stream, stop).await;
+                if has_finished { Departure::Orderly } else { Departure::Abrupt }
             }
         };
         // The client is being cut off, and will try to come back.
         if *servers.stopping.borrow() {
             return;
         }
-        let noted = self.change_note(|note| {
-            let own = note.clients.iter().position(|client| client.connection == Some(connection));
-            let Client { process, .. } = note.clients.remove(own.expect("it was noted"));
-            if has_finished {
-                note.clients.retain(|other| other.connection.is_some() || other.process != process);
-            }
-        });
-        if let Err(cause) = noted {
+        if let Err(cause) = self.change_note(|note| note.end_connection(connection, departure)) {
             warn!(disk, %cause, "cannot note that a client has left a VM's socket");
         }
     }
