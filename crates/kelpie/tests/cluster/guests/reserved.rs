@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use serde_json::json;
+
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
 use super::vm::Vm;
-use super::{GATEWAY, files, others, start};
+use super::{GATEWAY, files, others, socket_path, start};
 use crate::harness::*;
 
 fn only_pauses_when_its_node_restarts(front_end: FrontEnd) {
@@ -177,4 +179,44 @@ fn migrating_does_not_hide_a_loss_from_a_vhost_guest() {
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
     vm.migrate_to(&destination);
     destination.run(ALL_FAIL);
+}
+
+fn is_unplugged_and_plugged_in_again_at_the_same_path(front_end: FrontEnd) {
+    let (cluster, _sockets) = start("writethrough");
+    let disk = front_end.attach(&cluster, GATEWAY, "");
+    let vm = Vm::boot(&format!("-device pcie-root-port,id=slot0,chassis=1 {disk},id=disk,bus=slot0"));
+    vm.run("echo kept | dd of=/dev/vda conv=fsync");
+    vm.command("device_del", json!({"id": "disk"}));
+    let devices = || vm.command("qom-list", json!({"path": "/machine/peripheral"})).to_string();
+    until("the guest to let go", devices, |devices| !devices.contains(r#""disk""#));
+    // QEMU frees the device a little later, and until then won't part with its back end.
+    let monitor = |line: &str| vm.command("human-monitor-command", json!({"command-line": line}));
+    let removal = if front_end == Vhost { "chardev-remove vm" } else { "drive_del vm" };
+    until("its back end to go", || monitor(removal), |complaint| complaint == "");
+    cluster.run("disk detach vm --node n0");
+
+    front_end.attach(&cluster, GATEWAY, "");
+    let path = socket_path(&cluster, GATEWAY);
+    let device = if front_end == Vhost {
+        assert_eq!(monitor(&format!("chardev-add socket,id=again,path={}", path.display())), "");
+        "vhost-user-blk-pci,chardev=again"
+    } else {
+        vm.command(
+            "blockdev-add",
+            json!({"driver": "nbd", "node-name": "vm", "server": {"type": "unix", "path": path}}),
+        );
+        "virtio-blk-pci,drive=vm"
+    };
+    assert_eq!(monitor(&format!("device_add {device},bus=slot0")), "");
+    assert_eq!(vm.run("until [ -e /dev/vda ]; do usleep 50000; done; head -1 /dev/vda"), "kept");
+}
+
+#[test]
+fn a_qemu_can_have_its_nbd_disk_unplugged_and_plugged_in_again_at_the_same_path() {
+    is_unplugged_and_plugged_in_again_at_the_same_path(NbdSocket);
+}
+
+#[test]
+fn a_qemu_can_have_its_vhost_disk_unplugged_and_plugged_in_again_at_the_same_path() {
+    is_unplugged_and_plugged_in_again_at_the_same_path(Vhost);
 }
