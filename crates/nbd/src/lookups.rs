@@ -8,7 +8,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::socket::Socket;
 
-const LOOKUPS_MAX: usize = 256;
+/// Each takes over 100 KiB while it runs.
+const LOOKUPS_MAX: usize = 128;
 /// A client that shuts its side of the connection straight after asking still gets an answer this quick.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
