@@ -24,7 +24,11 @@ Only thought about: resending long calls on a timer. It is simpler, but it multi
 | An emptied node never joined | one join address had moved, and the other was behind the cut | it joins through a caller that lists its name |
 | Takeovers on three hosts took over 5 s | with no spare keeper, each lost message cost 1 to 3 s | those calls are asked after too |
 
-On three hosts with a lasting cut and 1% loss, which is the worst mix that we found, 13 of 500 seeds failed before the last three of these fixes, and none of 1,000 after.
+On real processes, `check` still failed now and then: a connection that was reset as it opened had calls refused for 100 ms, which took all four resends. With 2.5% of packets
+reset it failed 4 runs of 4, and passed 4 of 4 once it paused and tried again. And one seed in 3,000 failed a write 9 s after health was `ok`. We infer, but haven't shown, that
+write-back was waiting on a broken link while pings took the relay; such a call is now sent again by the relay.
+
+On three hosts with a lasting cut and 1% loss, which is the worst mix that we found, 13 of 500 seeds failed before the table's last three fixes, and none of 1,000 after.
 
 **The operator.** The swarm now takes two losses at any size, counts no silence as a loss, never mends its cut, and never runs `accept-loss`. It runs
 `member remove` only if its own record of faults shows that a set may have a member that is gone for good and fewer than three above doubt

@@ -119,7 +119,7 @@ impl Peers {
         Err(failure)
     }
 
-    /// Ends once the node says that it isn't working on a call that is still unanswered.
+    /// Ends once the node says that it isn't working on a call that is still unanswered, or its way is broken.
     pub(crate) async fn until_lost(&self, way: Way, to: NodeId, question: &IsRunning) {
         let mut interval = INQUIRY_INTERVAL_MIN;
         let mut due = self.rt().now() + interval;
@@ -127,9 +127,12 @@ impl Peers {
             self.rt().sleep_until(due).await;
             interval = (interval * 2).min(INQUIRY_INTERVAL_MAX);
             due = self.rt().now() + interval;
-            if self.send_repeatedly(way.clone(), to, question, interval).await == Ok(false) {
+            match self.send_repeatedly(way.clone(), to, question, interval).await {
                 // The call may have ended just then, with its reply not far behind.
-                return self.rt().sleep(REPLY_LAG).await;
+                Ok(false) => return self.rt().sleep(REPLY_LAG).await,
+                // Pings take the new way, so the node would never seem silent to the caller.
+                Err(_) if self.way_to(to) != way => return,
+                Ok(true) | Err(_) => {}
             }
         }
     }
