@@ -30,6 +30,9 @@ write-back was waiting on a broken link while pings took the relay; such a call 
 
 On three hosts with a lasting cut and 1% loss, which is the worst mix that we found, 13 of 500 seeds failed before the table's last three fixes, and none of 1,000 after.
 
+**A wrong answer.** With rollbacks allowed on three hosts, one seed in 700 with a lasting cut let an ended export in to a deleted disk. The two keepers that had destroyed
+its log counted as having lost it, and a rolled-back third supplied an old copy. Such a takeover [now asks the catalog](../docs/log.md#a-log-that-was-destroyed). The log's model destroys no logs, so it couldn't see this.
+
 **The operator.** The swarm now takes two losses at any size, counts no silence as a loss, never mends its cut, and never runs `accept-loss`. It runs
 `member remove` only if its own record of faults shows that a set may have a member that is gone for good and fewer than three above doubt
 (`swarm/nemesis/operator.rs`). That condition is necessary and not sufficient: whether repair got there first depends on timing, and a fault

@@ -120,7 +120,8 @@ impl Catalog {
 
     async fn take(self: &Rc<Self>, log: LogId, claim: Claim) -> Option<Rc<Owned>> {
         let (writer, mut contents) = match claim {
-            Claim::Takeover => self.logs.take_over(log).await.ok()?,
+            // A shard's log is never destroyed.
+            Claim::Takeover => self.logs.take_over(log, async || true).await.ok()?,
             Claim::Salvage => self.logs.salvage(log).await.ok()?,
         };
         if claim == Claim::Salvage {

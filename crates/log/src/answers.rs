@@ -111,6 +111,12 @@ impl Answers {
         if is_corroborated && nobody_refused && is_clear { Verdict::Weak } else { Verdict::TooFew }
     }
 
+    /// Whether a weak takeover would go on without a keeper that is still a member, but has dropped the log.
+    pub fn may_be_of_a_destroyed_log(&self) -> bool {
+        let has_dropped_it = |seat: Seat| self.trust(seat) == Trust::Lost && !seat.is_given_up(&self.view);
+        self.verdict() == Verdict::Weak && self.roster.iter().flat_map(Roster::all_seats).any(has_dropped_it)
+    }
+
     /// How many hosts have answered, whether or not they know the log.
     fn hosts(&self) -> usize {
         let members = self.by_node.keys().filter_map(|&node| self.view.member(node));

@@ -79,16 +79,28 @@ struct Wanted {
 
 impl Logs {
     /// Makes one attempt. This node must have no other writer for the log.
-    pub async fn take_over(&self, log: LogId) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, Mode::Takeover).await
+    ///
+    /// `still_exists` is asked only if keepers that are alive no longer have the log. They may have destroyed it,
+    /// and then what is left is an old copy on a keeper that was rolled back.
+    pub async fn take_over(
+        &self,
+        log: LogId,
+        still_exists: impl AsyncFnOnce() -> bool,
+    ) -> Result<(Writer, Replay), TakeoverError> {
+        self.attempt(log, Mode::Takeover, still_exists).await
     }
 
     /// Takes a log over from whichever keepers are left, however few. Committed records may be lost.
     pub async fn salvage(&self, log: LogId) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, Mode::Salvage).await
+        self.attempt(log, Mode::Salvage, async || true).await
     }
 
-    async fn attempt(&self, log: LogId, mode: Mode) -> Result<(Writer, Replay), TakeoverError> {
+    async fn attempt(
+        &self,
+        log: LogId,
+        mode: Mode,
+        still_exists: impl AsyncFnOnce() -> bool,
+    ) -> Result<(Writer, Replay), TakeoverError> {
         if self.stopped(log).is_some() {
             return Err(TakeoverError::Stopped);
         }
@@ -100,7 +112,12 @@ impl Logs {
 
         let generation = self.next_generation();
         let fence = Fence { generation, answers: self.fence(log, generation).await };
-        let result = self.succeed(log, &fence, mode).await;
+        // After the fence, so that whatever destroyed a keeper's copy came before the question.
+        let result = if fence.answers.may_be_of_a_destroyed_log() && !still_exists().await {
+            Err(TakeoverError::Unavailable)
+        } else {
+            self.succeed(log, &fence, mode).await
+        };
         if let (Err(_), Some(roster)) = (&result, &fence.answers.roster) {
             // Else the next to try would have to ask this node first.
             drop(self.dismiss(&roster.nodes(), Dismiss::Release(log, generation)));

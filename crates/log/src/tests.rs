@@ -81,7 +81,7 @@ impl Rig {
         let logs = rig.nodes[0].logs.clone();
         let writer = rig.on(0, async move {
             logs.create(LOG, Bytes::new()).await.unwrap();
-            logs.take_over(LOG).await.unwrap().0
+            logs.take_over(LOG, async || true).await.unwrap().0
         });
         rig.world.run_for(Duration::from_secs(1));
         (rig, writer)

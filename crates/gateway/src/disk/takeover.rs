@@ -15,6 +15,7 @@ use super::{DEPARTURE_WAIT, Disk, RETRY, RETRY_MAX};
 use crate::Gateway;
 use crate::messages::{Yield, Yielded};
 
+const FATE_TIMEOUT: Duration = Duration::from_secs(3);
 const ADOPTION_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,8 +72,12 @@ impl Disk {
 
     async fn begin_session(&self, takeover: Takeover) -> Result<Rc<Session>, TakeoverError> {
         let (logs, log) = (&self.gateway.logs, self.id.into());
+        let still_exists = async || {
+            let fate = self.gateway.catalog.fate(self.id, self.gateway.rt().now() + FATE_TIMEOUT).await;
+            fate.is_ok_and(|fate| fate != Fate::Dead)
+        };
         let taken = match takeover {
-            Takeover::Ordinary => logs.take_over(log).await,
+            Takeover::Ordinary => logs.take_over(log, still_exists).await,
             Takeover::Salvage => logs.salvage(log).await,
         };
         let (writer, replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;

@@ -380,3 +380,24 @@ fn a_socket_beyond_a_nodes_limit_is_refused_until_another_has_gone() {
         assert_eq!(paths.0.borrow().len(), SOCKETS_MAX);
     });
 }
+
+/// The other two keepers have destroyed the log, which looks just as if they had lost it.
+#[test]
+fn a_rolled_back_keeper_does_not_bring_a_deleted_disks_export_back() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            let backup = cluster.machine(0).drive().copy();
+            drop(guest);
+            reserve(&cluster, "vm", detach(0)).await.unwrap();
+            execute(&cluster, "vm", DiskCommand::Delete { with_snapshots: false }).await;
+            cluster.until_empty(RECOVERY).await;
+
+            cluster.machine(0).reboot();
+            cluster.machine(0).drive().restore(&backup);
+            restart(&cluster, 0).await;
+            assert_eq!(cluster.server(0).open(&export).await.err(), Some(ENDED), "wrong answer");
+            cluster.until_empty(RECOVERY).await;
+        });
+    }
+}
