@@ -167,9 +167,11 @@ impl Keeper {
             kept.get(&log).is_none_or(|kept| kept.duty.tenure.is_none() && kept.duty.roster.is_some())
         };
         if !is_retired() {
+            let own_stamp =
+                self.logs.borrow().get(&log).and_then(|kept| Some(kept.duty.roster.as_ref()?.stamp));
             let answers = logs.poll(log, Purpose::Verify).await;
             if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
-                kept.finding = Finding::of(&answers);
+                kept.finding = Finding::of(&answers, own_stamp);
             }
             if let Some(roster) = answers.standing_roster() {
                 self.retire(log, roster);

@@ -6,28 +6,32 @@ use kelpie_types::{LogId, NodeId};
 use super::Keeper;
 use super::kept::Kept;
 use crate::answers::{Answers, Obstacle, Trust};
-use crate::roster::{Roster, Seat};
+use crate::roster::{Roster, Seat, Stamp};
 
 /// What a look at a log's keepers showed of them, when it allowed no takeover. The epoch can't show as
 /// much: it knows nothing of damage, and after a power cut it may itself be waiting.
 pub(super) struct Finding {
+    /// Of this keeper's own roster, as the look began. If that has changed, the log has had a writer since,
+    /// and keepers that seemed to have lost it may only have been asked before they were given it.
+    own_stamp: Option<Stamp>,
     roster: Roster,
     lost: Vec<Seat>,
     unproven: Vec<Seat>,
 }
 
 impl Finding {
-    pub fn of(answers: &Answers) -> Option<Self> {
+    pub fn of(answers: &Answers, own_stamp: Option<Stamp>) -> Option<Self> {
         let roster = answers.obstacle().and(answers.roster.clone())?;
         let those = |trust| roster.all_seats().filter(|&seat| answers.trust(seat) == trust).collect();
-        Some(Self { lost: those(Trust::Lost), unproven: those(Trust::Unproven), roster })
+        Some(Self { own_stamp, lost: those(Trust::Lost), unproven: those(Trust::Unproven), roster })
     }
 }
 
 impl Kept {
     fn obstacle(&self, view: &View, absent: &[NodeId]) -> Option<Obstacle> {
         let mine = self.duty.roster.as_ref().filter(|_| self.duty.tenure.is_some())?;
-        let finding = self.finding.as_ref().filter(|finding| finding.roster.stamp >= mine.stamp);
+        let is_current = |it: &&Finding| it.own_stamp == Some(mine.stamp) && it.roster.stamp >= mine.stamp;
+        let finding = self.finding.as_ref().filter(is_current);
         let roster = finding.map_or(mine, |finding| &finding.roster);
         let is_silent = |node| !view.is_up(node) || absent.contains(&node);
         let is_lost =
