@@ -9,13 +9,11 @@ use std::rc::Rc;
 use kelpie_env::{Bound, Lane, Rt};
 use kelpie_types::Map;
 
-use crate::Kind;
-
 /// Each running call has a copy, so the copies are the count.
 type Count = Rc<()>;
 
 #[derive(Clone, Default)]
-pub(crate) struct Admission(Rc<RefCell<Map<(Kind, Lane), Count>>>);
+pub(crate) struct Admission(Rc<RefCell<Map<(u8, Lane), Count>>>);
 
 /// One running call.
 pub(crate) struct Permit {
@@ -23,7 +21,7 @@ pub(crate) struct Permit {
 }
 
 impl Admission {
-    pub fn admit(&self, rt: &Rt, kind: Kind, lane: Lane) -> Option<Permit> {
+    pub fn admit(&self, rt: &Rt, kind: u8, lane: Lane) -> Option<Permit> {
         let mut kinds = self.0.borrow_mut();
         let shared = kinds.entry((kind, lane)).or_default();
         let running = Rc::strong_count(shared) - 1;

@@ -54,6 +54,8 @@ struct Inner {
     views: Views,
     membership: Box<dyn Membership>,
     admission: Admission,
+    /// Of the calls that it passes on for others.
+    relay_admission: Admission,
     detours: Detours,
     handlers: Handlers,
     long_calls: Rc<LongCalls>,
@@ -79,6 +81,7 @@ impl Peers {
             views,
             membership: Box::new(membership),
             admission: Admission::default(),
+            relay_admission: Admission::default(),
             detours: Detours::new(),
             handlers: Handlers::default(),
             long_calls: Rc::default(),

@@ -70,7 +70,7 @@ impl Peers {
                 return envelope::reject(Rejection::Unreadable);
             };
             let permit =
-                (C::HANDLING != Handling::Short).then(|| admission.admit(&rt, C::KIND, request.lane()));
+                (C::HANDLING != Handling::Short).then(|| admission.admit(&rt, C::KIND as u8, request.lane()));
             if let Some(None) = permit {
                 return envelope::reject(Rejection::Busy);
             }
@@ -127,7 +127,8 @@ impl Peers {
         let Some(address) = self.address(header.to) else { return envelope::reject(Rejection::NoWay) };
         // Pings and the like must get through, or a way that is merely busy would be taken for broken.
         let is_long = self.0.handlers.handling(header.kind) != Handling::Short;
-        let permit = is_long.then(|| self.0.admission.admit(self.rt(), Kind::Relay, lane));
+        // Kind by kind, since a call's handler may make one of another kind that comes back this way.
+        let permit = is_long.then(|| self.0.relay_admission.admit(self.rt(), header.kind, lane));
         if let Some(None) = permit {
             return envelope::reject(Rejection::Busy);
         }
