@@ -52,6 +52,8 @@ random number is mixed into every tenure. A damaged body, whose key is known, co
   Judging who is cut off, and finding the writer, go by a plain majority.
 - `accept-loss` began to end as "unknown". A salvage that arrived during an ordinary takeover shared its outcome, which was bound to be failure. The race was old; the timing was new.
 - Restarts no longer move logs, so the swarm lost many of its takeovers, and none of 400 seeds caught `IgnoreAuthorOrder` (13 of 1,200 did). With half of its kills made reboots, 9 of 400 do.
+- The new rule for a founder's set, that every member answers, replaced the old one that three hosts do. But a founder that is rolled back to its first day has an epoch in which it is the only member, so it took its own
+  empty catalog over. The model has no epochs, and the test didn't reboot. A review found it, and both rules now apply.
 - A body that was damaged on the drive was reported at every start, but never dropped, so the keeper was seated again with a hole in it. Found by reading.
 
 ## The price
