@@ -19,7 +19,14 @@ fn disks(list: &Value) -> Vec<Value> {
 #[test]
 fn removing_the_last_copies_needs_yes_and_their_folders_can_bring_them_back() {
     let mut cluster = Cluster::start(7);
-    let image = cluster.fill("vm", MIB);
+    // Three voters can't be removed at once, whatever they hold: that takes `accept-loss`.
+    let image = loop {
+        let (image, voters) = (cluster.fill("vm", MIB), cluster.voters());
+        if cluster.holders("vm", 0).iter().any(|holder| !voters.contains(holder)) {
+            break image;
+        }
+        cluster.run("disk delete vm");
+    };
     let (holders, id) = (cluster.holders("vm", 0), cluster.run("disk show vm")["id"].clone());
     cluster.kill(&holders);
 
