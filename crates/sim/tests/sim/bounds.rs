@@ -198,3 +198,21 @@ mod garbled {
         });
     }
 }
+
+/// A delete goes to the disk's writer, which then calls the catalog. Both calls may need the same relay.
+#[test]
+fn a_relayed_call_does_not_take_the_place_of_one_that_it_waits_for() {
+    let bounds = Bounds { long_calls: 1, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, ..Layout::of(3) }, async |cluster| {
+        cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
+        for (caller, writer) in [(0, 1), (1, 0)].repeat(8) {
+            let name = format!("disk{}", cluster.random().u64());
+            drop(create(&cluster, &name, CacheMode::Writethrough, writer).await);
+            let began = cluster.rt().now();
+            let outcome =
+                cluster.server(caller).execute(&name, DiskCommand::Delete { with_snapshots: false }).await;
+            let took = cluster.rt().now() - began;
+            assert!(outcome.is_ok() && took < secs(4), "{outcome:?} after {took:?}");
+        }
+    });
+}
