@@ -151,7 +151,9 @@ impl Peers {
         silence: Duration,
     ) -> Outcome<C> {
         // The call may be long by nature, so only the pings count towards the node's silence.
-        race(self.call_untimed(to, request, patience), self.until_silent(to, silence).map(Err)).await
+        let (call, silent) = (self.call_untimed(to, request, patience), self.until_silent(to, silence));
+        // Boxed, since callers nest these, and each level would multiply their size.
+        race(Box::pin(call), Box::pin(silent.map(Err))).await
     }
 
     /// Like [`call_while_alive`](Self::call_while_alive), for a caller that has no other node to turn to
@@ -201,7 +203,7 @@ impl Peers {
                 self.rt().sleep(silence).await;
             }
         };
-        race(self.call_around(to, request, patience), silent).await
+        race(Box::pin(self.call_around(to, request, patience)), Box::pin(silent)).await
     }
 
     /// For a caller that will take something from the node unless it answers, and so gives it every chance.

@@ -101,8 +101,8 @@ impl Disk {
 
     /// A session's background work, and what follows its end.
     async fn run(self: Rc<Self>, session: Rc<Session>) {
-        let work = race(session.write_back(&self.gateway), session.sweep(&self.gateway));
-        let ending = race(self.do_chores(&session), self.until_idle(&session));
+        let work = race(Box::pin(session.write_back(&self.gateway)), Box::pin(session.sweep(&self.gateway)));
+        let ending = race(Box::pin(self.do_chores(&session)), self.until_idle(&session));
         race(session.writer.deposed(), race(ending, work)).await;
         session.writer.close().await;
         if session.told.buried.get() {
