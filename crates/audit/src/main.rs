@@ -61,7 +61,7 @@ struct Record {
     /// The cluster.json that `kelpie up` wrote.
     #[arg(long, conflicts_with = "node", required_unless_present = "node")]
     cluster: Option<PathBuf>,
-    /// A node, as HOST:API_PORT,HOST:NBD_PORT. Give every node, each once. For one on this machine,
+    /// A node, as [NAME=]HOST:API_PORT,HOST:NBD_PORT; --reserved needs its name. Give every node, each once. For one on this machine,
     /// add its --vhost-dir after another comma, and guests will use that too.
     #[arg(long, value_parser = parse_node, requires = "secret_file")]
     node: Vec<Endpoint>,
@@ -123,12 +123,13 @@ fn main() -> ExitCode {
 }
 
 fn parse_node(text: &str) -> std::result::Result<Endpoint, &'static str> {
+    let (name, text) = text.split_once('=').map_or((None, text), |(name, rest)| (Some(name), rest));
     match text.split(',').collect::<Vec<_>>()[..] {
         [api, nbd, ref folder @ ..] if folder.len() <= 1 => {
             let vhost_dir = folder.first().map(PathBuf::from);
-            Ok(Endpoint { name: nbd.into(), api: api.into(), nbd: nbd.into(), vhost_dir })
+            Ok(Endpoint { name: name.unwrap_or(nbd).into(), api: api.into(), nbd: nbd.into(), vhost_dir })
         }
-        _ => Err("expected HOST:API_PORT,HOST:NBD_PORT[,VHOST_DIR]"),
+        _ => Err("expected [NAME=]HOST:API_PORT,HOST:NBD_PORT[,VHOST_DIR]"),
     }
 }
 
@@ -143,7 +144,11 @@ fn record(options: Record) -> Result<bool> {
     };
     let binary = std::fs::canonicalize(&options.kelpie).map_err(at(&options.kelpie))?;
     let kelpie = Kelpie { binary, secret_file, members: nodes.into() };
+    let wants_reservations = options.load.reserved > 0;
     let recorder = Recorder::new(Journal::create(&options.history)?, kelpie, options.load);
+    if wants_reservations {
+        recorder.journal.log(Event::Needed("disk attach".into()));
+    }
     if options.no_faults {
         recorder.journal.log(Event::FaultsAreKnown);
     }
