@@ -107,7 +107,12 @@ impl Node {
                 let (node, voters) = (self.clone(), ledger.voters.clone());
                 self.env.rt.spawn(async move { drop(node.roll_call(voters).await) });
             }
-            if self.namesake(&ledger).await.is_some() {
+            if let Some(address) = self.namesake(&ledger).await {
+                // Both would serve the exports that are reserved at this name, and take them from each other.
+                if ledger.member(self.identity.node).is_some() {
+                    let reason = format!("this node is now running at {address}, on a copy of its folder");
+                    return self.env.rt.halt(&reason).await;
+                }
                 self.env.rt.sleep(CALL_LIMIT).await;
             } else if self.ledger().number == ledger.number {
                 self.wish(wish, turn).await;
