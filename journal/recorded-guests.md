@@ -78,3 +78,36 @@ new surge. Seeds give other coincidences.
 
 **A flush waits for every earlier write**, since the recording doesn't say which of them the program cared about. Nothing waits for a flush or a
 read, as a real program would, so a slow server is offered more at once than a real guest would offer it. That is the point of an open loop.
+
+## What the benchmark adds
+
+Against the NBD crate's `null` example over loopback, on a shared virtual machine of 32 cores with a load average of 3 to 21, eight runs of 30 s
+gave durable writes a median of 0.3 to 0.4 ms and a **p99 of 1.1 to 2.4 ms**, using 0.3 of a core. The **p99.9 was 3 to 9 ms in six runs, and 57 ms
+in two**. Waits of 6 to 14 ms recur where a guest writes 20 to 35 MB in a tenth of a second, so they are the cost of making and copying that data, in the benchmark or
+the one-threaded server. One wait of 17 ms coincided with a 17 ms stall of an idle process, so it was the machine's. The 57s didn't recur with the same seed, and we
+didn't trace them. So run `--null-server` first on any new machine, repeat every run, and believe no p99.9 under about 10 ms from this one.
+
+With a load average over 100, `nbdkit null` gave a p99 of 4 to 5 ms. The first such run also showed a fault of ours: threads decoded their recordings
+after the load's clock had started, which we took to be the cause of one 370 ms wait. They now get a second's lead.
+
+Half an hour's requests, played at four times the speed to nbdkit on tmpfs (13,168 I/Os a second), were all answered and verified, with 0.8 of a
+core. The benchmark's memory levelled off at about 510 MiB. A real half hour hasn't been run.
+
+## First figures
+
+Rough: one run of each, seed 1, on that shared machine. Durable writes, in ms. The floor is nbdkit with one copy synced on every write, and meets no fault.
+
+| | Load average | Before: p99 | p99.9 | Host frozen: p99 | p99.9 | Worst disk's p99 | Three copies |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| f926cf4, on tmpfs | 6 to 13 | 363 | 488 | 870 | 952 | 958 | 31 s |
+| The floor, on tmpfs | | 2.6 | 6.4 | 2.7 | 27 | 28 | |
+| f926cf4, on the drive, disks capped at 8 MiB | about 20 | 964 | 1,044 | 552 | 701 | 627 | 16 s |
+| The floor, the same | | 15 | 29 | 10 | 19 | 19 | |
+| f926cf4, on tmpfs, at a raised priority | 50 to 126 | 5,120 | 5,329 | 15,442 | 15,524 | 15,532 | 59 s |
+| The floor, the same | | 4.2 | 10 | 5.0 | 14 | 28 | |
+
+With a load average over 100 and no raised priority, f926cf4 fell 56 s behind and failed a request, which voided the run. So this load finds
+what the smooth one hid, and the tail is bad before any fault.
+
+Ceph with quick failure detection has run only at an eighth of the rate, to see that the row works. Its longest wait after the freeze was 4.6 s,
+against over 20 s with its defaults in [earlier runs](../docs/performance.md).

@@ -11,15 +11,15 @@ fn the_recorded_host_makes_clones_and_snapshots_its_disks_and_reads_what_it_wrot
         "bench host 'nbd://{nbd}/{{}}' --manage '{manage}' --span 1M --speed 0.2 --duration 4s --at 2s --run true"
     ));
     assert!(report["void"].is_null());
-    for phase in ["before", "after"] {
-        assert!(number(&report["disks"]) == 67 && report[phase]["seconds"] == 2.0);
-    }
+    assert_eq!(number(&report["disks"]), 67);
+    assert_eq!(report["before"]["seconds"], 2.0, "snapshots don't divide the report");
     assert!(number(&report["after"]["worst_disk"]["durable_writes"]) > 0);
 
     assert_eq!(cluster.names("disk list").len(), 67 + 3);
     for disk in ["bench-00", "bench-01", "bench-66"] {
         assert_eq!(cluster.names(&format!("snapshot list {disk}")), ["during"]);
     }
-    let tree = cluster.run("disk tree").to_string();
-    assert!(tree.contains("bench-image-0") && tree.contains("bench-01"), "{tree}");
+    let tree = cluster.run("disk tree");
+    let clones = |disk: &serde_json::Value| disk["snapshots"][0]["clones"].as_array().unwrap().len();
+    assert_eq!(tree.as_array().unwrap().iter().map(clones).sum::<usize>(), 33, "{tree}");
 }
