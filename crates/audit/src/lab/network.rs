@@ -6,7 +6,7 @@ use super::tool;
 use crate::error::Result;
 
 pub fn address(node: usize) -> String {
-    format!("10.77.0.{}", node + 1)
+    format!("10.91.0.{}", node + 1)
 }
 
 /// A command that runs `program` in the node's namespace, as the same process.
@@ -21,7 +21,7 @@ pub fn build(nodes: usize) -> Result<()> {
     tool(Command::new("mount").args(["-t", "tmpfs", "audit", "/run"]), "")?;
     let mut script = "link set lo up\n\
                       link add name hub type bridge\n\
-                      addr add 10.77.0.254/24 dev hub\n\
+                      addr add 10.91.0.254/24 dev hub\n\
                       link set hub address 02:00:00:00:00:fe up\n"
         .to_owned();
     for node in 0..nodes {

@@ -11,7 +11,7 @@ fn three_hosts_bear_a_broken_link_and_an_emptied_drive_together() {
         cluster.bridge();
         let mut cluster = cluster.launch();
         let image = cluster.fill("vm", 16 * MIB);
-        cluster.drop_packets(0, "input", "ip saddr 10.77.0.2");
+        cluster.drop_packets(0, "input", "ip saddr 10.91.0.2");
         cluster.destroy(&[2]);
         cluster.revive(&[2]);
         cluster.assert_heals(&[("vm", &image)]);

@@ -38,9 +38,9 @@ impl Cluster {
         assert!(std::env::var_os(INSIDE).is_some(), "this would change the machine's own network");
         // `ip netns` keeps its names under /run, which must not be the machine's own.
         self.shell("mount -t tmpfs names /run && ip link set lo up && ip link add name hub type bridge");
-        self.shell("ip addr add 10.77.0.254/24 dev hub && ip link set hub address 02:00:00:00:00:fe up");
+        self.shell("ip addr add 10.91.0.254/24 dev hub && ip link set hub address 02:00:00:00:00:fe up");
         for node in self.all() {
-            let ip = format!("10.77.0.{}", node + 1);
+            let ip = format!("10.91.0.{}", node + 1);
             self.shell(&format!(
                 "ip netns add n{node} && ip link add port{node} type veth peer name eth0 netns n{node} && \
                  ip link set port{node} master hub up"
@@ -72,7 +72,7 @@ impl Cluster {
     }
 
     fn filter(&self, node: usize, hook: &str, rule: &str) {
-        let between_nodes = "ip saddr != 10.77.0.254 ip daddr != 10.77.0.254";
+        let between_nodes = "ip saddr != 10.91.0.254 ip daddr != 10.91.0.254";
         let chain = format!("chain c {{ type filter hook {hook} priority 0; {between_nodes} {rule}; }}");
         self.in_node(node, &format!(r#"nft flush ruleset && nft "table ip t {{ {chain}; }}""#));
     }
