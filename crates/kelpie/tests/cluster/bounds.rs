@@ -275,10 +275,10 @@ fn a_peer_that_sends_absurd_requests_aborts_no_node() {
     // Enums are their variants' numbers: a change that reserves, and commands that snapshot and resize.
     let requests = [
         (CATALOG, codec::encode(&(0u64, 3u8, 0u8, summary))),
-        (DISK, codec::encode(&(disk, 1u8, 1u64, u64::MAX, 2u8, &long, 0u64))),
-        (DISK, codec::encode(&(disk, 1u8, 2u64, u64::MAX, 0u8, u64::MAX))),
+        (DISK, codec::encode(&(disk, 1u8, 1u64, u64::MAX, 2u8, &long, 0u64, None::<()>))),
+        (DISK, codec::encode(&(disk, 1u8, 2u64, u64::MAX, 0u8, u64::MAX, None::<()>))),
         // This one is sane, and shows that the others get as far as they are meant to.
-        (DISK, codec::encode(&(disk, 1u8, 3u64, u64::MAX, 2u8, "sane", 0u64))),
+        (DISK, codec::encode(&(disk, 1u8, 3u64, u64::MAX, 2u8, "sane", 0u64, None::<()>))),
     ];
     kelpie_os::run(async |rt| {
         let peer = Impostor::new(&rt, &cluster);
