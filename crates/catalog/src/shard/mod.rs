@@ -223,7 +223,9 @@ impl Shard {
 
     fn refuse(&mut self, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
         let was_published = self.was_published(name, ticket, seen)?;
-        if !was_published {
+        // A late try that is barred already would only bar other commands, begun since the first refusal.
+        let is_barred = self.removals.judge(ticket, seen, &refusal_of(name)) != Novelty::Fresh;
+        if !was_published && !is_barred {
             self.removals.record(ticket, &refusal_of(name));
         }
         Ok(was_published)

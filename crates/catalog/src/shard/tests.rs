@@ -179,3 +179,15 @@ fn the_largest_checkpoint_fits_with_room_to_spare() {
     }
     assert!(kelpie_types::codec::size(&shard) < bounds.checkpoint_bytes / 4 * 3);
 }
+
+#[test]
+fn a_late_try_of_a_refused_create_does_not_bar_the_next_one() {
+    let mut shard = Shard::new(LogId(0));
+    assert_eq!(shard.refuse("a", 1, 0), Ok(false));
+    let seen = shard.removals.count();
+    assert_eq!(shard.refuse("a", 1, 0), Ok(false));
+    let Change::Reserve(draft) = reserve("a", false) else { unreachable!() };
+    let [first, next] = [(); 2].map(|()| shard.reserve(&draft));
+    assert_eq!(shard.publish(first, "a", 1, 0), Err(Refusal::Superseded.into()));
+    assert_eq!(shard.publish(next, "a", 2, seen), Ok(true));
+}
