@@ -129,6 +129,11 @@ impl Disk {
         };
         let verdict = session.make_refusal_final(ticket, seen, &action, verdict);
         let is_about_reservation = matches!(action, Action::Reservation(_));
+        let is_forced = match &action {
+            Action::Reservation(ReservationChange::Attach(application)) => application.force,
+            Action::Reservation(ReservationChange::Detach { force, .. }) => *force,
+            _ => false,
+        };
         let before = session.head.borrow().reservation.clone();
         if verdict == Ok(Verdict::Append) {
             let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
@@ -146,6 +151,10 @@ impl Disk {
         let unlisted = session.head.borrow().unlisted;
         session.commit_commands().await?;
         session.catalog_informed(unlisted).await?;
+        if is_forced {
+            // Once the operator has been told, the ended export's connections must give only errors.
+            session.outwait_cached_writes().await;
+        }
         Ok(match verdict {
             Err(refusal) => Reply::Refused(refusal),
             Ok(_) if is_about_reservation => {

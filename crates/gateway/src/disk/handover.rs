@@ -53,12 +53,20 @@ impl Disk {
             Ok(false) | Err(CallError::NoSuchNode) => Absentee::None,
             Err(_) => Absentee::Silent,
         };
-        if absentee != Absentee::None && session.head.borrow().cache == CacheMode::Writeback {
-            // It may go on answering cached writes for a moment after the fence. Unless its clock has
-            // stopped or crawls, it has given that up by now.
-            rt.sleep_until(session.began + RECENT + RECENT / 8).await;
+        if absentee != Absentee::None {
+            session.outwait_cached_writes().await;
         }
         if session.writer.is_deposed() { Err(Deposed) } else { Ok(absentee) }
+    }
+}
+
+impl Session {
+    /// An earlier writer may go on answering cached writes for a moment after the fence. Unless its clock has
+    /// stopped or crawls, it has given that up when this returns.
+    pub(super) async fn outwait_cached_writes(&self) {
+        if self.head.borrow().cache == CacheMode::Writeback {
+            self.rt.sleep_until(self.began + RECENT + RECENT / 8).await;
+        }
     }
 }
 
