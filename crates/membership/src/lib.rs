@@ -113,6 +113,14 @@ impl Membership {
         self.0.views.subscribe()
     }
 
+    /// Returns once the epoch lists this node at this process's address. Until then, another process may be
+    /// paused on a copy of the folder, and would be the one to go on if it woke.
+    pub async fn until_listed_here(&self) {
+        let (me, address) = (self.0.identity.node, &self.0.config.address);
+        let is_here = |view: &Rc<kelpie_epoch::View>| view.member(me).is_none_or(|it| it.address == *address);
+        let _ = self.views().wait_for(is_here).await;
+    }
+
     /// Says that the peer at `from` has this epoch, which is fetched if it is news. Cheap to repeat.
     pub fn heard_of(&self, number: u64, from: &Address) {
         self.0.heard_of(number, from);

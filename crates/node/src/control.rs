@@ -218,6 +218,15 @@ impl Control for Node {
     }
 }
 
+impl Node {
+    async fn open_reserved(&self, export: ReservedExport, is_flushed: bool) -> Result<Handle, Error> {
+        let deadline = self.deadline();
+        let listed = self.rt().deadline(deadline, self.membership.until_listed_here()).await;
+        listed.map_err(|_| Error::Unavailable)?;
+        self.gateway.open_reserved(export, is_flushed, deadline).await
+    }
+}
+
 impl Exports for Node {
     type Volume = Handle;
 
@@ -238,7 +247,7 @@ impl Exports for Node {
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
         if is_reserved(export) {
-            return self.gateway.open_reserved(parse_reserved(export)?, false, self.deadline()).await;
+            return self.open_reserved(parse_reserved(export)?, false).await;
         }
         let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
         let disk = DiskId(self.find(name, deadline).await?.id);
@@ -250,7 +259,7 @@ impl Exports for Node {
 
     async fn open_flushed(&self, export: &str) -> Result<Handle, Error> {
         match ReservedExport::parse(export) {
-            Some(export) => self.gateway.open_reserved(export, true, self.deadline()).await,
+            Some(export) => self.open_reserved(export, true).await,
             None => self.open(export).await,
         }
     }

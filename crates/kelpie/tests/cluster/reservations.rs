@@ -324,9 +324,6 @@ fn a_paused_node_serves_its_vm_no_more_once_a_namesake_has() {
         cluster.revive(&[namesake]);
         let mut new = eventually("the export to open", || cluster.try_connect(namesake, &export));
         image.scribble(&mut new, 0, BLOCK);
-        // Of two processes on one folder, the one that the epoch names goes on.
-        let address = cluster.flag(namesake, "listen");
-        until("the epoch to name it", || cluster.status_of(1)["address"].clone(), |listed| listed == address);
         cluster.thaw(&[1]);
         assert!(old.receive().is_err(), "the held write was made");
         assert!(old.write(0, &pattern(BLOCK)).is_err(), "the old connection still writes");
