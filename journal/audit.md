@@ -144,3 +144,25 @@ That was [a bug in the fix](nbd-backlog.md), mended in 3c06991.
 **What we got wrong.** The first three rounds were clean, and we trusted them too far. They used NBD alone, at depth 64, with clients that waited for their answers. Nearly every bug found since was in the
 shell, which the simulator doesn't run either: deep queues, clients that vanish, and commands that are cut off. Several were found by reading or by a probe written for the purpose, and
 until `desertion` the audit couldn't see a dead client's writes land late. The power cuts of 64c66e7 also said nothing of the io_uring engine, whose direct writes they kept.
+
+## The round with reservations
+
+Scripted trials found no wrong answer in 41 million requests. Probes by hand, a review of the code and the simulator found these, all in code that was hours old and had passed its own tests.
+
+| Found by | Fault |
+|---|---|
+| hand | A replaced client got the next reservation at its socket's path. |
+| hand | A snapshot cost a cut-off `writeback` VM its cached writes. |
+| hand | A held `disk delete` took effect after its repeat had been refused. |
+| hand | `member remove` missed a fresh reservation, and guessed export names took 590 MB. |
+| hand | A paused node woke after a namesake had been started, and its VM's held write landed on a newer one. |
+| review | A founder that was rolled back to its first day served an empty catalog, and its epochs replaced the real one. |
+| review | `member remove` counted keepers that knew that they had lost the log. |
+| seeds | A rolled-back keeper brought a deleted disk's log back. |
+| seeds | A cached write was answered just after a forced detach had returned. Only its seed tests the fix. |
+| seeds | A late try of a refused clone made another create fail. |
+
+The namesake took three fixes. After the second, the test failed because the new process was the one to exit, and it was changed to wait for the epoch. That was easing it: the
+wait skipped the very second in which the fault lay, as the next audit showed. The wait is gone, and the new process now opens no export until the epoch has its address.
+
+The models can't see three of these. The log's has no epochs, and never destroys a log.
