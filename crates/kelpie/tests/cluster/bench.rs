@@ -13,6 +13,7 @@ fn the_recorded_host_makes_clones_and_snapshots_its_disks_and_reads_what_it_wrot
     assert!(report["void"].is_null());
     assert_eq!(number(&report["disks"]), 67);
     assert_eq!(report["before"]["seconds"], 2.0, "snapshots don't divide the report");
+    assert_eq!(report["after"]["seconds"], 2.0);
     assert!(number(&report["after"]["worst_disk"]["durable_writes"]) > 0);
 
     assert_eq!(cluster.names("disk list").len(), 67 + 3);
