@@ -40,7 +40,7 @@ The `deep` example runs the others. All allow two losses at once, and any number
 
 Three rounds in one epoch with emptied voters too didn't finish in 400 s on three cores.
 
-**Not modelled:** the marker's two digests (`a_hundred_failed_starts_cost_a_voter_nothing` cuts starts short at every point instead), a set of one voter, which bears no loss,
+**Not modelled:** the marker's two digests (`a_hundred_failed_starts_cost_a_voter_nothing` cuts starts short at every point instead), a founder's first days,
 `accept-loss`, and progress. The random tests cover progress, and are harder than they were: two voters are wiped and rolled back even among three, anybody may be silent meanwhile and
 for 30 s at a time, and no operator is ever called. So the witness that excused the operator is gone. 500 seeds of each kind passed.
 
@@ -49,3 +49,19 @@ for 30 s at a time, and no operator is ever called. So the witness that excused 
 **A power cut of 600** (`crates/sim/tests/sim/fleet.rs`), with a disk under writes on each host and six hosts that never return: 30 logs and agreement waited. After the one `member remove`, every disk had served its
 last saved write within 0.9 s of simulated time, and health was `ok` in 2.9 s. The six are in two racks, so that no log loses three keepers. It costs 130 CPU-seconds and 2 GB, and is in the tests.
 At first `status` gave two commands, one for the voters and one for the logs; they are now one.
+
+## A sole voter
+
+**The problem.** `member remove` can leave one or two nodes, and so one voter, which was "everybody" in any incarnation. I had written that off as bearing no loss. But the rollback can come long afterwards,
+when the cluster is large and healthy again, and is then its only loss. The model finds two epochs with one number in seven steps (`SoleVoterMustBeSeated`), and `sole_voter.rs` showed it in the code.
+
+**Chosen: a sole voter counts only in its seated incarnation,** and an operator can confirm a new one. Safe in 20,810 states for three voters that become one, and 18,243 for one that becomes three.
+The price is one command after a reboot, in a cluster that can't save a write until an operator adds hosts anyway. The alternatives were only reasoned about:
+
+- *Refuse to shrink below three.* Three voters wait for a dead one until it is removed, so the removal must work.
+- *Let it go on once two newcomers store the decision too.* A rolled-back voter that is cut off with two new hosts sees the same as a rebooted one, and would serve its old logs.
+  Whatever a drive holds that lets one node go on with strangers, a rollback can bring back.
+- *Seat both of two nodes.* That bears one reboot, but then an emptied one can't be excused: its old folder, with a marker that still vouches for it, and a rollback of the other are only two losses.
+
+**A founder** must not need that command, since hosts are rebooted while a cluster is being set up. Its own epochs were already outrun, but only until it found two new hosts: then it had a
+second established cluster with the real one's id. Now the epoch that first has three hosts supplies the lower half of the id.

@@ -98,6 +98,8 @@ pub enum ClusterCommand {
     },
     /// Stops holding against health that data is or may be lost. It brings nothing back.
     DismissLoss,
+    /// The operator's word that the only voter, which has restarted, isn't running on an older copy of its data.
+    ConfirmVoter,
 }
 
 /// What a disk's name stood for at one moment.

@@ -183,10 +183,10 @@ impl Agenda {
         })
     }
 
-    /// The order to carry out next. One that gives nodes up goes first, since the voters may need it to decide.
+    /// The order to carry out next. One that speaks for voters goes first, since they may need it to decide.
     ///
     /// There is one order to an epoch, and none made before the last: a late repeat must not undo it.
-    fn next_order(&self, ledger: &Ledger) -> Option<(u64, &Request)> {
+    pub fn next_order(&self, ledger: &Ledger) -> Option<(u64, &Request)> {
         let orders = self.petitions.values().filter_map(|Petition { seen, wish, .. }| match wish {
             Wish::Order { id, request } if *seen >= ledger.last_order() => Some((*id, request)),
             _ => None,
@@ -194,12 +194,7 @@ impl Agenda {
         let is_valid = |&(id, request): &(u64, &Request)| {
             !ledger.has_receipt(id) && Draft::new(ledger).order(id, request).is_ok()
         };
-        orders.filter(is_valid).min_by_key(|(_, request)| request.given_up().is_empty())
-    }
-
-    /// The nodes that an operator has told this voter to go on without.
-    pub fn given_up(&self, ledger: &Ledger) -> Vec<NodeId> {
-        self.next_order(ledger).map_or_else(Vec::new, |(_, request)| request.given_up().to_vec())
+        orders.filter(is_valid).min_by_key(|(_, request)| !request.speaks_for_voters())
     }
 
     /// The next epoch. It seats the incarnations in which voters were `met`, so that it won't need everybody too.

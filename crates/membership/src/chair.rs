@@ -72,14 +72,14 @@ impl Node {
             if epoch != ledger.number {
                 (epoch, outbid) = (ledger.number, Ballot::default());
             }
-            let given_up = self.agenda.borrow().given_up(&ledger);
+            let order = self.agenda.borrow().next_order(&ledger).map(|(_, request)| request.clone());
             let draft = |met: &[_]| self.agenda.borrow_mut().propose(&ledger, rt.now(), met).delta;
             // A round may wait seconds for calls that were lost, while the next epoch's wishes come here.
             let overtaken = async {
                 self.changed.until(|| (self.ledger().number > ledger.number).then_some(())).await;
                 Err(RoundError::Overtaken)
             };
-            match race(Round::new(&self, &given_up).run(outbid, draft), overtaken).await {
+            match race(Round::new(&self, order.as_ref()).run(outbid, draft), overtaken).await {
                 Ok(delta) => {
                     log_decision(&ledger, &delta);
                     self.advance([delta]);

@@ -157,6 +157,8 @@ impl<'a> Draft<'a> {
                 self.edits.extend(nodes.iter().map(|&node| (node, None)));
                 self.removed.extend(nodes);
             }
+            // Every epoch seats the incarnations in which its voters were met.
+            Request::ConfirmVoter { .. } => {}
             Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
             Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
             Request::AcceptLoss { ref lost } => {

@@ -155,8 +155,9 @@ impl Ledger {
         next.receipts.extend(delta.receipt.map(|order| Receipt { epoch: delta.number, order }));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
         next.hash = xxh3_64(&codec::encode(delta));
+        let is_establishing = next.is_established && !self.is_established;
         next.view = View::new(Epoch {
-            cluster: self.cluster,
+            cluster: if is_establishing { self.cluster.established_by(next.hash) } else { self.cluster },
             number: delta.number,
             members,
             voters: delta.voters.clone(),

@@ -140,7 +140,7 @@ impl Membership {
 
     /// Asks the voters whether they could decide an epoch now, and gives those that they lack if not.
     pub async fn awaited_voters(&self) -> Option<Awaited> {
-        self.0.awaited_voters(&[]).await
+        self.0.awaited_voters(None).await
     }
 
     /// Where the node was last met, if that isn't its address in the epoch. It may have left again.

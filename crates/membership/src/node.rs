@@ -142,7 +142,7 @@ impl Node {
 
     pub fn is_ours(&self, peer: &Sender) -> bool {
         let ledger = self.ledger.borrow();
-        ledger.number > 0 && peer.cluster == Some(ledger.cluster)
+        ledger.number > 0 && peer.cluster.is_some_and(|theirs| theirs.matches(ledger.cluster))
     }
 
     /// A peer that is too slow, or talks nonsense, counts as unreachable.

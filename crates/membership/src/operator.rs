@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use kelpie_epoch::{Member, State};
-use kelpie_types::NodeId;
+use kelpie_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
@@ -38,6 +38,10 @@ pub enum Request {
     Remove {
         nodes: Vec<NodeId>,
     },
+    /// The operator's word that the sole voter wasn't rolled back before it took this incarnation.
+    ConfirmVoter {
+        incarnation: Incarnation,
+    },
     RecoveryRate(Option<u64>),
     ScrubRate(Option<u64>),
     /// Marks `lost` out. It works without a quorum of voters, by seating new ones.
@@ -68,6 +72,11 @@ impl Request {
             _ => &[],
         }
     }
+
+    /// Whether voters that wait might be able to decide, given what it says.
+    pub(crate) fn speaks_for_voters(&self) -> bool {
+        matches!(self, Self::ConfirmVoter { .. }) || !self.given_up().is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -84,6 +93,10 @@ fn names(ledger: &Ledger, nodes: &[NodeId]) -> String {
     nodes.iter().map(|&node| ledger.name_of(node)).collect::<Vec<_>>().join(", ")
 }
 
+fn unconfirmed() -> RequestError {
+    RequestError::Refused("the only voter has restarted; see `kelpie cluster confirm-voter`".into())
+}
+
 impl Node {
     pub async fn request(self: &Rc<Self>, request: Request) -> Result<(), RequestError> {
         if self.phase.get() != Phase::Running {
@@ -92,29 +105,34 @@ impl Node {
         let id = self.env.rt.random();
         match &request {
             Request::AcceptLoss { lost } => return self.accept_loss(id, lost).await,
-            Request::Remove { nodes } => self.check_removal(nodes).await?,
+            Request::Remove { .. } => self.check_removal(&request).await?,
             // Asked before an order is sent, since afterwards nobody could say that it had no effect.
-            _ if self.awaited_voters(&[]).await.is_some() => return Err(RequestError::Unavailable),
-            _ => {}
+            _ => match self.awaited_voters(Some(&request)).await {
+                Some(Awaited { unconfirmed: Some(_), .. }) => return Err(unconfirmed()),
+                Some(_) => return Err(RequestError::Unavailable),
+                None => {}
+            },
         }
         self.order(id, &request).await
     }
 
-    pub async fn awaited_voters(self: &Rc<Self>, given_up: &[NodeId]) -> Option<Awaited> {
+    pub async fn awaited_voters(self: &Rc<Self>, order: Option<&Request>) -> Option<Awaited> {
         let number = self.ledger().number;
-        match Round::new(self, given_up).probe().await {
+        match Round::new(self, order).probe().await {
             Err(RoundError::NoQuorum(awaited)) if self.ledger().number == number => Some(awaited),
             _ => None,
         }
     }
 
-    async fn check_removal(self: &Rc<Self>, nodes: &[NodeId]) -> Result<(), RequestError> {
-        let (present, awaited) = futures::join!(self.roll_call(nodes.to_vec()), self.awaited_voters(nodes));
+    async fn check_removal(self: &Rc<Self>, removal: &Request) -> Result<(), RequestError> {
+        let roll_call = self.roll_call(removal.given_up().to_vec());
+        let (present, awaited) = futures::join!(roll_call, self.awaited_voters(Some(removal)));
         let ledger = self.ledger();
         let mut present = present.iter().filter_map(|&node| ledger.member(node));
         let reason = match (present.find(|member| member.state == State::Up && !member.draining), awaited) {
             (Some(member), _) => format!("{} is up and holds data; drain it first", member.name),
-            (None, Some(Awaited { voters, can_be_removed: true })) => format!(
+            (None, Some(Awaited { unconfirmed: Some(_), .. })) => return Err(unconfirmed()),
+            (None, Some(Awaited { voters, can_be_removed: true, .. })) => format!(
                 "the voters also wait for {}; bring them back, or remove them in the same command",
                 names(&ledger, &voters)
             ),
@@ -171,8 +189,10 @@ impl Node {
                 ledger.name_of(alive)
             )));
         }
-        let (request, mut round) = (Request::AcceptLoss { lost: lost.to_vec() }, Round::new(self, lost));
+        let request = Request::AcceptLoss { lost: lost.to_vec() };
+        let mut round = Round::new(self, Some(&request));
         match round.probe().await {
+            Err(RoundError::NoQuorum(Awaited { unconfirmed: Some(_), .. })) => Err(unconfirmed()),
             Err(RoundError::NoQuorum(Awaited { voters, .. })) if round.could_reach_quorum() => {
                 Err(RequestError::Refused(format!(
                     "the voters {} don't answer either; bring them back, or name them as lost",
@@ -196,12 +216,16 @@ impl Node {
     ) -> Result<(), RequestError> {
         let mut draft = Draft::new(ledger);
         draft.order(id, request).map_err(|objection| RequestError::Refused(objection.to_string()))?;
+        // If this node is left as the sole voter, it can go on only in the incarnation that is listed.
+        let me = self.identity.node;
+        draft.set_voter_incarnation(me, self.saver.incarnation());
         let mut delta = draft.finish(|_| false);
         let next = ledger.apply(&delta);
         let survivors = next.members.iter().filter(|member| present.contains(&member.id));
         let survivors: Vec<_> =
             survivors.map(|member| Member { state: State::Up, ..member.clone() }).collect();
-        delta.voters = seats::choose(&survivors.iter().collect::<Vec<_>>(), &ledger.voters, |_| false);
+        let preferred = [&[me], &ledger.voters[..]].concat();
+        delta.voters = seats::choose(&survivors.iter().collect::<Vec<_>>(), &preferred, |_| false);
         if delta.voters.is_empty() {
             return Err(RequestError::Unavailable);
         }

@@ -3,6 +3,9 @@
 //! Paxos needs any two quorums to share a voter that remembers. Three seated incarnations have that with
 //! each other, because there are five voters at most. And any three include one that isn't lost, which a
 //! quorum of everybody has to hear. No lapse of time makes a quorum.
+//!
+//! A sole voter has nobody to remember for it, so only its seated incarnation will do. The exception is a
+//! cluster that has never had three hosts, and so has no data to lose.
 
 use kelpie_types::COPIES;
 
@@ -29,7 +32,10 @@ pub fn could_be_quorum(votes: &[Vote]) -> bool {
     count(votes, Vote::Gone) < QUORUM.min(votes.len())
 }
 
-pub fn is_quorum(votes: &[Vote]) -> bool {
+pub fn is_quorum(votes: &[Vote], is_established: bool) -> bool {
+    if is_established && votes.len() < QUORUM {
+        return count(votes, Vote::Seated) == votes.len();
+    }
     let everybody_answered = count(votes, Vote::Silent) == 0;
     count(votes, Vote::Seated) >= QUORUM || (everybody_answered && could_be_quorum(votes))
 }
@@ -47,9 +53,9 @@ mod tests {
             &[Unproven, Unproven, Unproven, Gone, Gone],
             &[Seated, Unproven, Gone, Gone],
             &[Unproven, Gone, Gone],
-            &[Unproven],
+            &[Seated],
         ];
-        enough.iter().for_each(|votes| assert!(is_quorum(votes), "{votes:?}"));
+        enough.iter().for_each(|votes| assert!(is_quorum(votes, true), "{votes:?}"));
         let too_few: [&[Vote]; 5] = [
             &[Seated, Seated, Unproven, Unproven, Silent],
             &[Seated, Seated, Gone, Gone, Gone],
@@ -57,6 +63,12 @@ mod tests {
             &[Seated, Seated, Silent],
             &[Gone],
         ];
-        too_few.iter().for_each(|votes| assert!(!is_quorum(votes), "{votes:?}"));
+        too_few.iter().for_each(|votes| assert!(!is_quorum(votes, true), "{votes:?}"));
+    }
+
+    #[test]
+    fn a_sole_voter_may_be_unproven_only_until_the_cluster_has_had_three_hosts() {
+        assert!(is_quorum(&[Unproven], false) && !is_quorum(&[Unproven], true));
+        assert!(!is_quorum(&[Gone], false));
     }
 }

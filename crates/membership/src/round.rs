@@ -11,6 +11,7 @@ use kelpie_env::Address;
 use kelpie_epoch::Member;
 use kelpie_types::{Incarnation, NodeId};
 
+use crate::Request;
 use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
 use crate::ledger::{Delta, Ledger};
 use crate::node::{CALL_LIMIT, Node};
@@ -29,6 +30,8 @@ pub struct Awaited {
     pub voters: Vec<NodeId>,
     /// If not, more than two would be gone, and only accepting the loss would let agreement go on.
     pub can_be_removed: bool,
+    /// The sole voter answers, but in this incarnation, which the epoch didn't seat.
+    pub unconfirmed: Option<Incarnation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,11 +93,15 @@ impl Voter {
 }
 
 impl Round {
-    /// `given_up` are the nodes that an operator has said are gone.
-    pub fn new(node: &Rc<Node>, given_up: &[NodeId]) -> Self {
+    /// The round goes by what an operator's `order` says of the voters, though that is yet to be agreed.
+    pub fn new(node: &Rc<Node>, order: Option<&Request>) -> Self {
         let ledger = node.ledger();
+        let given_up = order.map_or(&[][..], Request::given_up);
         let voter = |&id| {
-            let member = ledger.member(id).expect("voters are members").clone();
+            let mut member = ledger.member(id).expect("voters are members").clone();
+            if let (Some(&Request::ConfirmVoter { incarnation }), [_]) = (order, &ledger.voters[..]) {
+                member.voter_incarnation = incarnation;
+            }
             let mut addresses = vec![node.address_of(&member)];
             addresses.extend(node.agenda.borrow().claimant(&member));
             addresses.dedup();
@@ -174,7 +181,7 @@ impl Round {
                 Reply::NewerEpoch => return Err(RoundError::Overtaken),
                 Reply::Silent => {}
             }
-            if is_quorum(&self.votes()) {
+            if is_quorum(&self.votes(), self.ledger.is_established) {
                 return Ok(());
             }
         }
@@ -190,7 +197,12 @@ impl Round {
     fn awaited(&self) -> Awaited {
         let silent = self.voters.iter().filter(|voter| voter.vote == Vote::Silent);
         let if_removed = self.votes().into_iter().map(|it| if it == Vote::Silent { Vote::Gone } else { it });
+        let unconfirmed = match &self.voters[..] {
+            [sole] if sole.vote == Vote::Unproven => self.incarnations().pop().map(|(_, met)| met),
+            _ => None,
+        };
         Awaited {
+            unconfirmed,
             voters: silent.map(|voter| voter.member.id).collect(),
             can_be_removed: could_be_quorum(&if_removed.collect::<Vec<_>>()),
         }

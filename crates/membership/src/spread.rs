@@ -36,7 +36,7 @@ impl Node {
             Answer::Deltas(deltas) => self.advance(deltas),
             Answer::Whole(ledger)
                 if ledger.number > before.number
-                    && (before.number == 0 || ledger.cluster == before.cluster) =>
+                    && (before.number == 0 || ledger.cluster.matches(before.cluster)) =>
             {
                 if before.is_established && !ledger.is_established {
                     // A founder that was rolled back to when it was the only voter has made epochs of its own.

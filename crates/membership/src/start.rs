@@ -244,7 +244,7 @@ impl Node {
     }
 
     async fn found(&self) {
-        let blank = Ledger::blank(ClusterId(self.env.rt.random()));
+        let blank = Ledger::blank(ClusterId(self.env.rt.random()).as_founded());
         let mut draft = Draft::new(&blank);
         draft.admit(self.entry(State::Up));
         self.phase.set(Phase::Founding);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
 use kelpie_front::{ClusterCommand, Error, Refusal};
-use kelpie_membership::{Request, RequestError};
+use kelpie_membership::{Awaited, Request, RequestError};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,11 @@ impl Node {
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
             ClusterCommand::DismissLoss => Request::DismissLosses { serial: view.losses.serial },
+            ClusterCommand::ConfirmVoter => match self.membership.awaited_voters().await {
+                Some(Awaited { unconfirmed: Some(incarnation), .. }) => Request::ConfirmVoter { incarnation },
+                Some(_) => return Err(Error::Unavailable),
+                None => return Ok(()),
+            },
             ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost).await,
         })
         .await

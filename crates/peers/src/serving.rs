@@ -96,7 +96,7 @@ impl Peers {
             return envelope::reject(Rejection::Unreadable);
         };
         let view = self.view();
-        if header.cluster != view.cluster || header.to != self.me() {
+        if !header.cluster.matches(view.cluster) || header.to != self.me() {
             return envelope::reject(Rejection::WrongNode);
         }
         self.notice_epoch(header.epoch, header.from);

@@ -26,9 +26,32 @@ macro_rules! id {
 }
 
 id!(
-    /// Drawn at random when a cluster is founded.
+    /// The upper half is drawn at random when a cluster is founded. The lower is zero until it has had three hosts.
+    ///
+    /// A founder that is rolled back to its first day may find two more hosts a second time. The lower half
+    /// then tells the two clusters apart.
     ClusterId(u64), "{:016x}"
 );
+
+impl ClusterId {
+    const LOWER_HALF: u64 = u32::MAX as u64;
+
+    /// The id as it was before the cluster had three hosts.
+    pub fn as_founded(self) -> Self {
+        Self(self.0 & !Self::LOWER_HALF)
+    }
+
+    /// The id from the epoch with this hash onwards, which is the first to have three hosts.
+    pub fn established_by(self, epoch_hash: u64) -> Self {
+        Self(self.as_founded().0 | (epoch_hash & Self::LOWER_HALF).max(1))
+    }
+
+    /// Whether the two name one cluster, perhaps before and after it had three hosts.
+    pub fn matches(self, other: Self) -> bool {
+        self == other || self == other.as_founded() || self.as_founded() == other
+    }
+}
+
 id!(
     /// The identity of a data folder. An empty folder draws a new one.
     NodeId(u64), "{:016x}"

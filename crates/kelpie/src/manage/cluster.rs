@@ -18,12 +18,18 @@ pub enum Command {
     },
     /// Let health be ok again although data is lost; `kelpie check` still shows the loss
     DismissLoss,
+    /// In a cluster that has shrunk below three nodes: say that the voter, which was rebooted, has its latest data
+    ConfirmVoter,
 }
 
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
             Self::AcceptLoss { yes } => accept_loss(client, yes, output).await,
+            Self::ConfirmVoter => {
+                client.administer(ClusterCommand::ConfirmVoter).await?;
+                output.done("The voters can agree on epochs.")
+            }
             Self::DismissLoss => {
                 client.administer(ClusterCommand::DismissLoss).await?;
                 output.done("Health no longer counts lost data, until a check finds it again.")

@@ -95,3 +95,22 @@ fn two_emptied_voters_of_three_or_four_need_no_operator() {
         assert_eq!(cluster.run("status")["recovery"]["scrub_rate_limit"], 0);
     }
 }
+
+#[test]
+fn the_voter_of_a_cluster_that_has_shrunk_to_one_node_is_confirmed_after_a_reboot() {
+    let mut cluster = Cluster::start(3);
+    let image = cluster.fill("vm", MIB);
+    cluster.destroy(&[1, 2]);
+    cluster.run("member remove n1 n2 --yes");
+    let shrunk = epoch(&cluster, 0);
+    cluster.cut_power(&[0]);
+    cluster.revive(&[0]);
+    let newcomers = [cluster.plan_node(), cluster.plan_node()];
+    newcomers.into_iter().for_each(|node| cluster.spawn(node));
+
+    await_problem(&cluster, "kelpie cluster confirm-voter");
+    cluster.try_via(0, "scrub pause").exits(1).says("kelpie cluster confirm-voter");
+    assert_eq!(epoch(&cluster, 0), shrunk, "it made an epoch, though it may have been rolled back");
+    cluster.via(0, "cluster confirm-voter");
+    cluster.assert_heals(&[("vm", &image)]);
+}

@@ -92,7 +92,7 @@ impl Watcher {
 
     pub fn receive(&mut self, bytes: &[u8]) {
         let Ok(Datagram { cluster, stamp, from, address, to, body }) = codec::decode(bytes) else { return };
-        if cluster != self.plan.cluster || to != self.link.node {
+        if !cluster.matches(self.plan.cluster) || to != self.link.node {
             return;
         }
         if stamp.number > self.plan.stamp.number {

@@ -264,8 +264,12 @@ impl Cluster {
 impl History {
     fn note(&mut self, view: Rc<View>, now: Duration) {
         let (digest, number) = (xxh3_64(&codec::encode(&**view)), view.number);
-        let seen =
-            self.epochs.entry((view.cluster, number)).or_insert(Seen { digest, view, first: now, last: now });
+        let seen = self.epochs.entry((view.cluster.as_founded(), number)).or_insert(Seen {
+            digest,
+            view,
+            first: now,
+            last: now,
+        });
         seen.last = now;
         if seen.digest != digest {
             self.forks.push(number);

@@ -90,3 +90,37 @@ fn a_founder_rolled_back_to_when_it_was_alone_does_not_replace_the_real_epoch() 
         assert_eq!(cluster.view(0).settings.scrub_rate, Some(7), "seed {seed}: a decision was undone");
     }
 }
+
+/// To the founder this is just like a reboot on its first day, so it can't refuse the newcomers.
+#[test]
+fn a_rolled_back_founder_that_finds_two_new_hosts_makes_a_cluster_apart() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::new(seed, 8, 1);
+        cluster.start(0);
+        cluster.settle(secs(10));
+        let alone = cluster.machine(0).drive().copy();
+        (1..6).for_each(|index| cluster.start(index));
+        cluster.settle(secs(10));
+        assert_eq!(cluster.request(1, Request::ScrubRate(Some(7))), Ok(()));
+
+        cluster.forks_allowed = true;
+        cluster.machine(0).power_cut();
+        cluster.machine(0).drive().restore(&alone);
+        let (apart, real) = ([0, 6, 7], 1..6);
+        for (one, other) in apart.into_iter().flat_map(|one| real.clone().map(move |other| (one, other))) {
+            cluster.world.cut(cluster.machine(one), cluster.machine(other));
+        }
+        for _ in 0..=seed {
+            apart.into_iter().for_each(|index| cluster.start(index));
+            cluster.run_for(secs(5));
+        }
+        assert_eq!(cluster.view(0).members.len(), 3);
+        cluster.world.heal();
+        cluster.run_for(secs(60));
+        for view in real.map(|index| cluster.view(index)) {
+            assert_eq!(view.settings.scrub_rate, Some(7), "seed {seed}: a decision was undone");
+            assert_ne!(view.cluster, cluster.view(0).cluster, "seed {seed}");
+            assert!(!view.is_up(cluster.id(0)));
+        }
+    }
+}

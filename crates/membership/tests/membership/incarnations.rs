@@ -113,7 +113,7 @@ fn after_a_power_cut_one_order_removes_the_voters_that_never_return() {
         let via = *cluster.running().last().expect("some are back");
         let mut awaited = cluster.awaited_voters(via).expect("agreement waits");
         [&mut nodes, &mut awaited.voters].into_iter().for_each(|ids| ids.sort());
-        assert_eq!(awaited, Awaited { voters: nodes.clone(), can_be_removed: true });
+        assert_eq!(awaited, Awaited { voters: nodes.clone(), can_be_removed: true, unconfirmed: None });
         if let [one, other] = nodes[..] {
             let refusal = cluster.request(via, Request::Remove { nodes: vec![one] });
             let name = cluster.newest().name_of(other);

@@ -9,4 +9,5 @@ mod joining;
 mod operator;
 mod scale;
 mod seats;
+mod sole_voter;
 mod voters;

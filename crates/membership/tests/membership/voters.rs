@@ -107,7 +107,10 @@ fn two_of_four_voters_wait_for_a_silent_one_when_the_other_is_emptied() {
         cluster.start(2);
         cluster.run_for(secs(60));
         assert_eq!(cluster.newest().number, number);
-        assert_eq!(cluster.awaited_voters(0), Some(Awaited { voters: silent.clone(), can_be_removed: true }));
+        assert_eq!(
+            cluster.awaited_voters(0),
+            Some(Awaited { voters: silent.clone(), can_be_removed: true, unconfirmed: None })
+        );
         if seed % 2 == 0 {
             cluster.start(3);
         } else {

@@ -137,6 +137,10 @@ enum Action {
     Depart {
         host: usize,
     },
+    /// An operator says, truly, that the sole voter has forgotten nothing.
+    Confirm {
+        host: usize,
+    },
     /// A host that is lost catches up with the newest epoch.
     Repair {
         host: usize,
@@ -165,6 +169,10 @@ impl Epochs {
 
     fn epoch_of(&self, round: usize) -> usize {
         self.scenario.rounds[round].into()
+    }
+
+    fn voter_count(&self, epoch: usize) -> u8 {
+        self.scenario.voters[epoch].count_ones() as u8
     }
 
     fn rounds(&self) -> std::ops::Range<usize> {
@@ -217,6 +225,9 @@ impl Model for Epochs {
             for host in (0..HOSTS).filter(|&host| state.hosts[host].is_voter[usize::from(epoch)]) {
                 if !is_unstarted && !state.hosts[host].is_counted[round] {
                     actions.extend([Vote { host, round }, Excuse { host, round }]);
+                }
+                if self.voter_count(epoch.into()) == 1 && state.hosts[host].epoch == epoch {
+                    actions.push(Confirm { host });
                 }
                 if may_strike {
                     actions.extend(reboots.then_some(Reboot { host }));

@@ -10,6 +10,8 @@ pub enum Rule {
     RollbackEndsIncarnation,
     /// Two of three voters are a quorum.
     ThreeEvenOfThree,
+    /// A sole voter is "everybody", in whatever incarnation.
+    SoleVoterMustBeSeated,
     /// Any number of voters may be excused for being emptied or removed.
     AtMostTwoGone,
     /// Answers count from incarnations, and empty data directories, that began after the round did.

@@ -52,9 +52,21 @@ const GROWTH: Scenario =
     Scenario { name: "three_voters_become_five", voters: [0b111, 0b11111], ..NEW_VOTERS_ROLLED_BACK };
 const SHRINKAGE: Scenario =
     Scenario { name: "five_voters_become_three", voters: [0b11111, 0b111], departures: false, ..OLD_VOTERS };
+/// Two of three voters are removed, and the one that is left may then be rolled back.
+const DOWN_TO_ONE: Scenario =
+    Scenario { name: "three_voters_become_one", voters: [0b111, 0b1], ..NEW_VOTERS };
+/// The sole voter may be rolled back after the cluster has grown again.
+const UP_FROM_ONE: Scenario = Scenario {
+    name: "one_voter_becomes_three",
+    voters: [0b1, 0b111],
+    rounds: &[0, 0, 1],
+    departures: false,
+    ..THREE
+};
 
 /// Checked by the tests.
-pub const QUICK: &[Scenario] = &[THREE, FOUR_EMPTIED, FIVE_ROLLED_BACK, THREE_GONE, NEW_VOTERS_ROLLED_BACK];
+pub const QUICK: &[Scenario] =
+    &[DOWN_TO_ONE, UP_FROM_ONE, THREE, FOUR_EMPTIED, FIVE_ROLLED_BACK, THREE_GONE, NEW_VOTERS_ROLLED_BACK];
 
 pub const DEEP: &[Scenario] = &[FOUR, FIVE, THREE_ROUNDS, NEW_VOTERS, OLD_VOTERS, GROWTH, SHRINKAGE];
 
@@ -64,6 +76,8 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::OnlySeatedIncarnations, FIVE_ROLLED_BACK),
     (Rule::RollbackEndsIncarnation, FIVE_ROLLED_BACK),
     (Rule::ThreeEvenOfThree, THREE),
+    (Rule::SoleVoterMustBeSeated, DOWN_TO_ONE),
+    (Rule::SoleVoterMustBeSeated, UP_FROM_ONE),
     (Rule::AtMostTwoGone, THREE_GONE),
     (Rule::OnlyProbedIncarnations, THREE),
     (Rule::VoteOnlyInOwnEpoch, THREE),

@@ -55,6 +55,11 @@ impl Epochs {
                 }
             }
             Action::Depart { host } => state.hosts[host].lose(Directory::Gone, newest + 1),
+            Action::Confirm { host } => {
+                let host = &mut state.hosts[host];
+                (host.directory == Directory::Intact).then_some(())?;
+                *host.is_seated.get_mut(usize::from(host.epoch))? = true;
+            }
             Action::Repair { host } => Self::repair(&mut state.hosts[host], newest)?,
         }
         let lost = state.hosts.iter().filter(|host| host.directory != Directory::Intact).count();
@@ -121,11 +126,15 @@ impl Epochs {
     /// The one rule for both phases: three seated incarnations, or everybody who isn't gone.
     fn is_quorum(&self, state: &State, round: usize) -> bool {
         let Tally { seated, gone } = state.tallies[round];
-        let majority = self.scenario.voters[self.epoch_of(round)].count_ones() as u8 / 2 + 1;
+        let voters = self.voter_count(self.epoch_of(round));
+        if voters == 1 && self.keeps(Rule::SoleVoterMustBeSeated) {
+            return seated == 1;
+        }
+        let majority = voters / 2 + 1;
         let needed = if self.keeps(Rule::ThreeEvenOfThree) { QUORUM } else { majority };
         let everybody_answered =
             self.silent(state, round) <= usize::from(!self.keeps(Rule::SilenceExcusesNobody));
-        let few_are_gone = gone < QUORUM || !self.keeps(Rule::AtMostTwoGone);
+        let few_are_gone = gone < QUORUM.min(voters) || !self.keeps(Rule::AtMostTwoGone);
         seated >= needed || (everybody_answered && few_are_gone)
     }
 

@@ -100,6 +100,13 @@ impl RollCall<'_> {
 
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
     pub fn waits(&self, stranded: &Stranded) -> Vec<String> {
+        if self.awaited.as_ref().is_some_and(|awaited| awaited.unconfirmed.is_some()) {
+            return vec![
+                "agreement on epochs waits, since the only voter has restarted and can't prove that it forgot \
+                 nothing. If no node has joined since those that are listed, run `kelpie cluster confirm-voter`"
+                    .into(),
+            ];
+        }
         // A voter whose drive has stalled still reports, but can't vote.
         let ailing =
             self.answered().filter(|(member, report)| self.is_awaited(member) && !report.problems.is_empty());
