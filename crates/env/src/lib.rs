@@ -13,6 +13,7 @@ mod reread;
 mod run_dir;
 mod runtime;
 pub mod sabotage;
+mod waits;
 
 use std::rc::Rc;
 
@@ -25,6 +26,7 @@ pub use pace::Pacer;
 pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
 pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task, race, yield_now};
+pub use waits::{Breakdown, Labelled, Timed, Wait};
 
 /// A boxed future that stays on its thread.
 pub type Local<'a, T> = futures::future::LocalBoxFuture<'a, T>;

@@ -239,4 +239,11 @@ pub struct NodeMetrics {
     pub peer_calls: BTreeMap<String, u64>,
     /// How often it has met each of its limits.
     pub bounds_reached: BTreeMap<String, u64>,
+    /// The time of guests' requests, by what they waited for.
+    pub request_micros: BTreeMap<String, u64>,
+    /// The same, of only those that took `--slow-request` or longer.
+    pub slow_request_micros: BTreeMap<String, u64>,
+    pub slow_requests: u64,
+    /// By how much a regular timer has run late.
+    pub event_loop_delays: Histogram,
 }

@@ -74,6 +74,8 @@ pub trait Volume: 'static {
     }
     /// The front end has failed a request that queued for too long. It is logged and counted like any other.
     fn note_overdue(&self, _cause: IoError) {}
+    /// The request that the front end makes next has queued there for this long.
+    fn note_queued(&self, _time: Duration) {}
     /// The parts add up to `length`.
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError>;
     /// `data` is kept until write-back, so it should not be a slice of a much larger buffer.

@@ -1,9 +1,12 @@
-//! What a front end holds: any kind of open export, with its refusals and failures logged.
+//! What a front end holds: any kind of open export, with its refusals, failures and slow requests logged.
 
+use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::Instant;
+use futures::FutureExt;
+use kelpie_env::{Instant, Wait};
 use kelpie_front::{CacheMode, Error, Extent, IoError, OutagePolicy, ReservedExport, Volume, VolumeInfo};
 use kelpie_types::DiskId;
 
@@ -20,6 +23,8 @@ pub struct Handle {
     disk: DiskId,
     name: String,
     export: Export,
+    /// How long the next request has waited in the front end.
+    queued: Cell<Duration>,
 }
 
 enum Export {
@@ -91,7 +96,7 @@ impl Gateway {
     }
 
     fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
-        Handle { gateway: self.clone(), disk, name: name.into(), export }
+        Handle { gateway: self.clone(), disk, name: name.into(), export, queued: Cell::default() }
     }
 
     fn log_refusal(&self, id: DiskId, disk: &str, cause: &Error) {
@@ -102,6 +107,21 @@ impl Gateway {
 }
 
 impl Handle {
+    /// It is no `async fn`, which would hold a second copy of the large `request`.
+    fn run<T>(
+        &self,
+        kind: &'static str,
+        bytes: u64,
+        request: impl Future<Output = Result<T, IoError>>,
+    ) -> impl Future<Output = Result<T, IoError>> {
+        let queued = self.queued.take();
+        self.gateway.rt().timed(request).map(move |(outcome, mut breakdown)| {
+            breakdown.charge(Wait::Queued, queued);
+            self.gateway.slow_requests.note(&self.name, kind, bytes, &breakdown);
+            self.report(kind, outcome)
+        })
+    }
+
     fn report<T>(&self, request: &str, outcome: Result<T, IoError>) -> Result<T, IoError> {
         // A request that meets a shutdown goes unanswered, and its client sends it again.
         outcome.inspect_err(|&cause| {
@@ -148,20 +168,31 @@ impl Volume for Handle {
         let _ = self.report::<()>("queued", Err(cause));
     }
 
+    fn note_queued(&self, time: Duration) {
+        self.queued.set(time);
+    }
+
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
-        self.report("read", with_volume!(self, |volume| volume.read(offset, length).await))
+        self.run("read", length as u64, async {
+            with_volume!(self, |volume| volume.read(offset, length).await)
+        })
+        .await
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
-        self.report("write", with_volume!(self, |volume| volume.write(offset, data, fua).await))
+        let bytes = data.len() as u64;
+        self.run("write", bytes, async { with_volume!(self, |volume| volume.write(offset, data, fua).await) })
+            .await
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.report("zero", with_volume!(self, |volume| zero_in_pieces(volume, offset, length, fua).await))
+        let zeroing =
+            async { with_volume!(self, |volume| zero_in_pieces(volume, offset, length, fua).await) };
+        self.run("zero", length, zeroing).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {
-        self.report("flush", with_volume!(self, |volume| volume.flush().await))
+        self.run("flush", 0, async { with_volume!(self, |volume| volume.flush().await) }).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

@@ -17,12 +17,14 @@ mod meter;
 mod order;
 mod remote;
 mod slab;
+mod slow;
 mod snapshot;
 mod volume;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use disk::Disk;
 pub use disk::{SEEN_WHILE_STOPPED, StagingPolicy};
@@ -47,6 +49,7 @@ pub struct Gateway {
     budget: Rc<budget::Budget>,
     fairness: Rc<fairness::Fairness>,
     events: events::Events,
+    slow_requests: slow::SlowRequests,
     staging: StagingPolicy,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     traffic: RefCell<Traffic>,
@@ -59,13 +62,14 @@ pub struct Gateway {
 pub struct Unsaved;
 
 impl Gateway {
-    /// `cache_size` is split evenly between dirty and clean data.
+    /// `cache_size` is split evenly between dirty and clean data. Requests that take `slow_request` are logged.
     pub fn start(
         peers: Peers,
         logs: Logs,
         catalog: Rc<Catalog>,
         cache_size: u64,
         staging: StagingPolicy,
+        slow_request: Duration,
     ) -> Rc<Self> {
         let half = cache_size.max(CACHE_SIZE_MIN) / 2;
         let gateway = Rc::new(Self {
@@ -77,6 +81,7 @@ impl Gateway {
             budget: Rc::new(budget::Budget::new(half)),
             fairness: fairness::Fairness::new(peers.rt().clone()),
             events: events::Events::new(peers.rt().clone()),
+            slow_requests: slow::SlowRequests::new(peers.clone(), slow_request),
             staging,
             disks: RefCell::default(),
             traffic: RefCell::default(),
@@ -122,6 +127,7 @@ impl Gateway {
         metrics.fairness_waits = self.fairness.waits();
         metrics.dirty_bytes = self.budget.used();
         self.cache.measure(metrics);
+        self.slow_requests.measure(metrics);
     }
 
     /// Whether some disk's writes are held up by full drives. That can be so while each has a little room.

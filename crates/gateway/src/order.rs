@@ -11,8 +11,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kelpie_env::Signal;
 use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{Signal, Wait};
 
 #[derive(Default)]
 pub(crate) struct Order {
@@ -50,7 +50,7 @@ impl Order {
             let mut earlier = queue.iter().take_while(|(number, _)| *number < before);
             !earlier.any(|(_, other)| overlap(other, &blocks)) || broken(Rule::IgnoreOverlap)
         };
-        self.left.until(|| is_clear().then_some(())).await;
+        Wait::Overlap.during(self.left.until(|| is_clear().then_some(()))).await;
     }
 }
 

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
+use kelpie_env::Wait;
 use kelpie_front::{
     CacheMode, Extent, Histogram, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume,
     VolumeInfo,
@@ -111,7 +112,9 @@ impl Direct {
             earlier_writes.await;
             match &self.target {
                 Target::Live(client) => client.read(blocks).await,
-                Target::Snapshot(snapshot) => Box::pin(snapshot.read(&self.gateway, blocks)).await,
+                Target::Snapshot(snapshot) => {
+                    Wait::Holders.during(Box::pin(snapshot.read(&self.gateway, blocks))).await
+                }
             }
         }
     }

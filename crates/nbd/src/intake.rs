@@ -210,6 +210,14 @@ impl Current {
             }
             Load { running, .. } => running < running_max && account.try_take(cost),
         };
-        is_paid_for.then_some(Piece { request, offset, length, cost, verdict: None, queued_since: None })
+        is_paid_for.then_some(Piece {
+            request,
+            offset,
+            length,
+            cost,
+            verdict: None,
+            queued_since: None,
+            first_in_line_since: None,
+        })
     }
 }

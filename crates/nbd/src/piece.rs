@@ -31,6 +31,8 @@ pub struct Piece {
     pub verdict: Option<Verdict>,
     /// Set if it had to wait while the connection was stuck, or at the gate.
     pub queued_since: Option<Instant>,
+    /// Set if it was first in line while the connection was full. Only for reports.
+    pub first_in_line_since: Option<Instant>,
 }
 
 pub struct Finished {
@@ -104,6 +106,9 @@ impl Piece {
         input: Result<Bytes, Failure>,
     ) -> Result<Vec<Bytes>, Failure> {
         let payload = input?;
+        if let Some(since) = self.queued_since.into_iter().chain(self.first_in_line_since).min() {
+            volume.note_queued(since.elapsed());
+        }
         let Self { request, offset, length, .. } = self;
         match request.command {
             Command::Read => {

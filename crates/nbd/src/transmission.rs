@@ -49,6 +49,7 @@ pub async fn transmit(
         input: ReadAhead::new(stream, account.sibling()),
         backlog: None,
         drain: None,
+        full_since: None,
         gate: Gate::default(),
         workshop: &workshop,
         intake: Intake::new(inbox, agreement),
@@ -72,6 +73,8 @@ struct Connection<'a, S, V, F> {
     backlog: Option<Backlog>,
     /// The error with which the next turn refuses what it reads.
     drain: Option<IoError>,
+    /// Since when the next piece has had no room.
+    full_since: Option<tokio::time::Instant>,
     gate: Gate,
     workshop: &'a Workshop<V>,
     intake: Intake,
@@ -188,11 +191,15 @@ where
                 Poll::Ready(Next::Piece((piece, input))) => {
                     let from_backlog = || self.backlog.is_some().then(tokio::time::Instant::now);
                     let queued_since = self.input.queued_since().or_else(from_backlog);
-                    self.gate.push((Piece { queued_since, ..piece }, input));
+                    let first_in_line_since = self.full_since.take();
+                    self.gate.push((Piece { queued_since, first_in_line_since, ..piece }, input));
                 }
                 other => break other,
             }
         };
+        if matches!(stopped_at, Poll::Ready(Next::Full)) {
+            self.full_since.get_or_insert_with(tokio::time::Instant::now);
+        }
         if self.running.len() > was_running {
             self.for_client.end(Instant::now());
         }

@@ -9,6 +9,7 @@ mod cluster;
 mod control;
 mod create;
 mod drive_watch;
+mod event_loop;
 mod inventory;
 mod leaks;
 mod nameless;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Address, Env, Folder, Instant, Local, Rt, Service};
-use kelpie_front::PATIENCE;
+use kelpie_front::{Histogram, PATIENCE};
 use kelpie_gateway::Gateway;
 pub use kelpie_gateway::{Handle, StagingPolicy};
 use kelpie_holder::Holder;
@@ -47,6 +48,8 @@ pub struct Config {
     /// The gateway's memory for data, clean and dirty.
     pub cache_size: u64,
     pub staging: StagingPolicy,
+    /// Guests' requests that take this long are logged.
+    pub slow_request: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +84,7 @@ pub struct Node {
     harmed_disks: RefCell<Vec<String>>,
     /// How many of the copies that the holder has found ruined the epoch's losses account for.
     ruined_copies_reported: Cell<u64>,
+    event_loop_delays: RefCell<Histogram>,
 }
 
 /// A node that has loaded its folder and is yet to find its cluster.
@@ -125,6 +129,7 @@ impl Node {
                 catalog.clone(),
                 config.cache_size,
                 config.staging,
+                config.slow_request,
             ),
             membership,
             peers: peers.clone(),
@@ -135,6 +140,7 @@ impl Node {
             recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),
             ruined_copies_reported: Cell::new(0),
+            event_loop_delays: RefCell::default(),
         });
         peers.serve(&node, Self::report);
         peers.serve(&node, Self::find_leaks);

@@ -132,6 +132,7 @@ impl Node {
                 .iter()
                 .map(|(bound, &count)| (bound.to_string(), count))
                 .collect(),
+            event_loop_delays: self.event_loop_delays.borrow().clone(),
             ..NodeMetrics::default()
         };
         self.gateway.measure(&mut metrics);

@@ -14,6 +14,7 @@ mod promptness;
 mod resending;
 mod sending;
 mod serving;
+mod slow_calls;
 mod traffic;
 
 use std::rc::Rc;
@@ -124,6 +125,11 @@ impl Peers {
     /// How long a call of this kind to `node` is likely to take, going by recent ones.
     pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
         self.0.promptness.expected(node, kind)
+    }
+
+    /// The node that has kept this one waiting longest for a call of this kind in the last `period`, if any was slow.
+    pub fn slowest(&self, kind: Kind, period: Duration) -> Option<NodeId> {
+        self.0.promptness.slow_calls().slowest(kind, self.rt().now(), period)
     }
 
     /// For how long `node` has been called without answering anything.

@@ -10,6 +10,7 @@ use kelpie_env::{Instant, Rt};
 use kelpie_types::{Map, NodeId};
 
 use crate::Kind;
+use crate::slow_calls::SlowCalls;
 
 /// A node that isn't being called gets another chance: its estimate halves this often.
 const HALF_LIFE: Duration = Duration::from_secs(2);
@@ -28,6 +29,7 @@ struct Inner {
     rt: Rt,
     nodes: RefCell<Map<NodeId, Node>>,
     estimates: RefCell<Map<(NodeId, Kind), Estimate>>,
+    slow_calls: SlowCalls,
 }
 
 /// Whether a node answers at all.
@@ -143,7 +145,16 @@ enum Ending {
 
 impl Promptness {
     pub fn new(rt: Rt) -> Self {
-        Self(Rc::new(Inner { rt, nodes: RefCell::default(), estimates: RefCell::default() }))
+        Self(Rc::new(Inner {
+            rt,
+            nodes: RefCell::default(),
+            estimates: RefCell::default(),
+            slow_calls: SlowCalls::default(),
+        }))
+    }
+
+    pub fn slow_calls(&self) -> &SlowCalls {
+        &self.0.slow_calls
     }
 
     pub fn begin(&self, node: NodeId, kind: Kind) -> Timing {
@@ -194,6 +205,9 @@ impl Drop for Timing {
     fn drop(&mut self) {
         let inner = &self.promptness.0;
         let now = inner.rt.now();
+        if matches!(self.ending, Ending::Answered) {
+            inner.slow_calls.note(self.node, self.kind, self.began, now);
+        }
         inner.nodes.borrow_mut().entry(self.node).or_default().end_call(self, now);
         if let Some(estimate) = inner.estimates.borrow_mut().get_mut(&(self.node, self.kind)) {
             estimate.end_call(self, now);

@@ -242,7 +242,12 @@ impl Cluster {
             bootstrap,
             repair_after: self.layout.repair_after,
         };
-        let config = Config { membership, cache_size: self.layout.cache_size, staging: self.layout.staging };
+        let config = Config {
+            membership,
+            cache_size: self.layout.cache_size,
+            staging: self.layout.staging,
+            slow_request: Duration::from_secs(1),
+        };
         let (process, agreement_halted) = (member.machine.boot(), self.agreement_halted.clone());
         member.node.take();
         member.process.replace(Some(process.clone()));

@@ -98,6 +98,9 @@ impl<V: Volume> Request<V> {
         let header: [u8; HEADER_SIZE] = self.chain.readable.read_array(&self.memory.borrow())?;
         let (kind, sector) = ((&header[..4]).get_u32_le(), (&header[8..]).get_u64_le());
         let volume = &*self.volume.take().ok_or(Failure::Unattached)?;
+        if let Some(since) = self.queued_since {
+            volume.note_queued(since.elapsed());
+        }
         match kind {
             VIRTIO_BLK_T_IN if self.chain.readable.length() == 0 => self.read(volume, sector).await,
             VIRTIO_BLK_T_OUT if self.chain.writable.length() == 0 => self.write(volume, sector).await,

@@ -1,5 +1,6 @@
 //! This node's counters in Prometheus's text format. Anyone may read them, so they name no disk.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use axum::extract::State;
@@ -39,6 +40,7 @@ impl Display for Page {
             ("guest_read_bytes_total", m.traffic.bytes_read, "Bytes read by this gateway's clients."),
             ("guest_written_bytes_total", m.traffic.bytes_written, "Bytes written by this gateway's clients."),
             ("guest_errors_total", m.traffic.errors, "Client requests answered with an error."),
+            ("slow_requests_total", m.slow_requests, "Client requests that took --slow-request or longer."),
             ("attached_disks", m.attached_disks, "Disks attached to this gateway."),
             ("dirty_bytes", m.dirty_bytes, "Cached data that its holders don't have yet."),
             ("cached_bytes", m.cached_bytes, "Clean data in the gateway's cache."),
@@ -71,14 +73,19 @@ impl Display for Page {
         for (bound, count) in &m.bounds_reached {
             writeln!(f, "kelpie_bounds_reached_total{{bound=\"{bound}\"}} {count}")?;
         }
+        by_wait(f, "request_seconds_total", &m.request_micros, "What clients' requests waited for.")?;
+        by_wait(f, "slow_request_seconds_total", &m.slow_request_micros, "What the slow ones waited for.")?;
+        heading(f, DELAYS, "histogram", "How long the event loop was held up, in regular samples.")?;
+        histogram(f, DELAYS, None, &m.event_loop_delays)?;
         heading(f, WAITS, "histogram", "How long this gateway's clients waited.")?;
-        waits(f, "read", &m.traffic.reads)?;
-        waits(f, "write", &m.traffic.writes)?;
-        waits(f, "flush", &m.traffic.flushes)
+        histogram(f, WAITS, Some("read"), &m.traffic.reads)?;
+        histogram(f, WAITS, Some("write"), &m.traffic.writes)?;
+        histogram(f, WAITS, Some("flush"), &m.traffic.flushes)
     }
 }
 
 const WAITS: &str = "guest_wait_seconds";
+const DELAYS: &str = "event_loop_delay_seconds";
 
 fn heading(f: &mut fmt::Formatter<'_>, name: &str, kind: &str, help: &str) -> fmt::Result {
     writeln!(f, "# HELP kelpie_{name} {help}\n# TYPE kelpie_{name} {kind}")
@@ -89,16 +96,30 @@ fn scalar(f: &mut fmt::Formatter<'_>, name: &str, value: u64, help: &str) -> fmt
     writeln!(f, "kelpie_{name} {value}")
 }
 
-fn waits(f: &mut fmt::Formatter<'_>, op: &str, histogram: &Histogram) -> fmt::Result {
+fn by_wait(
+    f: &mut fmt::Formatter<'_>,
+    name: &str,
+    micros: &BTreeMap<String, u64>,
+    help: &str,
+) -> fmt::Result {
+    heading(f, name, "counter", help)?;
+    micros
+        .iter()
+        .try_for_each(|(wait, &time)| writeln!(f, "kelpie_{name}{{wait=\"{wait}\"}} {}", time as f64 / 1e6))
+}
+
+fn histogram(f: &mut fmt::Formatter<'_>, name: &str, op: Option<&str>, histogram: &Histogram) -> fmt::Result {
+    let before_bound = op.map_or(String::new(), |op| format!("op=\"{op}\","));
+    let labels = op.map_or(String::new(), |op| format!("{{op=\"{op}\"}}"));
     let mut count = 0;
     for (index, bucket) in histogram.buckets.iter().enumerate() {
         count += bucket;
         let last = index + 1 == histogram.buckets.len();
         let bound = if last { "+Inf".into() } else { ((16u64 << index) as f64 / 1e6).to_string() };
-        writeln!(f, "kelpie_{WAITS}_bucket{{op=\"{op}\",le=\"{bound}\"}} {count}")?;
+        writeln!(f, "kelpie_{name}_bucket{{{before_bound}le=\"{bound}\"}} {count}")?;
     }
-    writeln!(f, "kelpie_{WAITS}_sum{{op=\"{op}\"}} {}", histogram.total_micros as f64 / 1e6)?;
-    writeln!(f, "kelpie_{WAITS}_count{{op=\"{op}\"}} {count}")
+    writeln!(f, "kelpie_{name}_sum{labels} {}", histogram.total_micros as f64 / 1e6)?;
+    writeln!(f, "kelpie_{name}_count{labels} {count}")
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::Instant;
+use kelpie_env::{Instant, Wait};
 use kelpie_front::{CacheMode, Error, IoError, Refusal};
 use kelpie_inode::{Meta, Op};
 
@@ -162,7 +162,7 @@ impl Client {
             true => Some(Err(self.why_fenced())),
             false => self.disk.live_session().map(Ok),
         };
-        self.disk.changed.until(check).await
+        Wait::Takeover.during(self.disk.changed.until(check)).await
     }
 
     pub(super) fn why_fenced(&self) -> IoError {
@@ -205,7 +205,7 @@ impl Client {
     async fn serve_time(&self, ledger: &Rc<Ledger>, due: Instant) {
         let rt = self.disk.gateway.rt();
         while rt.now() < due && Rc::ptr_eq(ledger, &self.ledger()) {
-            rt.sleep_until(due.min(rt.now() + LIMITS_LOOK_EVERY)).await;
+            Wait::Limits.during(rt.sleep_until(due.min(rt.now() + LIMITS_LOOK_EVERY))).await;
         }
     }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kelpie_env::Wait;
 use kelpie_front::IoError;
 use kelpie_holder::ReadError;
 use kelpie_inode::Layer;
@@ -28,7 +29,8 @@ impl Client {
             let confirmed = session.writer.confirm();
             // A write that is under way is waited for. Showing it early could show what is then lost,
             // and showing the older block could let a write whose client has gone land afterwards.
-            if let Ok((parts, unsaved)) = session.read(&self.disk.gateway, blocks.clone()).await
+            if let Ok((parts, unsaved)) =
+                Wait::Holders.during(session.read(&self.disk.gateway, blocks.clone())).await
                 && session.writer.commit(unsaved).await.is_ok()
                 && confirmed.await.is_ok()
             {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::Instant;
+use kelpie_env::{Instant, Wait};
 use kelpie_front::{CacheMode, IoError};
 use kelpie_inode::Op;
 use kelpie_types::{BLOCK_SIZE, Position};
@@ -90,7 +90,7 @@ impl Client {
         let whole = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
         let mut edges = Vec::new();
         if !bytes.start.is_multiple_of(BLOCK) || !bytes.end.is_multiple_of(BLOCK) {
-            edges = Box::pin(self.complete_edges(&bytes, &data, answer)).await?;
+            edges = Wait::PartialBlock.during(Box::pin(self.complete_edges(&bytes, &data, answer))).await?;
         }
         let size = data.size();
         let mut session = self.session_with_room(size, answer).await?;
@@ -110,7 +110,14 @@ impl Client {
         let mut pieces = None;
         if let Some(stager) = &stager {
             pieces = Some(
-                Box::pin(stager.stage(&self.disk.gateway, self.disk.id, whole.start, middle.clone())).await,
+                Wait::Staging
+                    .during(Box::pin(stager.stage(
+                        &self.disk.gateway,
+                        self.disk.id,
+                        whole.start,
+                        middle.clone(),
+                    )))
+                    .await,
             );
             if stager.writer.is_deposed() || self.attachment.fenced.get() {
                 (pieces, session) = (None, self.session_with_room(size, answer).await?);
@@ -147,7 +154,7 @@ impl Client {
     async fn session_with_room(&self, bytes: u64, answer: Answer) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
-            if session.admit(&self.disk.gateway, bytes).await.is_ok()
+            if Wait::DirtyMemory.during(session.admit(&self.disk.gateway, bytes)).await.is_ok()
                 && (answer == Answer::OnCommit
                     || session.writer.was_recently_confirmed()
                     // Every write that was let in meanwhile has waited too, and they mustn't all pass the bound together.

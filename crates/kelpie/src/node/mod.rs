@@ -84,6 +84,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         };
         exports.finish(node.clone());
         node.serve_sockets(sockets.clone()).await;
+        rt.spawn(node.clone().watch_event_loop());
         rt.spawn(calls.serve(node.clone()));
         tracing::info!(api = %settings.api, "serving");
         tokio::select! {
@@ -157,5 +158,10 @@ fn config(settings: &Settings) -> Config {
         bootstrap: settings.bootstrap,
         repair_after: settings.repair_after,
     };
-    Config { membership, cache_size: settings.cache_size, staging: settings.staging }
+    Config {
+        membership,
+        cache_size: settings.cache_size,
+        staging: settings.staging,
+        slow_request: settings.slow_request,
+    }
 }

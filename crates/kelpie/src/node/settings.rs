@@ -24,6 +24,7 @@ const CACHE_SIZE_MIN: Size = Size(1 << 20);
 /// As long as a DNS name. Every epoch carries every node's labels, and must fit in one message.
 const LABEL_LENGTH_MAX: usize = 255;
 const REPAIR_AFTER_DEFAULT: Duration = Duration::from_secs(300);
+const SLOW_REQUEST_DEFAULT: Duration = Duration::from_millis(50);
 const WEIGHT_DEFAULT: u32 = 100;
 
 /// The configuration file has the same keys as the flags.
@@ -94,6 +95,9 @@ pub struct Flags {
     /// How long a node may be down before all its data is re-copied [default: 5m]
     #[arg(long, value_name = "DURATION")]
     repair_after: Option<Parsed<humantime::Duration>>,
+    /// Log where guests' requests spent their time, if they take this long [default: 50ms]
+    #[arg(long, value_name = "DURATION")]
+    slow_request: Option<Parsed<humantime::Duration>>,
     /// How to log to stderr; KELPIE_LOG sets how much, such as `debug` [default: text]
     #[arg(long)]
     log_format: Option<LogFormat>,
@@ -126,6 +130,7 @@ pub struct Settings {
     pub cache_size: u64,
     pub staging: StagingPolicy,
     pub repair_after: Duration,
+    pub slow_request: Duration,
     pub log_format: LogFormat,
     pub io_engine: Engine,
     pub polling: Polling,
@@ -178,6 +183,10 @@ impl Flags {
                 .repair_after
                 .or(file.repair_after)
                 .map_or(REPAIR_AFTER_DEFAULT, |time| *time.0),
+            slow_request: self
+                .slow_request
+                .or(file.slow_request)
+                .map_or(SLOW_REQUEST_DEFAULT, |time| *time.0),
             log_format: self.log_format.or(file.log_format).unwrap_or(LogFormat::Text),
             io_engine: environment::io_engine()?,
             polling: environment::polling(),
@@ -256,6 +265,7 @@ mod tests {
         let flags: Flags = toml::from_str(&text).unwrap();
         assert_eq!(flags.cache_size.map(|size| size.0), Some(Size(CACHE_SIZE_DEFAULT)));
         assert_eq!(flags.repair_after.map(|time| *time.0), Some(REPAIR_AFTER_DEFAULT));
+        assert_eq!(flags.slow_request.map(|time| *time.0), Some(SLOW_REQUEST_DEFAULT));
         assert!(toml::from_str::<Flags>("cache_size = '1G'").is_err());
     }
 }

@@ -26,6 +26,7 @@ mod reservations;
 mod returning;
 mod sickness;
 mod slips;
+mod slow_requests;
 mod snapshots;
 mod sockets;
 mod voters;

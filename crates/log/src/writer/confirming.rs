@@ -7,8 +7,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::Instant;
 use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{Instant, Wait};
 use kelpie_peers::Kind;
 
 use super::members::{Bits, Member};
@@ -73,7 +73,10 @@ impl Writer {
     /// The keepers are asked from the call on, and not only from the first poll, so other work can overlap.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> {
         let request = if broken(Rule::SkipConfirmation) { 0 } else { self.shared.request_confirmation() };
-        self.shared.until(&self.shared.confirmation, move |state| state.confirmations.confirmed >= request)
+        Wait::Confirmation.during(
+            self.shared
+                .until(&self.shared.confirmation, move |state| state.confirmations.confirmed >= request),
+        )
     }
 
     /// Whether a quorum has confirmed this writer within [`RECENT`]. That goes by a clock, so it proves

@@ -29,7 +29,7 @@ use std::rc::Rc;
 
 pub(crate) use confirming::{CONFIRM_TIMEOUT, Question};
 pub(crate) use inherit::Inheritance;
-use kelpie_env::Task;
+use kelpie_env::{Task, Wait};
 use kelpie_types::{LogId, Position};
 pub(crate) use shared::Shared;
 use shared::State;
@@ -78,7 +78,9 @@ impl Writer {
 
     /// Waits until `position` is committed.
     pub async fn commit(&self, position: Position) -> Result<(), Deposed> {
-        self.shared.until(&self.shared.progress, |state| state.tail.committed() >= position).await
+        Wait::Commit
+            .during(self.shared.until(&self.shared.progress, |state| state.tail.committed() >= position))
+            .await
     }
 
     /// Whether records are waiting, and a keeper has lately refused one for lack of space.

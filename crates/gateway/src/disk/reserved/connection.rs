@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use kelpie_env::Wait;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{
     CacheMode, Error, Extent, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
@@ -65,7 +66,7 @@ impl Connection {
         }
         let persist = Box::pin(async {
             loop {
-                match router.route(need, number).await? {
+                match Wait::Takeover.during(router.route(need, number)).await? {
                     Route::Local(local) => match here(&local).await {
                         Err(IoError::Fenced) => router.lose(&local),
                         outcome => return outcome,
