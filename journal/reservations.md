@@ -35,6 +35,9 @@ in bursts of sixteen. Those figures are a judgement, and we haven't measured wha
 
 *Thought about only:* marking the whole life of a connection. It costs nothing, but every crash of a node would then stop every `writeback` VM on it, even the idle ones.
 
+A migration's source first appended `Flushed` just after the record of `migrate`. If it was cut off between the two, the destination took that for a loss. It took a slow link to show this in the simulator,
+since otherwise the two records arrive together. `Flushed` now goes first.
+
 Repeating `attach` doesn't clear the mark. A hook that starts a VM would like that, but a script that merely retried would then hide the loss from a QEMU that is still running.
 
 ## What the simulator found

@@ -39,4 +39,12 @@ guest got errors when the link came back. The snapshot lacked writes that had be
 gateway fenced itself: no wrong answer, but a broken guest. Such a snapshot now waits up to 17 s for the absent gateway.
 
 That only moved the harm to longer cuts, which a reserved VM with `--outage wait` is meant to outlast: the audit broke one with a snapshot 20 s in. A reserved disk's log says
-whether there may be cached writes, so its snapshot is now refused after the wait if there may, and doesn't wait at all otherwise. The price is that a dead node's disk takes no snapshot until the node is back or is detached by force.
+whether there may be cached writes, so its snapshot is now refused after the wait if there may, and doesn't wait at all otherwise.
+
+That refused a killed node's disk too, where nothing is left to protect. Now the writer asks the node's host, and goes ahead if the connection is refused. A silent host remains, since it looks the same
+whether it has lost its power or its link. For that case these were only thought about:
+
+- *Take the snapshot, and let the node save its cached writes after it.* The VM lives, but the snapshot lacks writes that were answered before the command was given. That is a wrong answer.
+- *Take it, and stop the VM if the node returns with such writes,* as for a bare name. A nightly backup would then break a VM that was only cut off.
+- *Acknowledge it, and fix its contents when the node is back.* Its first reader faces the same choice. And a node whose clock had stopped could bring writes from after the acknowledgment.
+- *Answer a `writeback` write only when three keepers have it in memory.* That ends the conflict, and most of the point of `writeback`.

@@ -225,6 +225,33 @@ fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
 }
 
 #[test]
+fn a_snapshot_waits_for_a_paused_nodes_cached_writes_but_not_for_a_dead_ones() {
+    let mut cluster = Cluster::start(6);
+    cluster.run("disk create vm --size 8M --cache writeback");
+    let (export, mut image) = (cluster.attach("vm", 1, ""), Image::zeros(SIZE));
+    let mut client = cluster.connect(1, &export);
+    image.scribble(&mut client, 0, MIB);
+    client.flush().unwrap();
+    // These change nothing, so the snapshot is the same whichever of them it has. The second is answered
+    // after the log has noted that some may be unsaved, and the node is frozen before a quiet second undoes that.
+    eventually("the node to be frozen with cached writes", || {
+        (0..2).for_each(|_| client.write(0, &image[..BLOCK]).unwrap());
+        cluster.freeze(&[1]);
+        if cluster.try_run("snapshot create vm@s").stderr.contains("n1 is out of touch") {
+            return Ok(());
+        }
+        cluster.thaw(&[1]);
+        cluster.run("snapshot delete vm@s");
+        Err("the snapshot was taken")
+    });
+    cluster.kill(&[1]);
+    cluster.run("snapshot create vm@s");
+    cluster.assert_holds(0, "vm@s", &image);
+    cluster.revive(&[1]);
+    assert_only_errors(&mut cluster.connect(1, &export));
+}
+
+#[test]
 fn a_writeback_vm_only_pauses_when_it_reconnects_or_its_node_restarts_cleanly() {
     let mut cluster = Cluster::start(6);
     cluster.run("disk create vm --size 8M --cache writeback");

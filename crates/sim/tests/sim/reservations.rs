@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_front::{
     CacheMode, ClusterCommand, Control, DiskCommand, Error, GuestSocket, IoError, Listeners, OutagePolicy,
@@ -187,6 +188,66 @@ fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
         assert_eq!(take().await, Ok(()));
         assert_eq!(read_number(&open(&cluster, "vm@s").await, 0).await, 2);
     });
+}
+
+#[test]
+fn a_snapshot_is_taken_when_the_node_has_died_with_cached_writes() {
+    for is_rebooted in [false, true] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            guest.write(SLOT, block(1)).await.unwrap();
+            let machine = cluster.machine(0);
+            machine.set_isolated(true);
+            guest.write(0, block(2)).await.unwrap();
+            if is_rebooted {
+                machine.reboot()
+            } else {
+                machine.kill()
+            }
+            cluster.sleep(secs(1)).await;
+            machine.set_isolated(false);
+
+            snapshot(&cluster, "vm", "s").await;
+            assert_eq!(read_number(&open(&cluster, "vm@s").await, 0).await, 1);
+            restart(&cluster, 0).await;
+            let again = cluster.server(0).open(&export).await.unwrap();
+            assert_eq!(again.flush().await, Err(IoError::WritesLost), "wrong answer");
+        });
+    }
+}
+
+/// The source is cut off at each moment of the command in turn.
+#[test]
+fn a_migration_that_has_begun_owes_nothing_to_its_source() {
+    let mut migrations = 0;
+    for step in 0..40 {
+        migrations += Cluster::simulate(step, Layout::of(7), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            let server = cluster.server(1);
+            let ticket = server.call(async |node| node.ticket("vm").await).await.unwrap().unwrap();
+            guest.write(SLOT, block(1)).await.unwrap();
+            guest.write(0, block(2)).await.unwrap();
+            cluster.sleep(secs(1) / 100).await;
+            // Then records that are appended together still leave one by one.
+            cluster.machine(0).set_bandwidth(Some(200_000));
+            let command = ReservationCommand::Migrate { to: "n1".into(), socket: None };
+            let migrate = server.call(async move |node| node.reserve("vm", command, ticket).await);
+            let cut = async {
+                cluster.sleep(Duration::from_micros(500 * step)).await;
+                cluster.machine(0).set_isolated(true);
+            };
+            let outcome = futures::join!(migrate, cut).0.unwrap().map(drop);
+            if outcome == Err(Refusal::CachedWrites { node: "n0".into() }.into()) {
+                return 0;
+            }
+            assert_eq!(outcome, Ok(()));
+            let destination = server.open(&export).await.unwrap();
+            assert_eq!(destination.flush().await, Ok(()), "needless error at step {step}");
+            assert_eq!(read_number(&destination, 0).await, 2);
+            1
+        });
+    }
+    assert!((1..40).contains(&migrations), "the cuts were to fall on both sides of the commit");
 }
 
 #[test]

@@ -91,6 +91,16 @@ impl Client {
 }
 
 impl Disk {
+    /// Comes just before the record that begins a migration. Any log that has that record must then show
+    /// the source to have no cached writes, since the destination may take it over at once.
+    pub(in crate::disk) fn mark_flushed_for_migration(&self, session: &Session) {
+        let attached = session.head.borrow().attached.map(|attached| attached.id);
+        let is_ours = self.attachment().is_some_and(|attachment| Some(attachment.id) == attached);
+        if is_ours && session.is_marked_unflushed() {
+            session.append_command(Op::Flushed);
+        }
+    }
+
     /// For a gateway that is stopping: waits until the log shows that it has no cached writes.
     pub(in crate::disk) async fn until_marked_flushed(&self) {
         self.changed.notify();
