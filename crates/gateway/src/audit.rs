@@ -5,7 +5,7 @@ use std::time::Duration;
 use kelpie_catalog::Fate;
 use kelpie_holder::Garbage;
 use kelpie_inode::{Census, Meta, Suspect};
-use kelpie_types::{DiskId, ObjectId, codec};
+use kelpie_types::{DiskId, ObjectId, Position, codec};
 
 use crate::Gateway;
 
@@ -25,7 +25,12 @@ impl Gateway {
             let first = objects.iter().take(census.suspects_within(self.rt().bounds().pins));
             let suspects: Vec<_> = first.copied().map(Suspect::whole).collect();
             let pins = census.pins(&suspects).await.ok()?;
-            let garbage = pins.into_iter().map(|(object, pins)| Garbage::Blocks { object, as_of, pins });
+            let garbage = pins.into_iter().map(|(object, pins)| Garbage::Blocks {
+                object,
+                after: Position::ZERO,
+                as_of,
+                pins,
+            });
             Some((garbage.collect(), suspects.len()))
         };
         if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {

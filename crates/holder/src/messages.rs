@@ -66,8 +66,9 @@ call!(Stage -> Result<(), NotStored>, Lane::Guest);
 /// Something proved dead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Garbage {
-    /// The committed checkpoint at `as_of`, which is no older than the object, has only these pins on it.
-    Blocks { object: ObjectId, as_of: Position, pins: Vec<Pin> },
+    /// A committed checkpoint needs none of the object's writes in (`after`, `as_of`] but those that these pins
+    /// see. If there are none, and the object was born after `after`, it is dead.
+    Blocks { object: ObjectId, after: Position, as_of: Position, pins: Vec<Pin> },
     /// The catalog has a tombstone for the disk.
     Disk(DiskId),
 }

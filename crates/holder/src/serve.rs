@@ -62,10 +62,12 @@ impl Holder {
     /// Frees what has been proved dead.
     pub async fn discard(&self, garbage: Garbage) {
         match garbage {
-            Garbage::Blocks { object, pins, .. } if pins.is_empty() => self.store.remove(object),
-            Garbage::Blocks { object, as_of, pins } => {
+            Garbage::Blocks { object, after, pins, .. } if pins.is_empty() && after < object.birth => {
+                self.store.remove(object)
+            }
+            Garbage::Blocks { object, after, as_of, pins } => {
                 // The only failure is that there is no copy.
-                let _ = self.store.retain(object, as_of, &pins).await;
+                let _ = self.store.retain(object, after, as_of, &pins).await;
             }
             Garbage::Disk(disk) => self.remove_disk(disk).await,
         }

@@ -104,11 +104,13 @@ impl Node {
                     Garbage::Disk(_) => {
                         leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some()))
                     }
-                    Garbage::Blocks { object, pins, .. } if pins.is_empty() => {
+                    Garbage::Blocks { object, after, pins, .. }
+                        if pins.is_empty() && *after < object.birth =>
+                    {
                         leaks.extend(store.info(*object).map(|_| object))
                     }
-                    Garbage::Blocks { object, as_of, pins } => {
-                        match store.unpinned(*object, *as_of, pins).await {
+                    Garbage::Blocks { object, after, as_of, pins } => {
+                        match store.unpinned(*object, *after, *as_of, pins).await {
                             Ok(1..) => leaks.push(*object),
                             _ => continue,
                         }

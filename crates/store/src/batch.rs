@@ -193,7 +193,9 @@ impl<'a> Batch<'a> {
         let old = self.shared.index.borrow().info(amend.watch.object);
         let (old, map) = old.zip(map).filter(|_| !amend.watch.is_interrupted()).ok_or(ReadError::Unknown)?;
         let difference = match &amend.amendment {
-            Amendment::Retain { as_of, pins } => rules::retain(&map, old.coverage.version(), *as_of, pins),
+            Amendment::Retain { after, as_of, pins } => {
+                rules::retain(&map, old.coverage.version(), *after, *as_of, pins)
+            }
             Amendment::Judge(read) => rules::judge(&map, read),
         };
         let freed = difference.count_emptied(&map);

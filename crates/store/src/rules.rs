@@ -151,30 +151,36 @@ pub fn standing_for(map: &[Entry], index: u16, position: Position) -> Option<Ent
     map.get(at).copied().filter(|entry| entry.index == index && entry.floor < position)
 }
 
-/// Discards what no pin sees, and folds discarded blocks into their successors.
-pub fn retain(map: &[Entry], version: Position, as_of: Position, pins: &[Pin]) -> Difference {
+/// Discards what no pin sees in (`after`, `as_of`], and folds discarded blocks into their successors.
+pub fn retain(
+    map: &[Entry],
+    version: Position,
+    after: Position,
+    as_of: Position,
+    pins: &[Pin],
+) -> Difference {
     let mut pins: Vec<&Pin> = pins.iter().collect();
     pins.sort_by_key(|pin| pin.version);
-    let (mut difference, mut after) = (Difference::default(), Vec::<Entry>::new());
+    let (mut difference, mut kept) = (Difference::default(), Vec::<Entry>::new());
     for before in map.chunk_by(|a, b| a.index == b.index) {
-        after.clear();
+        kept.clear();
         for (at, &(mut entry)) in before.iter().enumerate() {
             let seen = pins[pins.partition_point(|pin| pin.version < entry.position)..]
                 .iter()
                 .take_while(|pin| before.get(at + 1).is_none_or(|next| pin.version < next.position))
                 .any(|pin| pin.blocks.contains(entry.index));
-            if entry.position <= as_of && !seen {
+            if after < entry.position && entry.position <= as_of && !seen {
                 entry = entry.emptied(Kind::Discarded);
             }
             if let Some(folded) =
-                after.pop_if(|last| last.kind == Kind::Discarded && entry.position <= version)
+                kept.pop_if(|last| last.kind == Kind::Discarded && entry.position <= version)
             {
                 entry.floor = folded.floor;
             }
-            after.push(entry);
+            kept.push(entry);
         }
-        if before != after {
-            difference.add(before, &after);
+        if before != kept {
+            difference.add(before, &kept);
         }
     }
     difference

@@ -79,6 +79,7 @@ pub struct Amend {
 /// A change to a copy that brings no data.
 pub enum Amendment {
     Retain {
+        after: Position,
         as_of: Position,
         pins: Vec<Pin>,
     },

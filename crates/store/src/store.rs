@@ -83,31 +83,43 @@ impl Store {
         Transfer { store: self.clone(), watch: self.shared.watches.watch(object) }
     }
 
-    /// Discards the blocks at or before `as_of` that no pin sees, and returns how many had data.
-    /// With no pins, a copy born at or before `as_of` is removed.
+    /// Discards the blocks in (`after`, `as_of`] that no pin sees, and returns how many had data.
+    /// With no pins, a copy born in that range is removed.
     ///
     /// If the drive is too full even to log it, nothing is freed.
-    pub async fn retain(&self, object: ObjectId, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
+    pub async fn retain(
+        &self,
+        object: ObjectId,
+        after: Position,
+        as_of: Position,
+        pins: &[Pin],
+    ) -> Result<u64, ReadError> {
         let (info, map) = self.copy(object).await?;
-        if pins.is_empty() && object.birth <= as_of {
+        if pins.is_empty() && after < object.birth && object.birth <= as_of {
             self.remove(object);
             return Ok(rules::count_data(&map));
         }
-        if rules::retain(&map, info.coverage.version(), as_of, pins).edits.is_empty() {
+        if rules::retain(&map, info.coverage.version(), after, as_of, pins).edits.is_empty() {
             return Ok(0);
         }
         drop(map);
-        let retain = Amendment::Retain { as_of, pins: pins.to_vec() };
+        let retain = Amendment::Retain { after, as_of, pins: pins.to_vec() };
         self.shared.amend(self.shared.watches.watch(object), retain).await
     }
 
     /// What [`retain`](Self::retain) would return.
-    pub async fn unpinned(&self, object: ObjectId, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
+    pub async fn unpinned(
+        &self,
+        object: ObjectId,
+        after: Position,
+        as_of: Position,
+        pins: &[Pin],
+    ) -> Result<u64, ReadError> {
         let (info, map) = self.copy(object).await?;
-        if pins.is_empty() && object.birth <= as_of {
+        if pins.is_empty() && after < object.birth && object.birth <= as_of {
             return Ok(rules::count_data(&map));
         }
-        Ok(rules::retain(&map, info.coverage.version(), as_of, pins).count_emptied(&map))
+        Ok(rules::retain(&map, info.coverage.version(), after, as_of, pins).count_emptied(&map))
     }
 
     /// Hides a copy at once, and frees it soon. A crash before then brings it back.

@@ -111,8 +111,12 @@ impl Sweep<'_> {
             };
             found.retain(|&object, _| (self.may_go)(object));
             found.keys().for_each(|&object| self.gateway.cache.drop_inode(object));
-            let garbage =
-                found.into_iter().map(|(object, pins)| Garbage::Blocks { object, as_of: base.through, pins });
+            let garbage = found.into_iter().map(|(object, pins)| Garbage::Blocks {
+                object,
+                after: Position::ZERO,
+                as_of: base.through,
+                pins,
+            });
             return self.gateway.objects.free(garbage.collect()).await;
         }
     }

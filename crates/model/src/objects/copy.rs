@@ -153,27 +153,31 @@ impl Store<'_> {
         (!behind && !gone && copy.block(position)?.content == Content::Data).then_some(position)
     }
 
-    pub fn retain(&self, copy: &Replica, as_of: u8) -> Replica {
-        let pins = || self.history.at(as_of).pins();
+    /// Judges the blocks in (`after`, `until`] by the checkpoint at `as_of`.
+    pub fn retain(&self, copy: &Replica, as_of: u8, after: u8, until: u8) -> Replica {
+        let pins = || self.history.at(as_of).pins_for(after, until);
         let version = self.version(copy);
-        if pins().next().is_none() {
+        // The object is born with the first record.
+        let judges_birth = after == 0 || !self.keeps(Rule::RemovalJudgesBirth);
+        if pins().next().is_none() && judges_birth {
             return Replica::default();
         }
         if pins().any(|pin| version < pin.version) && self.keeps(Rule::RetainWaitsForVersion) {
             return *copy;
         }
-        let mut after = *copy;
+        let mut retained = *copy;
         let seen = pins()
             .flat_map(|pin| pin.blocks().filter_map(|(index, _)| self.newest(copy, index, pin.version)));
-        let spared = if self.keeps(Rule::RetainSparesNewerBlocks) { !span(0, as_of) } else { 0 };
-        let kept = seen.fold(spared, |kept, position| kept | 1 << position);
-        for (position, block) in after.blocks.iter_mut().enumerate() {
+        let newer = if self.keeps(Rule::RetainSparesNewerBlocks) { !span(0, until) } else { 0 };
+        let older = if self.keeps(Rule::RetainSparesOlderBlocks) { span(0, after) } else { 0 };
+        let kept = seen.fold(newer | older, |kept, position| kept | 1 << position);
+        for (position, block) in retained.blocks.iter_mut().enumerate() {
             if let Some(block) = block.as_mut().filter(|_| kept >> position & 1 == 0) {
                 block.content = Content::Discarded;
             }
         }
-        (0..INDICES).for_each(|index| self.fold_discarded(&mut after, index, version));
-        after
+        (0..INDICES).for_each(|index| self.fold_discarded(&mut retained, index, version));
+        retained
     }
 
     fn fold_discarded(&self, copy: &mut Replica, index: u8, version: u8) {

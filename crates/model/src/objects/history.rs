@@ -35,11 +35,21 @@ impl Pin {
     }
 }
 
+/// Where an inode hangs in the tree of snapshots.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ancestry {
+    /// Its nearest ancestor that hasn't been deleted, or zero.
+    parent: u8,
+    /// Whatever it has and its parent hasn't was written after this.
+    since: u8,
+}
+
 /// The result of folding the log up to some position.
 #[derive(Clone, Debug)]
 pub struct Inodes {
     pub disk: Option<Pin>,
-    snapshots: Vec<(u8, Pin)>,
+    ancestry: Ancestry,
+    snapshots: Vec<(u8, Pin, Ancestry)>,
     /// The position of the last write to the object.
     pub version: u8,
     writable: bool,
@@ -47,7 +57,22 @@ pub struct Inodes {
 
 impl Inodes {
     pub fn pins(&self) -> impl Iterator<Item = &Pin> {
-        self.disk.iter().chain(self.snapshots.iter().map(|(_, pin)| pin))
+        self.disk.iter().chain(self.snapshots.iter().map(|(_, pin, _)| pin))
+    }
+
+    /// The pins of the inodes that can be the first in their line to have a write in (`after`, `until`].
+    pub fn pins_for(&self, after: u8, until: u8) -> impl Iterator<Item = &Pin> {
+        let disk = self.disk.iter().filter(move |_| self.ancestry.since < until);
+        let snapshots = self.snapshots.iter().filter(move |(at, _, its)| *at > after && its.since < until);
+        disk.chain(snapshots.map(|(_, pin, _)| pin))
+    }
+
+    fn delete(&mut self, name: u8, passes_on_ancestry: bool) {
+        let Some((.., deleted)) = self.snapshots.extract_if(.., |(at, ..)| *at == name).next() else {
+            return;
+        };
+        let all = self.snapshots.iter_mut().map(|(.., its)| its).chain([&mut self.ancestry]);
+        all.filter(|its| its.parent == name && passes_on_ancestry).for_each(|child| *child = deleted);
     }
 }
 
@@ -62,22 +87,30 @@ pub struct History {
     pub changes: Vec<Change>,
     pub writes: [Option<Write>; POSITIONS],
     folds: Vec<Inodes>,
+    /// A deleted snapshot's children take its place in the tree.
+    passes_on_ancestry: bool,
 }
 
 impl History {
     pub fn of(changes: &[Change]) -> History {
-        let empty = Inodes { disk: Some(Pin::default()), snapshots: vec![], version: 0, writable: true };
-        let start = History { changes: vec![], writes: [None; POSITIONS], folds: vec![empty] };
+        Self::under(changes, true)
+    }
+
+    pub fn under(changes: &[Change], passes_on_ancestry: bool) -> History {
+        let (disk, ancestry) = (Some(Pin::default()), Ancestry::default());
+        let folds = vec![Inodes { disk, ancestry, snapshots: vec![], version: 0, writable: true }];
+        let start = History { changes: vec![], writes: [None; POSITIONS], folds, passes_on_ancestry };
         changes.iter().fold(start, |history, &change| history.then(change))
     }
 
     /// Every history of up to `length` changes, but for those with changes that do nothing. Indices are
     /// independent except for sharing a version and a fetch, so the second is written at most once.
-    pub fn all(length: u8) -> Vec<History> {
+    /// With `branches`, snapshots and trims go on after a rollback.
+    pub fn all(length: u8, branches: bool) -> Vec<History> {
         let mut all = vec![History::of(&[Change::Write(0)]), History::of(&[Change::Write(1)])];
         let mut next = 0;
         while let Some(history) = all.get(next).filter(|history| history.end() < length).cloned() {
-            all.extend(history.next_changes().into_iter().map(|change| history.clone().then(change)));
+            all.extend(history.next_changes(branches).into_iter().map(|change| history.clone().then(change)));
             next += 1;
         }
         all
@@ -97,14 +130,16 @@ impl History {
             .filter(move |&at| self.writes[usize::from(at)].is_some_and(|write| write.index == index))
     }
 
-    fn next_changes(&self) -> Vec<Change> {
+    fn next_changes(&self, branches: bool) -> Vec<Change> {
         let inodes = self.at(self.end());
-        let mut changes: Vec<Change> = inodes.snapshots.iter().map(|&(at, _)| Change::Delete(at)).collect();
-        if let Some(disk) = inodes.disk.filter(|_| inodes.writable) {
-            changes.extend(inodes.snapshots.iter().map(|&(at, _)| Change::RollBack(at)));
+        let mut changes: Vec<Change> = inodes.snapshots.iter().map(|&(at, ..)| Change::Delete(at)).collect();
+        if let Some(disk) = inodes.disk.filter(|_| inodes.writable || branches) {
+            changes.extend(inodes.snapshots.iter().map(|&(at, ..)| Change::RollBack(at)));
             changes.extend(once(Change::Snapshot).filter(|again| self.changes.last() != Some(again)));
-            changes.extend(once(Change::Write(1)).filter(|again| !self.changes.contains(again)));
             changes.extend(disk.blocks[0].map(|_| Change::Trim(0)));
+        }
+        if inodes.disk.is_some() && inodes.writable {
+            changes.extend(once(Change::Write(1)).filter(|again| !self.changes.contains(again)));
             changes.extend([Change::Write(0), Change::Release]);
         }
         changes
@@ -114,17 +149,21 @@ impl History {
         let mut inodes = self.at(self.end()).clone();
         let position = self.end() + 1;
         match (change, &mut inodes.disk) {
-            (Change::Delete(name), _) => inodes.snapshots.retain(|&(at, _)| at != name),
+            (Change::Delete(name), _) => inodes.delete(name, self.passes_on_ancestry),
             (Change::Write(index), Some(disk)) if inodes.writable => {
-                let floor = inodes.snapshots.last().map_or(0, |&(at, _)| at);
+                let floor = inodes.snapshots.last().map_or(0, |&(at, ..)| at);
                 self.writes[usize::from(position)] = Some(Write { index, floor });
                 disk.blocks[usize::from(index)] = Some(position);
                 (disk.version, inodes.version) = (position, position);
             }
             (Change::Trim(index), Some(disk)) => disk.blocks[usize::from(index)] = None,
-            (Change::Snapshot, Some(disk)) => inodes.snapshots.push((position, *disk)),
+            (Change::Snapshot, Some(disk)) => {
+                inodes.snapshots.push((position, *disk, inodes.ancestry));
+                inodes.ancestry = Ancestry { parent: position, since: position };
+            }
             (Change::RollBack(name), disk) => {
-                *disk = inodes.snapshots.iter().find(|&&(at, _)| at == name).map(|&(_, pin)| pin);
+                *disk = inodes.snapshots.iter().find(|&&(at, ..)| at == name).map(|&(_, pin, _)| pin);
+                inodes.ancestry = Ancestry { parent: name, since: position };
                 inodes.writable = false;
             }
             (Change::Release, disk) => *disk = None,

@@ -27,7 +27,14 @@ const COPIES: u32 = 3;
 /// Explores `scenario` under all the rules but `without`.
 pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
     let histories = match scenario.histories {
-        Histories::UpTo(length) => History::all(length),
+        Histories::UpTo(length) => History::all(length, false),
+        Histories::Branching(length) => {
+            let passes_on_ancestry = without != Some(Rule::ChildrenInheritAncestry);
+            History::all(length, true)
+                .iter()
+                .map(|it| History::under(&it.changes, passes_on_ancestry))
+                .collect()
+        }
         Histories::Just(changes) => vec![History::of(changes)],
     };
     check(Objects { scenario, without, histories }, search)
@@ -95,6 +102,8 @@ enum Action {
     Retain {
         holder: usize,
         as_of: u8,
+        after: u8,
+        until: u8,
     },
     BackUp {
         holder: usize,
@@ -162,7 +171,11 @@ impl Objects {
         }
         let copy = state.holders[holder].copy;
         if copy != Replica::default() {
-            actions.extend(positions(state.checkpoints & !1).map(|as_of| Action::Retain { holder, as_of }));
+            for as_of in positions(state.checkpoints & !1) {
+                let may_be_partial = matches!(self.scenario.histories, Histories::Branching(_));
+                let ranges = ranges(as_of).filter(|&range| may_be_partial || range == (0, as_of));
+                actions.extend(ranges.map(|(after, until)| Action::Retain { holder, as_of, after, until }));
+            }
             if state.budget.losses > 0 {
                 actions.push(Action::Lose { holder });
                 if state.budget.backups > 0 {
@@ -198,9 +211,9 @@ impl Objects {
                 let copy = &mut state.holders[holder].copy;
                 *copy = store.merge(copy, &store.write_back(from, to).torn());
             }
-            Action::Retain { holder, as_of } => {
+            Action::Retain { holder, as_of, after, until } => {
                 let copy = &mut state.holders[holder].copy;
-                *copy = store.retain(copy, as_of);
+                *copy = store.retain(copy, as_of, after, until);
             }
             Action::BackUp { holder } => {
                 state.budget.backups -= 1;
@@ -219,6 +232,11 @@ impl Objects {
 
 fn positions(set: u16) -> impl Iterator<Item = u8> {
     (0..POSITIONS as u8).filter(move |position| set >> position & 1 == 1)
+}
+
+/// Every (`after`, `until`] that a checkpoint can speak for.
+fn ranges(as_of: u8) -> impl Iterator<Item = (u8, u8)> {
+    (1..=as_of).flat_map(|until| (0..until).map(move |after| (after, until)))
 }
 
 impl Model for Objects {

@@ -3,8 +3,8 @@
 use stateright::Property;
 
 use super::copy::{Replica, Store, span};
-use super::scenarios::{Gateway, Scenario, Sight};
-use super::{COPIES, Objects, State};
+use super::scenarios::{Gateway, Histories, Scenario, Sight};
+use super::{COPIES, Objects, State, ranges};
 
 pub fn of(scenario: &Scenario) -> Vec<Property<Objects>> {
     let mut properties = vec![
@@ -12,6 +12,10 @@ pub fn of(scenario: &Scenario) -> Vec<Property<Objects>> {
         Property::always("what an inode names can be recovered after two losses", Objects::is_recoverable),
         Property::always("a copy that missed nothing since a write serves it", Objects::patches_serve),
     ];
+    if matches!(scenario.histories, Histories::Branching(_)) {
+        properties
+            .push(Property::always("Retain removes no copy that is needed", Objects::keeps_needed_copies));
+    }
     properties.extend(scenario.reaches.iter().map(|&sight| sometimes(sight)));
     properties
 }
@@ -39,6 +43,16 @@ impl Objects {
                 needed(store, state).filter(|it| copy.covers(span(it.position - 1, it.version)));
             covered.all(|block| block.is_served(store, copy))
         })
+    }
+
+    /// An empty copy gives no wrong answer, so the other properties let this pass while copies are left elsewhere.
+    fn keeps_needed_copies(&self, state: &State) -> bool {
+        let (store, copy) = (self.store(state), &state.holders[0].copy);
+        let is_needed = needed(store, state).next().is_some() && *copy != Replica::default();
+        let is_kept = |as_of| {
+            ranges(as_of).all(|(after, until)| store.retain(copy, as_of, after, until) != Replica::default())
+        };
+        !is_needed || (1..=state.checkpoint()).all(is_kept)
     }
 
     /// Loses as many more holders as makes two, in every way.

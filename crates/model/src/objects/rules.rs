@@ -22,6 +22,12 @@ pub enum Rule {
     RetainWaitsForVersion,
     /// Retain also discards blocks from after its checkpoint.
     RetainSparesNewerBlocks,
+    /// Retain also discards blocks from before the range that it is for.
+    RetainSparesOlderBlocks,
+    /// A copy with no pins is removed, even if it was born before the range.
+    RemovalJudgesBirth,
+    /// A deleted snapshot's children don't take over the part of the log that it answered for.
+    ChildrenInheritAncestry,
     /// A discarded block is dropped without lowering its successor's floor.
     FoldLowersFloor,
     /// A fetch gains the coverage that the source has at the last chunk.

@@ -1,6 +1,6 @@
 //! The bounds within which objects are explored.
 
-use Histories::{Just, UpTo};
+use Histories::{Branching, Just, UpTo};
 use Sight::*;
 
 use super::Change::{self, Delete, Snapshot, Trim, Write};
@@ -10,6 +10,8 @@ use super::Rule;
 pub enum Histories {
     /// Every log of up to this many records.
     UpTo(u8),
+    /// The same, with snapshots and trims after a rollback too. Retains are then for every range of the log.
+    Branching(u8),
     Just(&'static [Change]),
 }
 
@@ -113,6 +115,9 @@ impl Scenario {
 const ONE_COPY: Scenario =
     Scenario::finished("one_copy", 1, UpTo(8)).tears(1).reaching(&[Patch, PatchServes, Discarded, Torn]);
 
+/// Retains that each judge part of the log, by only those inodes that can be the first to have it.
+const RANGES: Scenario = Scenario::finished("ranges", 1, Branching(8)).reaching(&[Patch, Discarded]);
+
 /// Either end of a fetch changes, or loses its copy, half way.
 const FETCH: Scenario =
     Scenario::finished("fetch", 2, UpTo(4)).losses(1).fetches(1).reaching(&[SourceMovesOn, Discarded]);
@@ -208,6 +213,7 @@ const HOME_AND_BACK: Scenario = Scenario::running("home_and_back", Just(&[Write(
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
     ONE_COPY,
+    RANGES,
     FETCH,
     FETCH_AFTER_FOLD,
     PATCHES,
@@ -232,6 +238,9 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::LaterFloorMeansGone, ONE_COPY),
     (Rule::WriteBackOnThree, WRITE_BACK),
     (Rule::RetainSparesNewerBlocks, ONE_COPY),
+    (Rule::RetainSparesOlderBlocks, RANGES),
+    (Rule::RemovalJudgesBirth, RANGES),
+    (Rule::ChildrenInheritAncestry, RANGES),
     (Rule::FoldLowersFloor, ONE_COPY),
     (Rule::FetchGainsFirstCoverage, FETCH),
     (Rule::FetchSendsLoweredFloors, FETCH_AFTER_FOLD),

@@ -109,12 +109,12 @@ impl Worker {
         let version = || Position(self.random.below(copy.coverage.version().0 + 2));
         let blocks = || BlockMask::of_range(self.random.below(4) as u16..900);
         let pins: Vec<_> = (0..3).map(|_| Pin { version: version(), blocks: blocks() }).collect();
-        let as_of = version();
-        let expected = copy.retain(as_of, &pins);
-        assert_eq!(self.store.unpinned(object(slot), as_of, &pins).await, expected);
+        let (after, as_of) = (Position(version().0 / 2), version());
+        let expected = copy.retain(after, as_of, &pins);
+        assert_eq!(self.store.unpinned(object(slot), after, as_of, &pins).await, expected);
         self.known.borrow_mut()[slot as usize].maybe.push(Some(copy.clone()));
         self.known.borrow_mut()[slot as usize].history.push(copy.clone());
-        let freed = self.store.retain(object(slot), as_of, &pins).await;
+        let freed = self.store.retain(object(slot), after, as_of, &pins).await;
         let free_bytes = self.store.usage().free_bytes;
         let found = observe(&self.store, object(slot)).await;
         let known = &mut self.known.borrow_mut()[slot as usize];

@@ -79,10 +79,10 @@ impl Copy {
         }
     }
 
-    pub fn retain(&mut self, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
+    pub fn retain(&mut self, after: Position, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
         let version = self.coverage.version();
         let (keys, mut freed) = (self.blocks.keys().copied().collect::<Vec<_>>(), 0);
-        for &key in keys.iter().filter(|key| key.1 <= as_of) {
+        for &key in keys.iter().filter(|key| after < key.1 && key.1 <= as_of) {
             if !pins
                 .iter()
                 .any(|pin| pin.blocks.contains(key.0) && self.newest(key.0, pin.version) == Some(key))

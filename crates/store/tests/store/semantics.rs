@@ -66,7 +66,7 @@ fn listings_and_digests_follow_the_copies() {
     objects.iter().rev().for_each(|&object| other.merge(write(object, [], 5, 0)).unwrap());
     let partition = object(7).partition();
     assert_eq!(one.store.digest(partition), other.store.digest(partition));
-    assert_eq!(one.run(one.store.retain(object(7), Position(4), &[pin(4)])), Ok(0));
+    assert_eq!(one.run(one.store.retain(object(7), Position::ZERO, Position(4), &[pin(4)])), Ok(0));
     assert_eq!(one.store.digest(partition), other.store.digest(partition), "a peer has nothing to fetch");
     one.merge(write(object(7), [], 6, 0)).unwrap();
     let ahead = one.store.digest(partition);
@@ -83,7 +83,7 @@ fn listings_and_digests_follow_the_copies() {
         BTreeSet::from_iter(objects.iter().map(ObjectId::partition)).into_iter().collect();
     assert_eq!((one.store.count(partition), one.store.partitions()), (2, partitions.clone()));
     one.store.remove(reborn(7, 1));
-    assert_eq!(one.run(one.store.retain(reborn(7, 3), Position(3), &[])), Ok(0));
+    assert_eq!(one.run(one.store.retain(reborn(7, 3), Position::ZERO, Position(3), &[])), Ok(0));
     partitions.retain(|&other| other != partition);
     assert_eq!((one.store.digest(partition), one.store.partitions()), (0, partitions));
 }
@@ -95,7 +95,10 @@ fn a_thousand_snapshots_each_keep_their_block_until_unpinned() {
     rig.power_cycle();
     let read = |version| rig.run(rig.store.read(a, Position(version), &BlockMask::of_range(3..4)));
     (1..=1000).for_each(|version| assert_eq!(read(version), Ok(vec![data(a, 3, version)])));
-    assert_eq!(rig.run(rig.store.retain(a, Position(1000), &[pin(500), pin(1000)])), Ok(1996));
+    assert_eq!(
+        rig.run(rig.store.retain(a, Position::ZERO, Position(1000), &[pin(500), pin(1000)])),
+        Ok(1996)
+    );
     assert_eq!((read(499), read(500)), (Err(ReadError::Gone), Ok(vec![data(a, 3, 500)])));
     let wanted =
         [(3, Position(7)), (3, Position(8)), (4, Position(1000)), (4, Position(1001)), (5, Position(1))];
