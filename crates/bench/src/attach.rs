@@ -7,13 +7,14 @@ use std::time::Instant;
 use crate::block::BLOCK_SIZE;
 use crate::disk::{Demand, Disk};
 use crate::ledger::Ledger;
-use crate::link::{Command, Link};
+use crate::link::Link;
 use crate::mix::{REQUEST_BLOCKS_MAX, Requests};
 use crate::tally::{Tally, Window};
 use crate::worker::{Schedule, Worker};
 use crate::{Error, Fault, Mix, Plan};
 
-const ATTACHES_AT_ONCE: usize = 32;
+/// Enough for all of a host's VMs to start together.
+const ATTACHES_AT_ONCE: usize = 128;
 /// For each thread.
 const FILLS_AT_ONCE: usize = 4;
 const FILL_DEPTH: usize = 4;
@@ -47,7 +48,8 @@ pub fn attach(
     let connect = |index: usize| {
         let uri = &plan.uris[index];
         let blame = |fault| Error::Disk { uri: uri.clone(), fault };
-        let (link, size) = Link::connect(uri, plan.block_size(), plan.patience).map_err(blame)?;
+        let link = Link::connect(uri, plan.block_size(), plan.patience).map_err(blame)?;
+        let size = link.device.size;
         let used = size_needed(index).unwrap_or(size).min(plan.span.unwrap_or(u64::MAX));
         match used / BLOCK_SIZE as u64 {
             _ if used > size => Err(blame(Fault::SmallerThanLoad(used))),
@@ -78,7 +80,7 @@ pub fn fill(
     let failed = AtomicBool::new(false);
     let fill_batch = |batch: &mut [Attached]| {
         let now = Instant::now();
-        let mut unreported = Tally::new(Window { start: now, mark: None, end: now });
+        let mut unreported = Tally::new(Window { start: now, mark: None, end: now, interval: plan.interval });
         let disks = batch.iter_mut().map(|disk| {
             let requests = Requests::new(Mix::SeqWrite, disk.blocks(), 0.0, 0);
             let demand = Demand::Count(requests, disk.blocks().div_ceil(REQUEST_BLOCKS_MAX));
@@ -95,9 +97,5 @@ pub fn fill(
 }
 
 pub fn disconnect(shares: Vec<Vec<Attached>>) {
-    for mut disk in shares.into_iter().flatten() {
-        disk.link.queue(0, Command::Disconnect);
-        // Only a courtesy: the socket is closed next.
-        let _ = disk.link.send(&mut Vec::new());
-    }
+    shares.into_iter().flatten().for_each(|disk| disk.link.disconnect());
 }

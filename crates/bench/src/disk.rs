@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Instant;
 
-use kelpie_nbd_wire::handshake::ability;
 use slab::Slab;
 
 use crate::Fault;
@@ -16,11 +15,9 @@ use crate::block::BLOCK_SIZE;
 use crate::flushes::{Flushes, Written};
 use crate::host::{Operation, Recorded, SMALL_WRITE_MAX};
 use crate::ledger::{Allowed, Ledger};
-use crate::link::{Command, Link};
+use crate::link::{Command, Link, Part};
 use crate::mix::{Kind, Request, Requests};
 use crate::tally::{Measure, Tally};
-
-const UNASKED: Fault = Fault::Protocol("a reply to no request");
 
 /// Where a disk's requests come from.
 pub enum Demand {
@@ -28,7 +25,7 @@ pub enum Demand {
     Backlog(Requests, VecDeque<Instant>),
     /// The closed loop.
     Until(Requests, Instant),
-    /// The prefill: this many more requests, and then a flush.
+    /// This many more requests, and then a flush.
     Count(Requests, u64),
     /// Recorded requests that have fallen due, and have yet to start.
     Replay(VecDeque<(Instant, Recorded)>),
@@ -42,6 +39,8 @@ enum SavedBy {
     /// The recorded flush with this number.
     RecordedFlush(u64),
     Fua,
+    /// The load has no flushes.
+    Nothing,
 }
 
 enum Flight {
@@ -60,8 +59,6 @@ pub struct Disk<'a> {
     depth: usize,
     /// By cookie, each with the time it fell due.
     flights: Slab<(Instant, Flight)>,
-    /// The read whose data is arriving.
-    reading: Option<usize>,
     /// A mix's writes that were answered since the last flush was sent.
     unflushed: Vec<Written>,
     recorded_flushes: Flushes,
@@ -70,7 +67,7 @@ pub struct Disk<'a> {
 impl<'a> Disk<'a> {
     pub fn new(index: usize, link: &'a mut Link, ledger: Ledger, demand: Demand, depth: usize) -> Self {
         let (flights, unflushed, recorded_flushes) = Default::default();
-        Self { index, link, ledger, demand, depth, flights, reading: None, unflushed, recorded_flushes }
+        Self { index, link, ledger, demand, depth, flights, unflushed, recorded_flushes }
     }
 
     pub fn in_flight(&self) -> usize {
@@ -127,16 +124,16 @@ impl<'a> Disk<'a> {
         match request.kind {
             Kind::Read => self.read(due, blocks),
             Kind::Write { flush_at } => self.write(due, blocks, SavedBy::PromptedFlush(flush_at)),
+            Kind::UnflushedWrite => self.write(due, blocks, SavedBy::Nothing),
         }
     }
 
     /// What the server can't do is handled as Linux would: FUA becomes a flush, and a trim is dropped.
     fn start_recorded(&mut self, due: Instant, request: Recorded) {
         let Recorded { operation, sectors: blocks, .. } = request;
-        let can = |ability| self.link.abilities & ability != 0;
         match operation {
             Operation::Read => self.read(due, blocks),
-            Operation::FuaWrite if can(ability::FUA) => self.write(due, blocks, SavedBy::Fua),
+            Operation::FuaWrite if self.link.device.has_fua => self.write(due, blocks, SavedBy::Fua),
             Operation::Write | Operation::FuaWrite => {
                 let flush = self.recorded_flushes.begin_write();
                 self.write(due, blocks, SavedBy::RecordedFlush(flush));
@@ -145,7 +142,7 @@ impl<'a> Disk<'a> {
                 }
             }
             Operation::Flush => self.recorded_flushes.fall_due(due),
-            Operation::Trim if can(ability::TRIM) => {
+            Operation::Trim if self.link.device.has_trim => {
                 let trim = self.ledger.begin_trim(blocks.clone());
                 self.send(due, Command::Trim(blocks.clone()), Flight::Trim { blocks, trim });
             }
@@ -173,36 +170,23 @@ impl<'a> Disk<'a> {
         self.link.queue(self.flights.insert((due, flight)), command);
     }
 
-    /// Digests bytes that came from the server at `now`.
+    /// Digests what the link received at `now`.
     pub fn receive(&mut self, mut input: &[u8], now: Instant, tally: &mut Tally) -> Result<(), Fault> {
-        while !input.is_empty() {
-            if let Some(cookie) = self.reading {
-                if self.check_block(cookie, &mut input)? {
-                    self.reading = None;
-                    self.finish(cookie, now, tally);
-                }
-            } else if let Some(cookie) = self.link.take_reply(&mut input)? {
-                match self.flights.get(cookie).ok_or(UNASKED)? {
-                    (_, Flight::Read { .. }) => self.reading = Some(cookie),
-                    _ => self.finish(cookie, now, tally),
+        let block_size = self.link.block_size as u64;
+        while let Some(part) = self.link.next_part(&mut input)? {
+            match part {
+                Part::End { cookie } => self.finish(cookie, now, tally),
+                Part::Block { cookie, data } => {
+                    let (_, Flight::Read { next_block, allowed, .. }) = &mut self.flights[cookie] else {
+                        unreachable!("only a read's reply has data")
+                    };
+                    let verdict = self.ledger.check(allowed, *next_block, &data);
+                    verdict.map_err(|wrong| Fault::Wrong { offset: *next_block * block_size, wrong })?;
+                    *next_block += 1;
                 }
             }
         }
         Ok(())
-    }
-
-    /// Returns whether the read is now complete.
-    fn check_block(&mut self, cookie: usize, input: &mut &[u8]) -> Result<bool, Fault> {
-        let block_size = self.link.block_size;
-        let Some(data) = self.link.take(input, block_size) else { return Ok(false) };
-        let (_, Flight::Read { blocks, next_block, allowed }) = &mut self.flights[cookie] else {
-            unreachable!("only a read's reply has data")
-        };
-        self.ledger
-            .check(allowed, *next_block, &data)
-            .map_err(|wrong| Fault::Wrong { offset: *next_block * block_size as u64, wrong })?;
-        *next_block += 1;
-        Ok(*next_block == blocks.end)
     }
 
     fn finish(&mut self, cookie: usize, now: Instant, tally: &mut Tally) {
@@ -219,6 +203,7 @@ impl<'a> Disk<'a> {
                 let written = Written { measure, wait, answered: now };
                 self.ledger.end_write(blocks, write);
                 match saved_by {
+                    SavedBy::Nothing => {}
                     SavedBy::Fua => tally.count(self.index, measure, wait, now),
                     SavedBy::RecordedFlush(flush) => self.recorded_flushes.end_write(flush, written),
                     SavedBy::PromptedFlush(flush_at) => {

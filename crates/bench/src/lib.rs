@@ -1,4 +1,4 @@
-//! Loads any NBD disks, verifies every read, and reports what a guest would have waited.
+//! Loads any NBD or vhost-user-blk disks, verifies every read, and reports what a guest would have waited.
 //!
 //! [`run()`] shares the disks out among threads. Each thread's `worker` takes start times from `arrivals`
 //! and hands them to a `disk`, which draws a request from its `mix`, sends it down its `link`, checks
@@ -30,9 +30,9 @@ use std::io;
 use std::time::Duration;
 
 pub use ledger::Wrong;
-pub use mix::{Mix, UnknownMix};
+pub use mix::{Mix, Overrides, UnknownMix};
 pub use plan::{Action, Contents, Pace, Plan};
-pub use report::{Mark, Phase, Report, Tick, WorstDisk};
+pub use report::{Interval, Mark, Phase, Report, Tick, Totals, WorstDisk};
 pub use run::run;
 pub use shell::output_of;
 pub use uri::{Uri, UriError};
@@ -61,6 +61,12 @@ pub enum Fault {
     Wrong { offset: u64, wrong: Wrong },
     #[error("a request failed with NBD error {0}")]
     Failed(u32),
+    #[error("a request failed with virtio status {0}")]
+    VirtioFailed(u32),
+    #[error("a virtqueue holds only {0} requests")]
+    TooDeep(usize),
+    #[error("can't set up the vhost-user device: {0}")]
+    Vhost(#[from] vhost::Error),
     #[error("no answer for {0:?}")]
     Silent(Duration),
     #[error(transparent)]

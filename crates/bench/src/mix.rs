@@ -8,6 +8,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 
+use crate::block::BLOCK_SIZE;
+
 /// 1 MiB: the largest request, and so the smallest disk.
 pub const REQUEST_BLOCKS_MAX: u64 = 256;
 
@@ -17,6 +19,7 @@ const FLUSHED_WRITE: Kind = Kind::Write { flush_at: 1 };
 const LAZY_WRITE: Kind = Kind::Write { flush_at: usize::MAX };
 
 const WRITE_SHARE: f64 = 0.7;
+const BOOT_WRITE_SHARE: f64 = 0.1;
 /// Sizes in blocks, with their shares in thousandths. Three quarters are 16 KiB or less, as in
 /// Alibaba's and Tencent's published traces, and the mean is 25 KiB.
 const MIXED_SIZES: [(u64, u32); 8] =
@@ -30,16 +33,20 @@ pub enum Mix {
     Small,
     Mixed,
     Commit,
+    Boot,
+    Write,
     WriteFlush,
     Read,
     SeqWrite,
     SeqRead,
 }
 
-const NAMES: [(&str, Mix); 7] = [
+const NAMES: [(&str, Mix); 9] = [
     ("4k", Mix::Small),
     ("mixed", Mix::Mixed),
     ("commit", Mix::Commit),
+    ("boot", Mix::Boot),
+    ("write", Mix::Write),
     ("write-flush", Mix::WriteFlush),
     ("read", Mix::Read),
     ("seq-write", Mix::SeqWrite),
@@ -66,8 +73,21 @@ impl fmt::Display for Mix {
 
 impl Mix {
     pub(crate) fn reads(self) -> bool {
-        !matches!(self, Self::WriteFlush | Self::SeqWrite)
+        !matches!(self, Self::Write | Self::WriteFlush | Self::SeqWrite)
     }
+
+    pub(crate) fn has_one_size(self) -> bool {
+        !matches!(self, Self::Mixed | Self::Commit | Self::Boot)
+    }
+}
+
+/// Departures from a mix.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// In bytes. Only for a mix whose requests have one size.
+    pub request_size: Option<u64>,
+    /// No flushes at all, as in most of fio's jobs.
+    pub no_flushes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +97,7 @@ pub enum Kind {
     Write {
         flush_at: usize,
     },
+    UnflushedWrite,
 }
 
 pub struct Request {
@@ -86,6 +107,7 @@ pub struct Request {
 
 pub struct Requests {
     mix: Mix,
+    overrides: Overrides,
     rng: SmallRng,
     disk_blocks: u64,
     ranks: Zipf<f64>,
@@ -104,6 +126,7 @@ impl Requests {
         let stride = (golden_section..).find(|stride| gcd(*stride, disk_blocks) == 1);
         Self {
             mix,
+            overrides: Overrides::default(),
             disk_blocks,
             ranks: Zipf::new(disk_blocks as f64, skew).expect("the size and the skew were checked"),
             stride: stride.expect("the size plus one is coprime to it"),
@@ -114,27 +137,39 @@ impl Requests {
         }
     }
 
+    pub fn with(self, overrides: Overrides) -> Self {
+        Self { overrides, ..self }
+    }
+
     pub fn draw(&mut self) -> Request {
+        let length = self.overrides.request_size.map(|bytes| bytes / BLOCK_SIZE as u64);
+        let (small, large) = (length.unwrap_or(1), length.unwrap_or(REQUEST_BLOCKS_MAX));
         let usual = if self.rng.random_bool(WRITE_SHARE) { USUAL_WRITE } else { Kind::Read };
         let (kind, blocks) = match self.mix {
-            Mix::Small => (usual, self.skewed(1)),
+            Mix::Small => (usual, self.skewed(small)),
             Mix::Mixed => (usual, self.mixed(usual)),
             Mix::Commit => match self.rng.random_range(0..4) {
                 0 => (Kind::Read, self.database_page()),
                 1 => (LAZY_WRITE, self.database_page()),
                 _ => (FLUSHED_WRITE, self.database_log()),
             },
-            Mix::WriteFlush => (FLUSHED_WRITE, self.uniform()),
-            Mix::Read => (Kind::Read, self.uniform()),
-            Mix::SeqWrite => (USUAL_WRITE, self.onward(USUAL_WRITE, REQUEST_BLOCKS_MAX, self.disk_blocks)),
-            Mix::SeqRead => (Kind::Read, self.onward(Kind::Read, REQUEST_BLOCKS_MAX, self.disk_blocks)),
+            Mix::Boot => {
+                let kind = if self.rng.random_bool(BOOT_WRITE_SHARE) { USUAL_WRITE } else { Kind::Read };
+                (kind, self.mixed(kind))
+            }
+            Mix::Write => (USUAL_WRITE, self.uniform(small)),
+            Mix::WriteFlush => (FLUSHED_WRITE, self.uniform(small)),
+            Mix::Read => (Kind::Read, self.uniform(small)),
+            Mix::SeqWrite => (USUAL_WRITE, self.onward(USUAL_WRITE, large, self.disk_blocks)),
+            Mix::SeqRead => (Kind::Read, self.onward(Kind::Read, large, self.disk_blocks)),
         };
-        Request { kind, blocks }
+        let is_unflushed = self.overrides.no_flushes && kind != Kind::Read;
+        Request { kind: if is_unflushed { Kind::UnflushedWrite } else { kind }, blocks }
     }
 
-    fn uniform(&mut self) -> Range<u64> {
-        let start = self.rng.random_range(0..self.disk_blocks);
-        start..start + 1
+    fn uniform(&mut self, length: u64) -> Range<u64> {
+        let start = self.rng.random_range(0..self.disk_blocks / length) * length;
+        start..start + length
     }
 
     fn skewed(&mut self, length: u64) -> Range<u64> {
@@ -164,7 +199,9 @@ impl Requests {
         });
         let length = size.expect("the shares add up to 1000").0;
         if self.rng.random_bool(MIXED_JUMP_SHARE) {
-            *self.cursor(kind) = self.skewed(length).start;
+            // A boot reads each file once, and so has no hot blocks.
+            let target = if self.mix == Mix::Boot { self.uniform(length) } else { self.skewed(length) };
+            *self.cursor(kind) = target.start;
         }
         self.onward(kind, length, self.disk_blocks)
     }

@@ -3,12 +3,14 @@
 use std::time::{Duration, SystemTime};
 
 use crate::block::{BLOCK_SIZE, SECTOR_SIZE};
-use crate::{Error, Mix, Uri, host};
+use crate::mix::REQUEST_BLOCKS_MAX;
+use crate::{Error, Mix, Overrides, Uri, host};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub uris: Vec<Uri>,
     pub mix: Mix,
+    pub overrides: Overrides,
     pub pace: Pace,
     /// The most requests that one disk has in flight.
     pub depth: usize,
@@ -19,6 +21,8 @@ pub struct Plan {
     pub contents: Contents,
     pub warm_up: Duration,
     pub duration: Duration,
+    /// The report also has figures for each stretch of this length.
+    pub interval: Duration,
     /// When measuring begins, for runs that must line up. Otherwise, as soon as can be.
     pub start_at: Option<SystemTime>,
     pub actions: Vec<Action>,
@@ -39,6 +43,8 @@ pub struct Plan {
 pub enum Pace {
     /// Every disk keeps its depth filled.
     Closed,
+    /// The same, until each has made this many reads and writes, and a flush. The run ends with the last answer.
+    Batch { requests: u64 },
     /// Requests fall due whether or not earlier ones were answered.
     Open {
         /// Reads and writes a second, over all disks.
@@ -67,6 +73,8 @@ pub enum Contents {
     Prefill,
     /// What [`crate::host::set_up`] wrote, in a run with this id, and whether it made clones.
     Host { run: u64, clones: bool },
+    /// Zeros, or sectors from an earlier run of the recorded host.
+    LeftByHost,
     /// The server keeps nothing, so only the benchmark itself is measured, and the run is void.
     Discarded,
 }
@@ -96,6 +104,19 @@ impl Plan {
         require(self.depth > 0 && self.threads > 0, "the depth and the threads must be at least 1")?;
         require(exponent(self.skew), "a skew must be between 0 and 10")?;
         require(!self.patience.is_zero(), "the patience must be above zero")?;
+        require(self.interval >= Duration::from_secs(1), "the interval must be at least a second")?;
+        if let Some(size) = self.overrides.request_size {
+            let fits = (1..=REQUEST_BLOCKS_MAX).contains(&(size / BLOCK_SIZE as u64));
+            require(
+                fits && size.is_multiple_of(BLOCK_SIZE as u64),
+                "a request is a multiple of 4K, up to 1M",
+            )?;
+            require(self.mix.has_one_size(), "this mix has sizes of its own")?;
+        }
+        if let Pace::Batch { .. } = self.pace {
+            let is_plain = self.warm_up.is_zero() && self.actions.is_empty() && self.mark_at.is_none();
+            require(is_plain, "a fixed number of requests can have no warm-up and no mark")?;
+        }
         let in_time = self.actions.iter().chain(&self.background).all(|action| action.at < self.duration);
         require(in_time, "a command is timed for after the end of the run")?;
         if let Pace::Open { rate, disk_skew, burst_max } = self.pace {
@@ -111,6 +132,7 @@ impl Plan {
     }
 
     pub(crate) fn block_size(&self) -> usize {
-        if matches!(self.pace, Pace::Host { .. }) { SECTOR_SIZE } else { BLOCK_SIZE }
+        let has_sectors = matches!(self.pace, Pace::Host { .. }) || self.contents == Contents::LeftByHost;
+        if has_sectors { SECTOR_SIZE } else { BLOCK_SIZE }
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::tally::Measure;
 use crate::{Process, Summary, Waits};
 
 /// The step of the timeline.
@@ -29,6 +30,56 @@ pub struct Report {
     pub own_cpu_seconds: f64,
     /// An entry for each tenth of a second.
     pub timeline: Vec<Tick>,
+    #[serde(default)]
+    pub totals: Totals,
+    #[serde(default)]
+    pub interval_seconds: f64,
+    #[serde(default)]
+    pub intervals: Vec<Interval>,
+}
+
+/// All that the load did, in the warm-up and after the end too: what a server's own counters are to be divided by.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub ios: u64,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+}
+
+/// One stretch of a long run, whose bad minute would vanish in the percentiles of the whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Interval {
+    pub ios: u64,
+    pub durable_write: Waits,
+    pub read: Waits,
+}
+
+impl Totals {
+    pub(crate) fn count(&mut self, measure: Measure) {
+        match measure {
+            Measure::Read(bytes) => self.bytes_read += bytes,
+            Measure::Write(bytes) => self.bytes_written += bytes,
+            _ => return,
+        }
+        self.ios += 1;
+    }
+}
+
+impl Default for Interval {
+    fn default() -> Self {
+        Self { ios: 0, durable_write: Waits::coarse(), read: Waits::coarse() }
+    }
+}
+
+impl Interval {
+    pub(crate) fn count(&mut self, measure: Measure, wait: Duration) {
+        self.ios += u64::from(matches!(measure, Measure::Read(_) | Measure::Write(_)));
+        match measure {
+            Measure::Read(_) => self.read.record(wait),
+            Measure::DurableWrite => self.durable_write.record(wait),
+            _ => {}
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +154,7 @@ impl Report {
             all.disks += report.disks;
             all.attach_seconds = all.attach_seconds.max(report.attach_seconds);
             all.own_cpu_seconds += report.own_cpu_seconds;
+            all.add_sums(report.totals, &report.intervals);
             all.processes.extend(report.processes);
             for mark in report.marks {
                 let same = |known: &Mark| known.label == mark.label && (known.unix - mark.unix).abs() < 1.0;
@@ -142,6 +194,18 @@ impl Report {
             sum.due += tick.due;
             sum.wait_total_us += tick.wait_total_us;
             sum.wait_max_us = sum.wait_max_us.max(tick.wait_max_us);
+        }
+    }
+
+    pub(crate) fn add_sums(&mut self, totals: Totals, intervals: &[Interval]) {
+        self.totals.ios += totals.ios;
+        self.totals.bytes_read += totals.bytes_read;
+        self.totals.bytes_written += totals.bytes_written;
+        self.intervals.resize_with(self.intervals.len().max(intervals.len()), Interval::default);
+        for (sum, interval) in self.intervals.iter_mut().zip(intervals) {
+            sum.ios += interval.ios;
+            sum.durable_write.merge(&interval.durable_write);
+            sum.read.merge(&interval.read);
         }
     }
 

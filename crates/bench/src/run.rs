@@ -15,7 +15,7 @@ use crate::report::{Mark, Phase, Report};
 use crate::shell::Running;
 use crate::tally::{Tally, Window};
 use crate::worker::{Schedule, Worker};
-use crate::{Action, Contents, Error, Pace, Plan, Process};
+use crate::{Action, Contents, Error, Mix, Pace, Plan, Process};
 
 /// For threads to start and decode their recordings, which would otherwise make the first requests late.
 const REPLAY_LEAD: Duration = Duration::from_secs(1);
@@ -29,31 +29,45 @@ pub fn run(plan: &Plan) -> Result<Report, Error> {
     let mut shares =
         attach(plan, |index| matches!(plan.pace, Pace::Host { .. }).then(|| host::disks()[index].bytes))?;
     let (attach_seconds, disks) = (began.elapsed().as_secs_f64(), plan.uris.len() as u64);
-    let mut report = Report { load: describe(plan), disks, attach_seconds, ..Report::default() };
+    let mut report = Report {
+        load: describe(plan),
+        disks,
+        attach_seconds,
+        interval_seconds: plan.interval.as_secs_f64(),
+        ..Report::default()
+    };
 
     let [prefill_id, id] = rand::random();
     if plan.contents == Contents::Prefill {
         fill(plan, &mut shares, prefill_id, |index| index as u32)?;
     }
     let lead = if matches!(plan.pace, Pace::Host { .. }) { REPLAY_LEAD } else { Duration::ZERO };
-    let run = Run { plan, prefill_id, id, ready: Instant::now() + lead, void: AtomicBool::new(false) };
+    let run =
+        Run { plan, prefill_id, id, ready: Instant::now() + lead, void: false.into(), is_over: false.into() };
     let window = schedule(plan, lead, &mut report)?;
-    let (watched, loaded) = thread::scope(|scope| {
-        let loading = scope.spawn(|| in_parallel(&mut shares, |share| run.load(share, window)));
+    let is_batch = matches!(plan.pace, Pace::Batch { .. });
+    let (watched, (loaded, last_answer)) = thread::scope(|scope| {
+        let loading = scope.spawn(|| {
+            let loaded = in_parallel(&mut shares, |share| run.load(share, window));
+            run.is_over.store(is_batch, Ordering::Relaxed);
+            (loaded, Instant::now())
+        });
         (run.guard(run.watch(window, &mut report)), loading.join().expect("no worker panics"))
     });
 
     let mut outcome = Ok(());
     for (tally, done) in loaded {
         report.add(&tally.phases, &tally.lag, &tally.timeline, 0);
+        report.add_sums(tally.totals, &tally.intervals);
         outcome = outcome.and(done);
     }
     report.void = outcome.and(watched).err().map(|error| error.to_string());
     if plan.contents == Contents::Discarded {
         report.void.get_or_insert("the server keeps nothing, so reads were not verified".into());
     }
-    let split = window.mark.unwrap_or(window.end);
-    for (phase, length) in report.phases_mut().zip([split - window.start, window.end - split]) {
+    let end = if is_batch { last_answer } else { window.end };
+    let split = window.mark.unwrap_or(end);
+    for (phase, length) in report.phases_mut().zip([split - window.start, end - split]) {
         phase.set_seconds(length.as_secs_f64());
     }
     report.work_out_ratios();
@@ -79,14 +93,24 @@ fn schedule(plan: &Plan, lead: Duration, report: &mut Report) -> Result<Window, 
         report.marks.push(Mark { unix: report.started_unix + at.as_secs_f64(), label: (*label).into() });
     }
     report.after = marks.first().map(|_| Phase::default());
-    Ok(Window { start, mark: marks.first().map(|(at, _)| start + *at), end: start + plan.duration })
+    Ok(Window {
+        start,
+        mark: marks.first().map(|(at, _)| start + *at),
+        end: start + plan.duration,
+        interval: plan.interval,
+    })
 }
 
 fn describe(plan: &Plan) -> String {
-    let (mix, disks) = (plan.mix, plan.uris.len());
+    let size = plan.overrides.request_size.map_or(String::new(), |bytes| format!(" of {} KiB", bytes >> 10));
+    let flushes = if plan.overrides.no_flushes { " with no flushes" } else { "" };
+    let (mix, disks) = (format!("{}{size}{flushes}", plan.mix), plan.uris.len());
     let disks = format!("{disks} disk{}", if disks == 1 { "" } else { "s" });
     match plan.pace {
         Pace::Closed => format!("{mix} on {disks}, closed loop at depth {}", plan.depth),
+        Pace::Batch { requests } => {
+            format!("{mix} on {disks}, {requests} requests each at depth {}", plan.depth)
+        }
         Pace::Open { rate, .. } => format!("{mix} on {disks}, open loop at {rate} I/Os a second"),
         Pace::Host { speed } => {
             format!("recorded guests on {disks}, at {speed} times their speed, seed {}", plan.seed)
@@ -102,6 +126,8 @@ struct Run<'a> {
     /// The earliest that the load may begin.
     ready: Instant,
     void: AtomicBool,
+    /// A batch has had its last answer.
+    is_over: AtomicBool,
 }
 
 impl Run<'_> {
@@ -115,7 +141,7 @@ impl Run<'_> {
         let seed = |index: usize| plan.seed.rotate_left(32) ^ index as u64;
         let warm_up_start = self.warm_up_start(window);
         let schedule = match plan.pace {
-            Pace::Closed => Schedule::None,
+            Pace::Closed | Pace::Batch { .. } => Schedule::None,
             Pace::Open { rate, disk_skew, burst_max } => {
                 let all = disk_rates(rate, plan.uris.len(), disk_skew);
                 let rates: Vec<f64> = share.iter().map(|disk| all[disk.index]).collect();
@@ -128,9 +154,12 @@ impl Run<'_> {
             }
         };
         let disks = share.iter_mut().map(|disk| {
-            let requests = || Requests::new(plan.mix, disk.blocks(), plan.skew, seed(disk.index));
+            // Clones of one image boot alike.
+            let seed = seed(if plan.mix == Mix::Boot { 0 } else { disk.index });
+            let requests = || Requests::new(plan.mix, disk.blocks(), plan.skew, seed).with(plan.overrides);
             let demand = match plan.pace {
                 Pace::Closed => Demand::Until(requests(), window.end),
+                Pace::Batch { requests: count } => Demand::Count(requests(), count),
                 Pace::Open { .. } => Demand::Backlog(requests(), VecDeque::new()),
                 Pace::Host { .. } => Demand::Replay(VecDeque::new()),
             };
@@ -157,7 +186,7 @@ impl Run<'_> {
     fn original(&self, index: usize) -> Option<Original> {
         let reads = self.plan.mix.reads() || matches!(self.plan.pace, Pace::Host { .. });
         reads.then(|| match self.plan.contents {
-            Contents::Sparse => Original::ZerosOrAnyRun,
+            Contents::Sparse | Contents::LeftByHost => Original::ZerosOrAnyRun,
             Contents::Prefilled => Original::AnyRun,
             Contents::Prefill => Original::Run { run: self.prefill_id, disk: index as u32 },
             Contents::Host { run, clones } => Original::Run { run, disk: host::filled_as(index, clones) },
@@ -201,7 +230,7 @@ impl Run<'_> {
     /// Returns false, early, if the run is void.
     fn sample_until(&self, deadline: Instant, processes: &mut [Process]) -> bool {
         while !self.void.load(Ordering::Relaxed) {
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline || self.is_over.load(Ordering::Relaxed) {
                 return true;
             }
             thread::sleep(SAMPLE_INTERVAL.min(deadline - Instant::now()));

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::Uri;
-use crate::report::{Phase, TICK, Tick, WorstDisk};
+use crate::report::{Interval, Phase, TICK, Tick, Totals, WorstDisk};
 use crate::waits::Waits;
 
 const STALL: Duration = Duration::from_secs(1);
@@ -18,6 +18,7 @@ pub struct Window {
     /// The first fault, if there is one.
     pub mark: Option<Instant>,
     pub end: Instant,
+    pub interval: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -39,18 +40,22 @@ pub struct Tally {
     durable_writes_by_disk: [BTreeMap<usize, Waits>; 2],
     pub timeline: Vec<Tick>,
     pub lag: Waits,
+    pub totals: Totals,
+    pub intervals: Vec<Interval>,
 }
 
 impl Tally {
     pub fn new(window: Window) -> Self {
-        let (phases, stalled, durable_writes_by_disk, timeline, lag) = Default::default();
-        Self { window, phases, stalled, durable_writes_by_disk, timeline, lag }
+        let (phases, stalled, durable_writes_by_disk, timeline, lag, totals, intervals) = Default::default();
+        Self { window, phases, stalled, durable_writes_by_disk, timeline, lag, totals, intervals }
     }
 
     pub fn count(&mut self, disk: usize, measure: Measure, wait: Duration, now: Instant) {
+        self.totals.count(measure);
         if now < self.window.start {
             return;
         }
+        self.interval_at(now).count(measure, wait);
         let side = usize::from(self.window.mark.is_some_and(|mark| now >= mark));
         let phase = &mut self.phases[side];
         let (waits, bytes) = match measure {
@@ -104,6 +109,17 @@ impl Tally {
         }
     }
 
+    /// Answers that outlast the run count in the last.
+    fn interval_at(&mut self, now: Instant) -> &mut Interval {
+        let Window { start, end, interval, .. } = self.window;
+        let last = ((end - start).div_duration_f64(interval).ceil() as usize).saturating_sub(1);
+        let index = last.min((now - start).div_duration_f64(interval) as usize);
+        if index >= self.intervals.len() {
+            self.intervals.resize_with(index + 1, Interval::default);
+        }
+        &mut self.intervals[index]
+    }
+
     fn tick(&mut self, elapsed: Duration) -> &mut Tick {
         let index = elapsed.div_duration_f64(TICK) as usize;
         if index >= self.timeline.len() {
@@ -121,7 +137,8 @@ mod tests {
     fn a_wait_counts_where_it_ended_and_is_drawn_where_it_began() {
         let warm_up = Instant::now();
         let at = |seconds| warm_up + Duration::from_secs(seconds);
-        let mut tally = Tally::new(Window { start: at(10), mark: Some(at(20)), end: at(30) });
+        let interval = Duration::from_secs(10);
+        let mut tally = Tally::new(Window { start: at(10), mark: Some(at(20)), end: at(30), interval });
         for (disk, due, answered) in [(0, 1, 9), (0, 15, 15), (1, 19, 22), (1, 21, 23), (2, 29, 40)] {
             tally.count(disk, Measure::Write(4096), at(answered) - at(due), at(answered));
         }
@@ -130,5 +147,7 @@ mod tests {
         assert_eq!(counts, [(1, 1, 0), (3, 2, 2)]);
         assert_eq!((tally.timeline[90].wait_max_us, tally.timeline[90].ios), (3_000_000, 0));
         assert_eq!(tally.timeline[120].ios, 1);
+        assert_eq!(tally.intervals.iter().map(|interval| interval.ios).collect::<Vec<_>>(), [1, 3]);
+        assert_eq!(tally.totals.bytes_written, 5 * 4096);
     }
 }

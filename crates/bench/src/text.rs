@@ -17,6 +17,9 @@ impl Display for Report {
                 self.phase(f, "After", after)?;
             }
         }
+        if self.intervals.len() > 2 {
+            self.by_interval(f)?;
+        }
         writeln!(f)?;
         if let Some(largest) = self.processes.iter().max_by_key(|process| process.rss_peak_bytes) {
             let (pid, mib) = (largest.pid, largest.rss_peak_bytes >> 20);
@@ -37,6 +40,24 @@ impl Display for Report {
 }
 
 impl Report {
+    fn by_interval(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "\n\n  {:>8}{:>10}  durable write: p99      p99.9        max   read p99",
+            "from, s", "I/Os"
+        )?;
+        for (index, interval) in self.intervals.iter().enumerate() {
+            let Summary { p99_ms, p999_ms, max_ms, .. } = interval.durable_write.summary();
+            let (from, read_ms) = (index as f64 * self.interval_seconds, interval.read.summary().p99_ms);
+            write!(
+                f,
+                "\n  {from:>8}{:>10}{p99_ms:>20.3}{p999_ms:>11.3}{max_ms:>11.3}{read_ms:>11.3}",
+                interval.ios
+            )?;
+        }
+        Ok(())
+    }
+
     fn phase(&self, f: &mut Formatter<'_>, name: &str, phase: &Phase) -> fmt::Result {
         let Phase { seconds, ios_per_second, mib_per_second, disks_over_1s, .. } = phase;
         write!(

@@ -1,4 +1,4 @@
-//! `nbd://HOST[:PORT]/EXPORT` and `nbd+unix:///EXPORT?socket=PATH`.
+//! `nbd://HOST[:PORT]/EXPORT`, `nbd+unix:///EXPORT?socket=PATH` and `vhost-user:PATH`.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -17,16 +17,21 @@ pub enum Server {
     /// A host and a port.
     Tcp(String),
     Unix(PathBuf),
+    /// A socket that serves one disk, so the export is empty.
+    Vhost(PathBuf),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH")]
+#[error("expected nbd://HOST[:PORT]/EXPORT, nbd+unix:///EXPORT?socket=PATH or vhost-user:PATH")]
 pub struct UriError;
 
 impl FromStr for Uri {
     type Err = UriError;
 
     fn from_str(text: &str) -> Result<Self, UriError> {
+        if let Some(path) = text.strip_prefix("vhost-user:").filter(|path| !path.is_empty()) {
+            return Ok(Self { server: Server::Vhost(path.into()), export: String::new() });
+        }
         if let Some(rest) = text.strip_prefix("nbd+unix://") {
             let (path, socket) = rest.split_once("?socket=").ok_or(UriError)?;
             let export = path.strip_prefix('/').unwrap_or(path).into();
@@ -49,6 +54,7 @@ impl fmt::Display for Uri {
         match &self.server {
             Server::Tcp(address) => write!(f, "nbd://{address}/{}", self.export),
             Server::Unix(path) => write!(f, "nbd+unix:///{}?socket={}", self.export, path.display()),
+            Server::Vhost(path) => write!(f, "vhost-user:{}", path.display()),
         }
     }
 }
@@ -64,6 +70,7 @@ mod tests {
             ("nbd://host", "nbd://host:10809/"),
             ("nbd://[::1]/a", "nbd://[::1]:10809/a"),
             ("nbd+unix:///a?socket=/run/x", "nbd+unix:///a?socket=/run/x"),
+            ("vhost-user:/run/a.sock", "vhost-user:/run/a.sock"),
         ] {
             assert_eq!(text.parse::<Uri>().unwrap().to_string(), meaning);
         }

@@ -82,7 +82,7 @@ impl<'a> Worker<'a> {
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         epoll::add(&epoll, &timer, EventData::new_u64(TIMER), EventFlags::IN)?;
         for (place, disk) in disks.iter().enumerate() {
-            epoll::add(&epoll, disk.link.socket(), EventData::new_u64(place as u64), EventFlags::IN)?;
+            epoll::add(&epoll, disk.link.descriptor(), EventData::new_u64(place as u64), EventFlags::IN)?;
         }
         let (scratch, heard) = (Vec::new(), Instant::now());
         Ok(Self {
@@ -167,7 +167,7 @@ impl<'a> Worker<'a> {
         }
         if disk.link.is_blocked() != was_blocked {
             let interest = if was_blocked { EventFlags::IN } else { EventFlags::IN | EventFlags::OUT };
-            epoll::modify(&self.epoll, disk.link.socket(), EventData::new_u64(place as u64), interest)?;
+            epoll::modify(&self.epoll, disk.link.descriptor(), EventData::new_u64(place as u64), interest)?;
         }
         Ok(())
     }

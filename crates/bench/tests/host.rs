@@ -22,6 +22,7 @@ async fn with_host(test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
     let mut plan = Plan {
         uris: Vec::new(),
         mix: Mix::Small,
+        overrides: Default::default(),
         pace: Pace::Host { speed: 1.0 },
         depth: 128,
         skew: 0.0,
@@ -29,6 +30,7 @@ async fn with_host(test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
         contents: Contents::Sparse,
         warm_up: Duration::ZERO,
         duration: Duration::from_secs(2),
+        interval: Duration::from_secs(60),
         start_at: None,
         actions: Vec::new(),
         background: Vec::new(),

@@ -1,9 +1,9 @@
-//! Whole runs against Kelpie's NBD server over disks in memory, some of which misbehave.
+//! Whole runs against Kelpie's NBD and vhost-user servers over disks in memory, some of which misbehave.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_bench::{Action, Contents, Mix, Pace, Plan, Report};
+use kelpie_bench::{Action, Contents, Mix, Overrides, Pace, Plan, Report};
 use kelpie_nbd::{Listener, Options, Server};
 use kelpie_ramdisk::{RamDisk, RamDisks};
 use tokio::task::{LocalSet, spawn_blocking};
@@ -15,6 +15,11 @@ const OPEN: Pace = Pace::Open { rate: 2000.0, disk_skew: 1.1, burst_max: 32 };
 
 /// Serves two disks, and hands `test` the first of them and a plan for loading both.
 async fn with_server(test: impl AsyncFnOnce(Rc<RamDisk>, Plan)) {
+    with_both_servers(async |disk, over_nbd, _| test(disk, over_nbd).await).await;
+}
+
+/// The second plan reaches the same disks through vhost-user.
+async fn with_both_servers(test: impl AsyncFnOnce(Rc<RamDisk>, Plan, Plan)) {
     let folder = tempfile::tempdir().unwrap();
     let socket = folder.path().join("nbd").display().to_string();
     let disks = Rc::new(RamDisks::default());
@@ -22,6 +27,7 @@ async fn with_server(test: impl AsyncFnOnce(Rc<RamDisk>, Plan)) {
     let plan = Plan {
         uris: ["a", "b"].map(|name| format!("nbd+unix:///{name}?socket={socket}").parse().unwrap()).into(),
         mix: Mix::Small,
+        overrides: Default::default(),
         pace: OPEN,
         depth: 16,
         skew: 1.1,
@@ -29,6 +35,7 @@ async fn with_server(test: impl AsyncFnOnce(Rc<RamDisk>, Plan)) {
         contents: Contents::Sparse,
         warm_up: Duration::ZERO,
         duration: Duration::from_millis(300),
+        interval: Duration::from_secs(60),
         start_at: None,
         actions: Vec::new(),
         background: Vec::new(),
@@ -40,9 +47,17 @@ async fn with_server(test: impl AsyncFnOnce(Rc<RamDisk>, Plan)) {
     };
     let serve_and_test = async {
         let listener = Listener::bind(&format!("unix:{socket}").parse().unwrap()).unwrap();
-        let server = Server::new(disks, Options::default());
+        let server = Server::new(disks.clone(), Options::default());
         tokio::task::spawn_local(server.serve(listener));
-        test(first, plan).await;
+        let paths = ["a", "b"].map(|name| kelpie_vhost::socket_path(folder.path(), name));
+        paths.iter().for_each(|path| std::fs::write(path, "").unwrap());
+        let vhost = kelpie_vhost::Folder::open(folder.path()).unwrap();
+        tokio::task::spawn_local(vhost.serve(disks, std::future::pending::<()>()));
+        while paths.iter().any(|path| path.is_file()) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        let uris = paths.map(|path| format!("vhost-user:{}", path.display()).parse().unwrap()).into();
+        test(first, plan.clone(), Plan { uris, ..plan }).await;
     };
     LocalSet::new().run_until(serve_and_test).await;
 }
@@ -59,7 +74,8 @@ fn assert_void(report: &Report, why: &str) {
 async fn every_mix_passes_on_an_honest_server() {
     with_server(async |_, plan| {
         assert_eq!(run(Plan { contents: Contents::Prefill, ..plan.clone() }).await.void, None);
-        for name in ["4k", "mixed", "commit", "write-flush", "read", "seq-write", "seq-read"] {
+        for name in ["4k", "mixed", "commit", "boot", "write", "write-flush", "read", "seq-write", "seq-read"]
+        {
             let plan = Plan { mix: name.parse().unwrap(), contents: Contents::Prefilled, ..plan.clone() };
             assert_eq!(run(Plan { pace: Pace::Closed, ..plan.clone() }).await.void, None, "{name}");
             let report = run(plan).await;
@@ -113,6 +129,44 @@ async fn wrong_data_errors_silence_and_failed_commands_void_the_run() {
         assert_void(&run(writes.clone()).await, "NBD error");
         disk.hold(EVERYWHERE);
         assert_void(&run(Plan { patience: Duration::from_millis(200), ..writes }).await, "no answer");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn vhost_user_reads_what_nbd_wrote_and_notices_wrong_data_and_errors() {
+    with_both_servers(async |disk, nbd, vhost| {
+        assert_eq!(run(Plan { contents: Contents::Prefill, ..nbd.clone() }).await.void, None);
+        let vhost = Plan { contents: Contents::Prefilled, pace: Pace::Closed, depth: 128, ..vhost };
+        // Enough for the ring's indices to wrap round.
+        let report = run(Plan {
+            pace: Pace::Batch { requests: 70_000 },
+            uris: vhost.uris[..1].into(),
+            ..vhost.clone()
+        })
+        .await;
+        assert_eq!((report.void, report.totals.ios), (None, 70_000));
+        assert!(report.before.flush.count() > 0);
+        assert_eq!(run(Plan { mix: Mix::Mixed, ..vhost.clone() }).await.void, None);
+        assert_eq!(run(Plan { mix: Mix::SeqRead, contents: Contents::Prefilled, ..nbd }).await.void, None);
+
+        disk.store(8200, b"?");
+        assert_void(&run(Plan { mix: Mix::SeqRead, ..vhost.clone() }).await, "wrong answer at byte 8192");
+        disk.fail(EVERYWHERE, kelpie_front::IoError::Fenced);
+        assert_void(&run(vhost).await, "virtio status 1");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_batch_makes_exactly_its_requests_in_the_size_asked_for() {
+    with_server(async |_, plan| {
+        let overrides = Overrides { request_size: Some(32 << 10), no_flushes: true };
+        let (pace, duration) = (Pace::Batch { requests: 50 }, Duration::from_secs(3600));
+        let report = run(Plan { mix: Mix::Write, overrides, pace, duration, ..plan }).await;
+        assert_eq!((report.totals.ios, report.totals.bytes_written), (100, 100 * (32 << 10)));
+        assert_eq!((report.void, report.before.flush.count()), (None, 0));
+        assert!(report.before.seconds < duration.as_secs_f64());
     })
     .await;
 }

@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use humantime::Duration;
 use kelpie_bench::host::{self, Site, Statistics};
-use kelpie_bench::{Action, Contents, Mix, Pace, Plan, Report, Uri};
+use kelpie_bench::{Action, Contents, Mix, Overrides, Pace, Plan, Report, Uri};
 
 use crate::error::{Context, Error, Result};
 use crate::output::Output;
@@ -14,21 +14,31 @@ use crate::units::Size;
 
 /// As deep as a guest's virtio queue commonly is.
 const OPEN_LOOP_DEPTH: usize = 128;
+const BATCH_DURATION_MAX: std::time::Duration = std::time::Duration::from_secs(86_400);
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Bench {
     #[command(subcommand)]
     other: Option<Other>,
-    /// nbd://HOST:PORT/NAME or nbd+unix:///NAME?socket=PATH. Their data is overwritten!
+    /// nbd://HOST:PORT/NAME, nbd+unix:///NAME?socket=PATH or vhost-user:PATH. Their data is overwritten!
     #[arg(value_name = "URI")]
     uris: Vec<Uri>,
     /// A file of more URIs, one a line
     #[arg(long, value_name = "FILE")]
     uris_from: Option<PathBuf>,
-    /// 4k, mixed, commit, write-flush, read, seq-write or seq-read
+    /// 4k, mixed, commit, boot, write, write-flush, read, seq-write or seq-read
     #[arg(long, default_value = "4k")]
     mix: Mix,
+    /// For a mix with one size, another: from 4K to 1M
+    #[arg(long, value_name = "SIZE")]
+    request_size: Option<Size>,
+    /// Leave out the mix's flushes
+    #[arg(long)]
+    no_flushes: bool,
+    /// Make only this many requests of each disk, with no warm-up, and report how long that took
+    #[arg(long, conflicts_with_all = ["rate", "warm_up", "duration"])]
+    requests: Option<u64>,
     /// Open loop: this many reads and writes a second over all disks [default: closed loop]
     #[arg(long)]
     rate: Option<f64>,
@@ -50,6 +60,9 @@ pub struct Bench {
     /// An earlier run prefilled the disks, so zeros are a wrong answer
     #[arg(long, conflicts_with = "prefill")]
     prefilled: bool,
+    /// The disks hold what `bench host` wrote
+    #[arg(long, conflicts_with_all = ["prefill", "prefilled"])]
+    after_host: bool,
     /// Each disk is served by one of them
     #[arg(long, default_value_t = 4)]
     threads: usize,
@@ -69,6 +82,9 @@ struct Common {
     /// How long to load the disks before measuring
     #[arg(long, default_value = "2s", value_name = "DURATION")]
     warm_up: Duration,
+    /// A run of three or more such stretches has figures for each
+    #[arg(long, default_value = "60s", value_name = "DURATION")]
+    interval: Duration,
     /// Use only this much of each disk
     #[arg(long, value_name = "SIZE")]
     span: Option<Size>,
@@ -115,6 +131,9 @@ struct Host {
     /// Decides where each guest is in its recording, and the order of the snapshots
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Runs once the disks have been made and filled; the load waits for it to end
+    #[arg(long, value_name = "COMMAND")]
+    when_ready: Option<String>,
     /// Prints more --pids, once the disks have been made
     #[arg(long, value_name = "COMMAND")]
     pids_from: Option<String>,
@@ -188,23 +207,32 @@ impl Bench {
             Some(rate) => {
                 (Pace::Open { rate, disk_skew: self.disk_skew, burst_max: self.burst }, OPEN_LOOP_DEPTH)
             }
-            None => (Pace::Closed, 16),
+            None => (self.requests.map_or(Pace::Closed, |requests| Pace::Batch { requests }), 16),
         };
+        let mut common = self.common.plan()?;
+        if self.requests.is_some() {
+            (common.warm_up, common.duration) = (std::time::Duration::ZERO, BATCH_DURATION_MAX);
+        }
         Ok(Plan {
             uris,
             mix: self.mix,
+            overrides: Overrides {
+                request_size: self.request_size.map(|size| size.0),
+                no_flushes: self.no_flushes,
+            },
             pace,
             depth: self.depth.unwrap_or(depth),
             skew: self.skew,
             contents: match (self.prefill, self.prefilled) {
                 (true, _) => Contents::Prefill,
                 (_, true) => Contents::Prefilled,
+                _ if self.after_host => Contents::LeftByHost,
                 _ => Contents::Sparse,
             },
             threads: self.threads,
             // Repeating the last run's addresses would find them all in a cache.
             seed: self.seed.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64),
-            ..self.common.plan()?
+            ..common
         })
     }
 }
@@ -234,6 +262,9 @@ impl Host {
             return output.show(&disks, |disks| disks.iter().map(line).collect::<Vec<_>>().join("\n"));
         }
         host::set_up(&site, &mut plan).map_err(explain)?;
+        if let Some(command) = &self.when_ready {
+            kelpie_bench::output_of(command).map_err(explain)?;
+        }
         if let Some(command) = &self.pids_from {
             for pid in kelpie_bench::output_of(command).map_err(explain)?.split_whitespace() {
                 plan.pids.push(pid.parse().doing(format_args!("understand {pid} as a process id"))?);
@@ -254,6 +285,7 @@ impl Common {
         Ok(Plan {
             uris: Vec::new(),
             mix: Mix::Small,
+            overrides: Overrides::default(),
             pace: Pace::Closed,
             depth: OPEN_LOOP_DEPTH,
             skew: 0.0,
@@ -261,6 +293,7 @@ impl Common {
             contents: Contents::Sparse,
             warm_up: *self.warm_up,
             duration: *self.duration,
+            interval: *self.interval,
             start_at: self.start_at,
             actions: actions.collect(),
             background: Vec::new(),

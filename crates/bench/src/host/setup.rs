@@ -111,9 +111,8 @@ impl Site {
             return self.tell(words)?.trim().parse().map_err(unknown);
         };
         let uri = pattern.replace("{}", name).parse().ok().filter(|_| pattern.contains("{}"));
-        let uri = uri.ok_or(Error::Plan(
-            "expected an NBD URI with {} for a disk's name, such as nbd://HOST:PORT/{}",
-        ))?;
+        let uri =
+            uri.ok_or(Error::Plan("expected a URI with {} for a disk's name, such as nbd://HOST:PORT/{}"))?;
         self.tell(words).map(|_| uri)
     }
 

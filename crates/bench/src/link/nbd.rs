@@ -1,73 +1,61 @@
-//! One connection's requests and replies as bytes. An idle link holds no buffer, and a write's data is
+//! An NBD connection's requests and replies as bytes. An idle one holds no buffer, and a write's data is
 //! made only when the socket is about to take it, so thousands of disks cost little memory.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::time::Duration;
 
 use kelpie_nbd_wire::client;
+use kelpie_nbd_wire::handshake::ability;
 use kelpie_nbd_wire::transmission::{self as wire, Request, SimpleReply};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
+use super::{Awaited, Command, Device, Part, Unsent, make_data};
 use crate::Fault;
-use crate::block::Stamp;
-use crate::uri::{Server, Uri};
 
 /// Requests are gathered into one send until it is this large.
 const BATCH_SIZE: usize = 128 << 10;
 
-pub enum Command {
-    Read(Range<u64>),
-    Write { blocks: Range<u64>, stamp: Stamp, fua: bool },
-    Trim(Range<u64>),
-    Flush,
-    Disconnect,
-}
-
-pub struct Link {
-    /// The unit of its commands' addresses, each of which has a stamp of its own.
-    pub block_size: usize,
-    /// As the server gave them in the handshake.
-    pub abilities: u16,
+pub struct Socket {
     socket: OwnedFd,
-    unsent: VecDeque<(usize, Command)>,
     /// What the socket would not take, and how much of that it has taken since.
     refused: Option<(Vec<u8>, usize)>,
-    /// The start of a reply or block whose end has yet to come.
+    awaited: Awaited,
+    /// The cookie of the reply that is arriving, and how many of its blocks are to come.
+    arriving: Option<(usize, u64)>,
+    /// The start of a header or block whose end has yet to come.
     partial: Vec<u8>,
 }
 
-impl Link {
-    /// Blocks until the export is open, and also returns its size.
-    pub fn connect(uri: &Uri, block_size: usize, patience: Duration) -> Result<(Self, u64), Fault> {
-        let ((size, abilities), socket) = match &uri.server {
-            Server::Tcp(address) => {
-                let mut stream = TcpStream::connect(address)?;
-                stream.set_nodelay(true)?;
-                stream.set_read_timeout(Some(patience))?;
-                (client::open_with_abilities(&mut stream, &uri.export)?, stream.into())
-            }
-            Server::Unix(path) => {
-                let mut stream = UnixStream::connect(path)?;
-                stream.set_read_timeout(Some(patience))?;
-                (client::open_with_abilities(&mut stream, &uri.export)?, stream.into())
-            }
-        };
-        let unsent = VecDeque::new();
-        Ok((Self { block_size, abilities, socket, unsent, refused: None, partial: Vec::new() }, size))
+impl Socket {
+    pub fn tcp(address: &str, export: &str, patience: Duration) -> Result<(Self, Device), Fault> {
+        let stream = TcpStream::connect(address)?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(patience))?;
+        Self::open(stream, export)
     }
 
-    pub fn socket(&self) -> BorrowedFd<'_> {
+    pub fn unix(path: &Path, export: &str, patience: Duration) -> Result<(Self, Device), Fault> {
+        let stream = UnixStream::connect(path)?;
+        stream.set_read_timeout(Some(patience))?;
+        Self::open(stream, export)
+    }
+
+    fn open(mut stream: impl Read + Write + Into<OwnedFd>, export: &str) -> Result<(Self, Device), Fault> {
+        let (size, abilities) = client::open_with_abilities(&mut stream, export)?;
+        let can = |ability| abilities & ability != 0;
+        let (socket, awaited) = (stream.into(), Awaited::default());
+        let socket = Self { socket, refused: None, awaited, arriving: None, partial: Vec::new() };
+        Ok((socket, Device { size, has_fua: can(ability::FUA), has_trim: can(ability::TRIM) }))
+    }
+
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
-    }
-
-    pub fn queue(&mut self, cookie: usize, command: Command) {
-        self.unsent.push_back((cookie, command));
     }
 
     /// Whether the socket was last found full.
@@ -75,8 +63,12 @@ impl Link {
         self.refused.is_some()
     }
 
-    /// Sends until nothing is queued or the socket is full. `scratch` is shared by a thread's links.
-    pub fn send(&mut self, scratch: &mut Vec<u8>) -> Result<(), Fault> {
+    pub fn send(
+        &mut self,
+        unsent: &mut Unsent,
+        block_size: usize,
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Fault> {
         if let Some((bytes, sent)) = &mut self.refused {
             *sent += send_some(&self.socket, &bytes[*sent..])?;
             if *sent < bytes.len() {
@@ -84,12 +76,13 @@ impl Link {
             }
             self.refused = None;
         }
-        while !self.unsent.is_empty() && !self.is_blocked() {
+        while !unsent.is_empty() && !self.is_blocked() {
             scratch.clear();
             while scratch.len() < BATCH_SIZE
-                && let Some((cookie, command)) = self.unsent.pop_front()
+                && let Some((cookie, command)) = unsent.pop_front()
             {
-                encode(cookie, command, self.block_size, scratch);
+                self.awaited.insert(cookie, &command);
+                encode(cookie, command, block_size, scratch);
             }
             let sent = send_some(&self.socket, scratch)?;
             self.refused = (sent < scratch.len()).then(|| (scratch[sent..].to_vec(), 0));
@@ -106,8 +99,29 @@ impl Link {
         }
     }
 
+    pub fn next_part<'a>(
+        &mut self,
+        input: &mut &'a [u8],
+        block_size: usize,
+    ) -> Result<Option<Part<'a>>, Fault> {
+        if self.arriving.is_none() {
+            self.arriving = self.take_header(input)?;
+        }
+        Ok(match self.arriving {
+            None => None,
+            Some((cookie, 0)) => {
+                self.arriving = None;
+                Some(Part::End { cookie })
+            }
+            Some((cookie, blocks_left)) => self.take(input, block_size).map(|data| {
+                self.arriving = Some((cookie, blocks_left - 1));
+                Part::Block { cookie, data }
+            }),
+        })
+    }
+
     /// Takes the next `length` bytes of the stream, or keeps all of `input` if that isn't enough.
-    pub fn take<'a>(&mut self, input: &mut &'a [u8], length: usize) -> Option<Cow<'a, [u8]>> {
+    fn take<'a>(&mut self, input: &mut &'a [u8], length: usize) -> Option<Cow<'a, [u8]>> {
         let (head, rest) = input.split_at(input.len().min(length - self.partial.len()));
         *input = rest;
         if head.len() == length {
@@ -117,13 +131,24 @@ impl Link {
         (self.partial.len() == length).then(|| std::mem::take(&mut self.partial).into())
     }
 
-    /// Takes the header of a successful reply, and returns its cookie.
-    pub fn take_reply(&mut self, input: &mut &[u8]) -> Result<Option<usize>, Fault> {
+    /// Takes the header of a successful reply. Returns its cookie, and how many blocks follow.
+    fn take_header(&mut self, input: &mut &[u8]) -> Result<Option<(usize, u64)>, Fault> {
         let Some(header) = self.take(input, SimpleReply::SIZE) else { return Ok(None) };
         match SimpleReply::decode((*header).try_into().expect("a whole header was taken")) {
-            Some(SimpleReply { errno: 0, cookie }) => Ok(Some(cookie as usize)),
+            Some(SimpleReply { errno: 0, cookie }) => {
+                Ok(Some((cookie as usize, self.awaited.remove(cookie as usize)?)))
+            }
             Some(SimpleReply { errno, .. }) => Err(Fault::Failed(errno)),
             None => Err(Fault::Protocol("a reply with the wrong magic number")),
+        }
+    }
+
+    /// Only a courtesy: the socket is closed next.
+    pub fn disconnect(self) {
+        let farewell =
+            Request { flags: 0, command: wire::Command::Disconnect, cookie: 0, offset: 0, length: 0 };
+        if !self.is_blocked() {
+            let _ = send_some(&self.socket, &farewell.encode());
         }
     }
 }
@@ -141,17 +166,12 @@ fn encode(cookie: usize, command: Command, block_size: usize, out: &mut Vec<u8>)
         Command::Read(blocks) => (wire::Command::Read, blocks, None),
         Command::Write { blocks, stamp, .. } => (wire::Command::Write, blocks, Some(stamp)),
         Command::Trim(blocks) => (wire::Command::Trim, blocks, None),
-        Command::Disconnect => (wire::Command::Disconnect, 0..0, None),
         Command::Flush => (wire::Command::Flush, 0..0, None),
     };
     let offset = blocks.start * block_size as u64;
     let length = (blocks.end - blocks.start) as usize * block_size;
     out.extend(Request { flags, command, cookie: cookie as u64, offset, length: length as u32 }.encode());
     if let Some(stamp) = stamp {
-        let start = out.len();
-        out.resize(start + length, 0);
-        for (block, data) in blocks.zip(out[start..].chunks_exact_mut(block_size)) {
-            Stamp { block, ..stamp }.fill(data);
-        }
+        make_data(blocks, stamp, block_size, out);
     }
 }
