@@ -1,87 +1,100 @@
-"""The systems under test. All but the floor are six nodes with three copies, and all serve the same disks over NBD.
+"""The systems under test. Kelpie and Ceph are six nodes with three copies; the others are yardsticks.
 
-`start` makes no disks. `add_disks` makes those that most rows share, and `host_flags` has `kelpie bench host` make its own.
+`start` makes no disks: a row asks for those that it needs, or has `kelpie bench host` make its own with `host_flags`.
 """
 
 import contextlib
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
-import socket
 import subprocess
-import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from . import machine
+from .machine import MIB, Failure, call, is_free, wait_until
+
 NODES = 6
-DISKS = 20
 # Both systems are told to give up on a silent host this soon, so that repair happens while we watch.
 REPAIR_AFTER_SECONDS = 8
-# The most that the recorded host holds by the end of its row: its disks, and again in their snapshots.
-HOST_DATA_MIB = 11 * 1024
+HOST_IMAGES = 3
 CEPH_SCRIPT = Path(__file__).resolve().parent.parent / "ceph"
 
 
-class Failure(Exception):
-    """A row can't be counted."""
+def host_disks(options):
+    """The recorded host's names, and sizes in MiB."""
+    listing = call(options.kelpie, "bench", "host", "--list", "--span", f"{options.span_mib}M")
+    return {name: int(size) // MIB for name, size in map(str.split, listing.splitlines())}
 
 
-def call(*argv, env=None):
-    argv = [str(word) for word in argv]
-    done = subprocess.run(argv, env=env, text=True, capture_output=True, stdin=subprocess.DEVNULL)
-    if done.returncode:
-        raise Failure(f"`{' '.join(argv[:4])} ...` failed: {done.stderr.strip()}")
-    return done.stdout
+def scrape(api):
+    """A Kelpie node's metrics, by their names with any labels."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    lines = direct.open(f"http://{api}/metrics", timeout=10).read().decode().splitlines()
+    return {name.removeprefix("kelpie_"): float(value) for name, value in
+            (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))}
 
 
-def wait_until(condition, what, seconds=600):
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            raise Failure(f"waited {seconds} s for {what}")
-        time.sleep(0.5)
+class Cluster:
+    """What is true of a system unless it says otherwise."""
+
+    has_hosts_to_lose = False
+
+    def __init__(self, folder, options, setup):
+        self.folder, self.options, self.setup = folder, options, setup
+        self.filled = set()
+
+    def all_pids(self):
+        return self.node_pids()
+
+    def counters(self):
+        return machine.counters(self.all_pids(), self.folder)
+
+    def settle(self):
+        """Waits for repair and write-back, so that no row pays for the one before."""
 
 
-def is_free(port):
-    try:
-        socket.create_server(("127.0.0.1", port)).close()
-    except OSError:
-        return False
-    return True
-
-
-class Kelpie:
+class Kelpie(Cluster):
+    has_hosts_to_lose = True
     poll_seconds = 0.25
 
-    def __init__(self, binary, folder, options):
-        self.binary, self.folder, self.options = binary, folder, options
-        self.nodes, self.env, self.restarted = [], None, []
+    def __init__(self, binary, *common):
+        super().__init__(*common)
+        self.binary, self.nodes, self.env, self.restarted = binary, [], None, []
+        self.cache_mib = 1024 if self.setup.large_cache else self.options.cache_mib
+        self.cache_mode = "writeback" if self.setup.writeback else "writethrough"
 
-    def start(self, for_host):
+    def start(self, data_mib):
         # A killed node's sockets stay open until the kernel has finished its I/O.
         ports = range(self.options.base_port, self.options.base_port + 3 * NODES)
         wait_until(lambda: all(map(is_free, ports)), "the last cluster's ports", 30)
-        cache = ["--cache-size", f"{self.options.cache_mib}M"]
-        call(self.binary, "up", "--detach", "--dir", self.folder, "--nodes", NODES, *cache,
+        flags = ["--cache-size", f"{self.cache_mib}M", *(["--vhost"] if self.setup.vhost else [])]
+        call(self.binary, "up", "--detach", "--dir", self.folder, "--nodes", NODES, *flags,
              "--base-port", self.options.base_port, "--repair-after", f"{REPAIR_AFTER_SECONDS}s")
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.nodes = manifest["nodes"]
         self.env = dict(os.environ, KELPIE_API=self.nodes[0]["api"], KELPIE_SECRET_FILE=manifest["secret_file"])
 
-    def add_disks(self):
-        self.names = [f"disk{index}" for index in range(DISKS)]
-        for name in self.names:
-            self.command("disk", "create", name, "--size", f"{self.options.disk_mib}M")
-        self.command("disk", "create", "solo", "--size", f"{self.options.solo_mib}M")
-        self.solo = self.uri("solo")
+    def create(self, name, mib):
+        self.command("disk", "create", name, "--size", f"{mib}M", "--cache", self.cache_mode)
+
+    def snapshot(self, snapshot):
+        self.command("snapshot", "create", snapshot)
+
+    def clone(self, snapshot, name):
+        self.command("disk", "clone", snapshot, name)
 
     def host_flags(self):
+        if self.setup.vhost:
+            for name in [*host_disks(self.options), *(f"bench-image-{image}" for image in range(HOST_IMAGES))]:
+                self.uri(name)
+        pattern = f"vhost-user:{self.socket('{}', 0)}" if self.setup.vhost else self.uri("{}")
         secret = self.env["KELPIE_SECRET_FILE"]
         manage = shlex.join([str(self.binary), "--api", self.env["KELPIE_API"], "--secret-file", secret])
-        return [self.uri("{}"), "--manage", manage, "--pids", ",".join(map(str, self.all_pids()))]
+        return [pattern, "--manage", manage, "--cache", self.cache_mode, "--pids", ",".join(map(str, self.all_pids()))]
 
     def stop(self, keep_logs_in):
         # The data is about to be deleted, and nothing gentler ends a frozen node.
@@ -92,26 +105,28 @@ class Kelpie:
         for process in self.restarted:
             process.wait()
         with contextlib.suppress(Failure):
-            call(self.binary, "down", "--dir", self.folder)
-        for node in self.nodes:
-            shutil.copy(node["log"], keep_logs_in / f"{node['name']}.log")
+            call(self.binary, "down", "--dir", self.folder, seconds=30)
+        for log in self.folder.glob("*.log"):
+            shutil.copy(log, keep_logs_in)
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def command(self, *words):
         return call(self.binary, *words, env=self.env)
 
-    def uri(self, name, gateway=0):
-        return f"nbd://{self.nodes[gateway]['nbd']}/{name}"
+    def socket(self, name, gateway):
+        return self.folder / f"{self.nodes[gateway]['name']}.vhost" / f"{name}.sock"
 
-    def uris(self, spared=1):
-        """The last `spared` nodes serve no guest, since a host's own guests die with it."""
-        return [self.uri(name, index % (NODES - spared)) for index, name in enumerate(self.names)]
+    def uri(self, name, gateway=0):
+        if not self.setup.vhost:
+            return f"nbd://{self.nodes[gateway]['nbd']}/{name}"
+        socket = self.socket(name, gateway)
+        if not socket.exists():
+            socket.touch()
+            wait_until(socket.is_socket, "a vhost-user socket", 30, pause=0.002)
+        return f"vhost-user:{socket}"
 
     def node_pids(self):
         return [node["pid"] for node in self.nodes]
-
-    def all_pids(self):
-        return self.node_pids()
 
     def restart(self, index):
         node = self.nodes[index]
@@ -128,22 +143,20 @@ class Kelpie:
         status = self.status()
         return status["health"] == "ok", sum(node["state"] == "out" for node in status["nodes"])
 
+    def blames_drive(self, index):
+        status, name = self.status(), self.nodes[index]["name"]
+        return any("drive" in text and re.search(rf"\b{name}\b", text) for text in status["problems"] + status["warnings"])
+
     def metric(self, name):
         """The sum over all nodes."""
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        pages = (direct.open(f"http://{node['api']}/metrics", timeout=10).read() for node in self.nodes)
-        lines = (line.split() for page in pages for line in page.decode().splitlines())
-        values = [float(line[1]) for line in lines if line[:1] == [f"kelpie_{name}"]]
-        if len(values) != NODES:
-            raise Failure(f"not every node reports kelpie_{name}")
-        return sum(values)
+        return sum(scrape(node["api"])[name] for node in self.nodes)
 
     def settle(self):
-        """Waits for repair and write-back, so that no row pays for the one before."""
         wait_until(lambda: self.health() == (True, 0) and self.metric("dirty_bytes") == 0, "Kelpie to settle")
 
 
-class Ceph:
+class Ceph(Cluster):
+    has_hosts_to_lose = True
     # Each look costs a Python start-up.
     poll_seconds = 1
 
@@ -156,44 +169,49 @@ class Ceph:
         "paxos_propose_interval": 0.1,
     }
 
-    def __init__(self, folder, options, settings=None):
-        self.folder, self.options, self.settings = folder, options, settings or {}
+    def __init__(self, settings, *common):
+        super().__init__(*common)
+        self.settings, self.served = settings, {}
 
-    def start(self, for_host):
-        data_mib = DISKS * self.options.disk_mib + self.options.solo_mib
-        if for_host:
-            data_mib = min(HOST_DATA_MIB, 2 * 70 * self.options.span_mib)
+    def start(self, data_mib):
         # Everything must fit on five OSDs once one is out.
-        osd_mib = int(3.5 * data_mib / (NODES - 1)) + 2048
+        osd_mib = int(3.5 * data_mib / (NODES - 1)) + 1536
+        if shutil.disk_usage(self.folder.parent).free < (NODES * osd_mib + 1024) * MIB:
+            raise Failure(f"Ceph needs {NODES * osd_mib // 1024 + 1} GiB: give a smaller --span-mib or --disk-mib")
         env = dict(os.environ, CEPH_OSD_MIB=str(osd_mib), CEPH_PORT=str(self.options.base_port + 3 * NODES))
-        call(CEPH_SCRIPT, "up", self.folder, NODES, env=env)
+        call(CEPH_SCRIPT, "up", self.folder, NODES, env=env, seconds=600)
         self.command("config", "set", "mon", "mon_osd_down_out_interval", REPAIR_AFTER_SECONDS)
         for name, value in self.settings.items():
             self.command("config", "set", "global", name, value)
+
+    def manage(self, *words):
+        return call(CEPH_SCRIPT, "manage", self.folder, *words).strip()
+
+    def create(self, name, mib):
+        self.served[name] = self.manage("disk", "create", name, "--size", mib * MIB)
+
+    def snapshot(self, snapshot):
+        self.manage("snapshot", "create", snapshot)
+
+    def clone(self, snapshot, name):
+        self.served[name] = self.manage("disk", "clone", snapshot, name)
 
     def host_flags(self):
         script, folder = shlex.quote(str(CEPH_SCRIPT)), shlex.quote(str(self.folder))
         return ["--manage", f"{script} manage {folder}", "--pids-from", f"{script} pids {folder} | cut -d' ' -f2"]
 
-    def add_disks(self):
-        def serve(name, mib):
-            return call(CEPH_SCRIPT, "disk", self.folder, name, f"{mib}M").strip()
-
-        self.solo = serve("solo", self.options.solo_mib)
-        with ThreadPoolExecutor(5) as pool:
-            self.disks = list(pool.map(lambda index: serve(f"disk{index}", self.options.disk_mib), range(DISKS)))
-
     def stop(self, keep_logs_in):
-        if self.folder.exists():
-            shutil.copytree(self.folder / "log", keep_logs_in, dirs_exist_ok=True)
+        if (self.folder / "log").exists():
+            with contextlib.suppress(OSError):
+                shutil.copytree(self.folder / "log", keep_logs_in, dirs_exist_ok=True)
             call(CEPH_SCRIPT, "down", self.folder)
 
     def command(self, *words):
         return call("ceph", "--conf", self.folder / "ceph.conf", *words)
 
-    def uris(self, spared=1):
-        """No OSD is a gateway, so all are spared."""
-        return self.disks
+    def uri(self, name, gateway=0):
+        """Each disk has a qemu-nbd of its own, and no OSD is a gateway."""
+        return self.served[name]
 
     def daemons(self):
         return {name: int(pid) for name, pid in map(str.split, call(CEPH_SCRIPT, "pids", self.folder).splitlines())}
@@ -213,37 +231,36 @@ class Ceph:
         osds = status["osdmap"]
         return whole and osds["num_up_osds"] == osds["num_in_osds"], NODES - osds["num_in_osds"]
 
+    def blames_drive(self, index):
+        return f"osd.{index}" in self.command("health", "detail")
+
     def settle(self):
         wait_until(lambda: self.health() == (True, 0), "Ceph to settle")
 
 
-class Floor:
+class Floor(Cluster):
     """nbdkit with one copy in plain files, synced on every write. It has no clones or snapshots, and no host to lose."""
 
-    def __init__(self, folder, options):
-        self.folder, self.options, self.server = folder, options, None
+    server = None
 
-    def start(self, for_host):
+    def plugin(self):
+        return ["--filter=fua", "file", f"dir={self.folder}", "fuamode=force"]
+
+    def start(self, data_mib):
         port = self.options.base_port
         wait_until(lambda: is_free(port), "the last cluster's ports", 30)
         self.folder.mkdir()
         listen = ["--foreground", "--exit-with-parent", "--ipaddr", "127.0.0.1", "--port", str(port)]
-        self.server = subprocess.Popen(["nbdkit", *listen, "--filter=fua", "file", f"dir={self.folder}", "fuamode=force"])
+        self.server = subprocess.Popen(["nbdkit", *listen, *self.plugin()], stderr=subprocess.DEVNULL)
         wait_until(lambda: not is_free(port), "nbdkit to listen", 30)
 
-    def create(self, name, size):
+    def create(self, name, mib):
         with open(self.folder / name, "wb") as file:
-            file.truncate(size)
-        return self.uri(name)
-
-    def add_disks(self):
-        self.solo = self.create("solo", self.options.solo_mib << 20)
-        self.disks = [self.create(f"disk{index}", self.options.disk_mib << 20) for index in range(DISKS)]
+            file.truncate(mib * MIB)
 
     def host_flags(self):
-        for line in call(self.options.kelpie, "bench", "host", "--list").splitlines():
-            name, size = line.split()
-            self.create(name, int(size))
+        for name, mib in host_disks(self.options).items():
+            self.create(name, mib)
         return [self.uri("{}"), "--pids", self.server.pid]
 
     def stop(self, keep_logs_in):
@@ -252,16 +269,44 @@ class Floor:
             self.server.wait()
         shutil.rmtree(self.folder, ignore_errors=True)
 
-    def uri(self, name):
+    def uri(self, name, gateway=0):
         return f"nbd://127.0.0.1:{self.options.base_port}/{name}"
-
-    def uris(self, spared=1):
-        return self.disks
 
     def node_pids(self):
         return [self.server.pid]
 
-    all_pids = node_pids
 
-    def settle(self):
-        """Every write was synced, so nothing is left to do."""
+class Null(Floor):
+    """nbdkit keeping nothing, which shows what the benchmark and the machine add to every wait."""
+
+    def plugin(self):
+        return ["null", "1G"]
+
+    def host_flags(self):
+        return [*super().host_flags(), "--null-server"]
+
+
+class Drive(Cluster):
+    """fio on one full file, with direct I/O and no syncs: the most that the drive allows, for one copy."""
+
+    def start(self, data_mib):
+        self.folder.mkdir()
+        self.fio("--rw=write", "--bs=1m", "--iodepth=8", "--end_fsync=1")
+
+    def fio(self, *flags):
+        output = call("fio", "--name=drive", f"--filename={self.folder / 'file'}", f"--size={self.options.solo_mib}m",
+                      "--direct=1", "--ioengine=libaio", "--randrepeat=0", "--output-format=json", *flags)
+        return json.loads(output[output.index("{") :])["jobs"][0]
+
+    def measure(self, mix, kib, depth, seconds):
+        """I/Os a second, and the median wait in ms."""
+        pattern = {"read": "randread", "write": "randwrite", "seq-write": "write"}[mix]
+        job = self.fio(f"--rw={pattern}", f"--bs={kib}k", f"--iodepth={depth}", "--time_based", f"--runtime={seconds:.0f}")
+        side = job["read" if mix == "read" else "write"]
+        return side["iops"], side["clat_ns"]["percentile"]["50.000000"] / 1e6
+
+    def node_pids(self):
+        return []
+
+    def stop(self, keep_logs_in):
+        shutil.rmtree(self.folder, ignore_errors=True)

@@ -1,0 +1,168 @@
+"""Running commands without ever hanging, and the kernel's own counts of what a server costs."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+MIB = 1 << 20
+BLKIO = Path("/sys/fs/cgroup/blkio")
+CLONE_NEWNET = 0x40000000
+
+
+class Failure(Exception):
+    """A row can't be counted."""
+
+
+@contextlib.contextmanager
+def running(argv, **streams):
+    """A process in a group of its own, so that whatever it starts ends with it if the block is left early."""
+    process = subprocess.Popen([str(word) for word in argv], stdin=subprocess.DEVNULL, text=True,
+                               start_new_session=True, **streams)
+    try:
+        yield process
+    finally:
+        if process.poll() is None:
+            os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+
+
+def call(*argv, env=None, seconds=120):
+    name = " ".join(map(str, argv[:4]))
+    with running(argv, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            output, complaint = process.communicate(timeout=seconds)
+        except subprocess.TimeoutExpired:
+            raise Failure(f"`{name} ...` took over {seconds} s") from None
+    if process.returncode:
+        raise Failure(f"{complaint.strip()} (`{name} ...`)")
+    return output
+
+
+def wait_until(condition, what, seconds=180, pause=0.2):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Failure(f"waited {seconds} s for {what}")
+        time.sleep(pause)
+
+
+def sleep_until(unix_time):
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def is_free(port):
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        return False
+    return True
+
+
+def enter_private_network():
+    """From now on, the loopback interface carries only this process's and its children's traffic. It takes root."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET):
+        return False
+    call("ip", "link", "set", "lo", "up")
+    return True
+
+
+def proc_field(pid, file, name):
+    lines = Path(f"/proc/{pid}/{file}").read_text().splitlines()
+    return next((int(line.split()[1]) for line in lines if line.startswith(f"{name}:")), 0)
+
+
+def cpu_seconds(pid):
+    """Of all its threads, user and system."""
+    from_third = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(from_third[11]) + int(from_third[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def machine_cpu_seconds():
+    user, nice, system, _idle, _iowait, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_memory_mib(pid):
+    return proc_field(pid, "status", "VmHWM") / 1024
+
+
+def forget_peak_memory(pid):
+    Path(f"/proc/{pid}/clear_refs").write_text("5")
+
+
+def sent_on(interface):
+    """Bytes and packets."""
+    lines = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines())
+    fields = next(line for line in lines if line[0] == interface)
+    return int(fields[9]), int(fields[10])
+
+
+def drive_of(folder):
+    """Its folder in sysfs, or None if it is on no drive."""
+    device = os.stat(folder).st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}")
+    return path.resolve() if path.exists() else None
+
+
+def space_mib(folder):
+    total = 0
+    for path in Path(folder).rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += 512 * path.stat().st_blocks
+    return total / MIB
+
+
+def counters(pids, folder, interface="lo"):
+    """`drive` is what these processes wrote. `device` adds the file system's journal, and everybody else's writes."""
+    drive, (sent, packets) = drive_of(folder), sent_on(interface)
+    return {
+        "cpu": sum(map(cpu_seconds, pids)),
+        "machine_cpu": machine_cpu_seconds(),
+        "drive": sum(proc_field(pid, "io", "write_bytes") for pid in pids),
+        "device": 512 * int((drive / "stat").read_text().split()[6]) if drive else 0,
+        "sent": sent,
+        "packets": packets,
+    }
+
+
+def growth(earlier, later):
+    return {name: later[name] - earlier[name] for name in earlier}
+
+
+def await_quiet(count, quiet_seconds, seconds_max=30):
+    """Waits until `count()` shows next to nothing being written or sent: work that a load left behind is its cost too."""
+    deadline, last, quiet = time.monotonic() + seconds_max, count(), 0
+    while quiet < quiet_seconds and time.monotonic() < deadline:
+        time.sleep(1)
+        now = count()
+        change, last = growth(last, now), now
+        quiet = quiet + 1 if change["drive"] + change["sent"] < 2 * MIB else 0
+
+
+@contextlib.contextmanager
+def drive_limiter(pid, folder):
+    """Yields a function that caps one process's reads, and its writes, at so many a second. It takes root."""
+    drive = drive_of(folder)
+    if not drive or not (BLKIO / "blkio.throttle.write_iops_device").exists():
+        raise Failure("slowing a drive takes a real one, and the blkio controller of cgroup v1")
+    whole_drive = drive.parent if (drive / "partition").exists() else drive
+    device, group = (whole_drive / "dev").read_text().strip(), BLKIO / f"kelpie-compare-{pid}"
+
+    def limit(operations):
+        for kind in ("read", "write"):
+            (group / f"blkio.throttle.{kind}_iops_device").write_text(f"{device} {operations}")
+
+    group.mkdir()
+    try:
+        (group / "cgroup.procs").write_text(str(pid))
+        yield limit
+    finally:
+        limit(0)
+        with contextlib.suppress(OSError):
+            (BLKIO / "cgroup.procs").write_text(str(pid))
+        group.rmdir()
