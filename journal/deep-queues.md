@@ -19,13 +19,28 @@ throwing its payload away. It leaves a few requests running meanwhile. If one su
 - *Fail fast in the gateway.* The front ends would need no clocks at all. But then one unreadable block would fail a guest's journal writes.
 - *Refuse until the client falls silent.* A client that replaces each failed request never does. And one that has had all its errors, and
   tries again as the cluster returns, would be refused. Leaving a request running cures both: the client can't have all its answers before the refusals end.
-- *Spool the queue to a drive.* Its size would be the client's to choose.
+- *Spool the queue to a drive.* Its size would be the client's to choose. We built it later all the same, with a bound: see below.
 
-**An outage that lifts for a moment** is still one outage, if it gave less than a second of service in all. With more, the count starts again.
-Otherwise a client that always has a deep queue, such as `qemu-img convert`, would get errors from short stalls that merely add up to 25 s.
+**That left two holes.** On a paused clock, 128 MiB sent over a link that takes 10 s for them waited up to 84 s, since the refusals stopped after 2.5 s. And after two seconds of service
+the count started again, so what was still unseen then waited through the next outage too. It had to start again: otherwise a client that always has a deep queue, such as `qemu-img convert`,
+would get errors from short stalls that merely add up to 25 s.
 
-**What is left to physics.** The refusals can't go faster than the client's link delivers the requests. A queue that takes more than 2.5 s
-to transmit is not all answered in time, and what remains of it is timed afresh.
+**No rule about the socket closes the second.** Say that an outage lasts 20 s, lifts for 2, and returns. One client queued 80 MiB at the start; another keeps 32 MiB queued, and refilled during the lift.
+The node reads the same bytes at the same times from both. The first must have its errors by 30 s, and the second none before 45 s. Only reading the whole queue, while it waits, tells them apart.
+
+**So the queue is spooled** (`nbd/src/spool.rs`). What a stuck connection has no memory for goes to a file without a name, and each request is then timed from when it came. A connection gets up to 512 MiB,
+the most that QEMU can have in flight. Nothing is spooled until a connection has been stuck for a second, so it costs nothing while requests flow. Both tests now fail every request between 25 and 30 s.
+
+**The same test on real nodes found a third hole.** It used a limit on the disk's rate to make the queue outlast the lift, and its requests failed after 41 s. Three seconds without a success showed an outage
+only on a disk that had no limits at all. Now they do unless the limits have held a request back in that time. That covers vhost-user too.
+
+**Beyond the spool,** or when the drive has under 2 GiB free, the node is as blind as before. It then takes the side of the time limit: the disk's times out of service add up while that queue lasts, and at 25 s
+it is refused. The refusals go on until the link has brought the last request, since none can be answered before it has come.
+
+**Also only thought about.**
+
+- *Add outages up for every deep queue,* with no spool. Ten lines, but two stalls of 13 s would then break a guest none of whose requests had waited longer.
+- *Hold replies back after an outage,* so that a client stops refilling and the end of its queue shows. It delays answers that are ready, and fails for a queue that outlasts the lift.
 
 **Found on the way.** Over vhost-user, where the whole queue can be seen, a request of more than 1 MiB goes a piece at a time, and each piece had
 its own 25 s. In a test on a paused clock, one of 2 MiB waited 45 s. It is now timed from its start.

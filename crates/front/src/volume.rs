@@ -65,7 +65,7 @@ pub trait Volume: 'static {
     fn cache(&self) -> CacheMode {
         CacheMode::Writeback
     }
-    /// Whether the operator has capped its rate.
+    /// Whether the operator's limits on its rate may be why no request has ended in the last few seconds.
     fn is_throttled(&self) -> bool {
         false
     }

@@ -13,6 +13,8 @@ use crate::order::overlap;
 const WINDOW: Duration = Duration::from_secs(2);
 /// A little slack makes up for timers that fire late.
 const BURST_MIN: Duration = Duration::from_millis(20);
+/// As long as the front ends give any request before they take the disk to be out of service.
+const RELEASE_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Tally {
@@ -61,6 +63,8 @@ pub(crate) struct Ledger {
     bytes: Pacer,
     /// The blocks of writes that are being held back, and until when.
     delayed: RefCell<Vec<(Range<u64>, Instant)>>,
+    /// When the last request that they have held back goes ahead.
+    last_release: Cell<Option<Instant>>,
 }
 
 impl Meter {
@@ -94,11 +98,22 @@ impl Meter {
 impl Ledger {
     fn new(rt: &Rt, limits: Limits) -> Rc<Self> {
         let pacer = || Pacer::new(rt.clone(), Duration::ZERO);
-        Rc::new(Self { limits, requests: pacer(), bytes: pacer(), delayed: RefCell::default() })
+        Rc::new(Self {
+            limits,
+            requests: pacer(),
+            bytes: pacer(),
+            delayed: RefCell::default(),
+            last_release: Cell::new(None),
+        })
     }
 
-    pub fn has_limits(&self) -> bool {
-        self.limits.iops.is_some() || self.limits.bytes_per_second.is_some()
+    /// Whether the limits are holding a request back, or have so lately that it may not have ended yet.
+    pub fn is_holding_back(&self, now: Instant) -> bool {
+        self.last_release.get().is_some_and(|release| now < release + RELEASE_MEMORY)
+    }
+
+    pub fn note_delay(&self, until: Instant) {
+        self.last_release.update(|release| release.max(Some(until)));
     }
 
     /// Charges a request to the limits, if there are any, and says when it may go ahead.

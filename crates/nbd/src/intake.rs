@@ -86,6 +86,11 @@ impl Intake {
         self.alone
     }
 
+    /// Whether part of a write has yet to be read.
+    pub fn is_midway(&self) -> bool {
+        self.current.as_ref().is_some_and(|current| current.request.command == Command::Write)
+    }
+
     /// Refuses every later request.
     pub fn fence(&mut self) {
         self.fenced = true;

@@ -2,8 +2,8 @@
 //!
 //! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
 //! from `intake` through `gate` and `piece` to `outbox`, within the memory that `budget` allows. For a
-//! connection that runs out of it, `read_ahead` times the queue, and `backlog` whatever is too deep for that.
-//! `overtaking` says what the gate holds back.
+//! connection that runs out of it, `read_ahead` times the queue with the help of `spool`, and `backlog` refuses
+//! one that is overdue. `overtaking` says what the gate holds back.
 
 mod backlog;
 mod budget;
@@ -21,6 +21,7 @@ mod read_ahead;
 mod request;
 mod server;
 mod socket;
+mod spool;
 mod tls;
 mod transmission;
 

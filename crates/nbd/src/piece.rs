@@ -76,7 +76,7 @@ impl Piece {
             (None, &Err(Failure::Volume(cause)), _) if cause.is_timeout() => overdue(cause),
             (None, _, None) => self.attempt(volume, outage, input).await,
             (None, _, Some(since)) => {
-                let queued = Queued { since, is_throttled: volume.is_throttled() };
+                let queued = Queued { since, is_throttled: || volume.is_throttled() };
                 Box::pin(outage.limit(queued, self.attempt(volume, outage, input)))
                     .await
                     .unwrap_or_else(overdue)

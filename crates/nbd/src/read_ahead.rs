@@ -2,7 +2,7 @@
 //!
 //! A request's time limit runs from its arrival, which a socket doesn't record. So once a connection has been
 //! stuck for a second, what its client sends is moved into memory as it comes, with the time. That takes
-//! an allowance of its own. [`crate::backlog`] answers for whatever is beyond that.
+//! an allowance of its own, and then the [`Spool`]. [`crate::backlog`] answers for whatever is beyond both.
 //!
 //! Reading ahead also finds a client that has vanished, whose queue is then dropped.
 
@@ -20,9 +20,10 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Hangup;
 use crate::budget::Account;
+use crate::spool::Spool;
 
 pub const STUCK_AFTER: Duration = Duration::from_secs(1);
-const CHUNK_SIZE_MAX: usize = 32 << 10;
+pub const CHUNK_SIZE_MAX: usize = 32 << 10;
 /// Stands for a chunk's bookkeeping, so that tiny ones are bounded too.
 const CHUNK_OVERHEAD: usize = 64;
 
@@ -30,6 +31,8 @@ pub struct ReadAhead<'a, S> {
     pub stream: &'a mut S,
     account: Account,
     chunks: VecDeque<Chunk>,
+    /// What follows the chunks.
+    spool: Spool,
     last_bytes: LastBytes,
     queued_since: Option<Instant>,
     /// Runs while the connection is full, from its last progress.
@@ -60,11 +63,12 @@ impl LastBytes {
 }
 
 impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
-    pub fn new(stream: &'a mut S, account: Account) -> Self {
+    pub fn new(stream: &'a mut S, account: Account, spool: Spool) -> Self {
         Self {
             stream,
             account,
             chunks: VecDeque::new(),
+            spool,
             last_bytes: LastBytes::default(),
             queued_since: None,
             stuck: None,
@@ -76,9 +80,18 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         self.queued_since
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty() && self.spool.is_empty()
+    }
+
+    /// Whether the queue is longer than memory holds.
+    pub fn has_overflowed(&self) -> bool {
+        !self.spool.is_empty() || self.account.held() + CHUNK_SIZE_MAX > self.account.allowance()
+    }
+
     /// Whether it can see no further.
     pub fn is_full(&self) -> bool {
-        self.account.held() + CHUNK_SIZE_MAX > self.account.allowance()
+        self.has_overflowed() && self.spool.is_full()
     }
 
     /// The connection is no longer stuck, until another second goes by.
@@ -87,25 +100,27 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
     }
 
     /// For each turn in which the connection is full, and gets nothing done. Says whether it is stuck
-    /// with a client that may have gone.
-    pub fn watch(&mut self, cx: &mut Context<'_>) -> Result<bool, Hangup> {
+    /// with a client that may have gone. Requests that have no time limit aren't worth spooling.
+    pub fn watch(&mut self, cx: &mut Context<'_>, has_time_limit: bool) -> Result<bool, Hangup> {
         if self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_pending() {
             return Ok(false);
         }
         let now = Instant::now();
         self.queued_since.get_or_insert(now);
-        if self.is_full() {
+        let has_overflowed = self.has_overflowed();
+        if has_overflowed && !(has_time_limit && self.spool.poll_room(cx) == Poll::Ready(true)) {
             return Ok(true);
         }
         let mut space = vec![0; CHUNK_SIZE_MAX - CHUNK_OVERHEAD];
         let mut buffer = ReadBuf::new(&mut space);
         match Pin::new(&mut *self.stream).poll_read(cx, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
-                let cost = buffer.filled().len() + CHUNK_OVERHEAD;
-                assert!(self.account.try_take(cost), "there was room for a whole chunk");
-                let bytes = Bytes::copy_from_slice(buffer.filled());
-                self.last_bytes.extend(&bytes);
-                self.chunks.push_back(Chunk { arrived: now, bytes, cost });
+                self.last_bytes.extend(buffer.filled());
+                if has_overflowed {
+                    self.spool.push(buffer.filled(), now);
+                } else {
+                    self.keep(now, Bytes::copy_from_slice(buffer.filled()));
+                }
                 yield_turn(cx);
                 Ok(true)
             }
@@ -113,6 +128,12 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
             Poll::Ready(_) => Err(Hangup::Left),
             Poll::Pending => Ok(false),
         }
+    }
+
+    fn keep(&mut self, arrived: Instant, bytes: Bytes) {
+        let cost = bytes.len() + CHUNK_OVERHEAD;
+        self.account.take(cost);
+        self.chunks.push_back(Chunk { arrived, bytes, cost });
     }
 }
 
@@ -123,6 +144,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        if this.chunks.is_empty()
+            && let Some((arrived, page)) = ready!(this.spool.poll_pop(cx))?
+        {
+            this.keep(arrived, page);
+        }
         if let Some(chunk) = this.chunks.front_mut() {
             let length = chunk.bytes.len().min(buffer.remaining());
             buffer.put_slice(&chunk.bytes[..length]);

@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
+use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kelpie_front::{Exports, Volume, is_reserved, loggable};
@@ -22,6 +24,7 @@ use crate::inbox::{Inbox, Spare};
 use crate::lookups::Lookups;
 use crate::overtaking::Roads;
 use crate::socket::Socket;
+use crate::spool::Spool;
 use crate::transmission::{Dismissal, transmit};
 use crate::{Endpoint, Hangup, Listener, Tls};
 
@@ -37,6 +40,9 @@ pub struct Options {
     pub tls: Option<Tls>,
     /// Bytes for requests and replies. When they run out, each connection still gets 64 KiB.
     pub memory: usize,
+    /// Where requests that memory has no room for are kept in an outage, and how many bytes of them in all.
+    pub spool_directory: Option<Arc<Path>>,
+    pub spool_size: usize,
     pub connections_max: usize,
     /// How long in all a client may keep its handshake waiting.
     pub handshake_time_max: Duration,
@@ -49,6 +55,9 @@ impl Default for Options {
         Self {
             tls: None,
             memory: 64 << 20,
+            spool_directory: None,
+            // One connection gets an eighth, which is QEMU's 16 requests at their largest.
+            spool_size: 4 << 30,
             connections_max: 4096,
             handshake_time_max: Duration::from_secs(20),
             polling: Polling::On,
@@ -72,6 +81,7 @@ pub struct Server<E> {
     exports: Rc<E>,
     options: Options,
     budget: Rc<Budget>,
+    spool_budget: Rc<Budget>,
     spare: Spare,
     listings: Semaphore,
     lookups: Lookups,
@@ -104,6 +114,7 @@ impl<E: Exports> Server<E> {
         Rc::new(Self {
             exports,
             budget: Budget::new(options.memory),
+            spool_budget: Budget::new(options.spool_size),
             options,
             spare: Spare::default(),
             listings: Semaphore::new(LISTINGS_MAX),
@@ -272,7 +283,9 @@ impl<E: Exports> Server<E> {
             // A reserved export has one connection at a time, so nothing can overtake it.
             let can_be_overtaken = !volume.info().read_only && !is_reserved(&export);
             let lane = self.roads.join(export, can_be_overtaken, socket);
-            let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()));
+            let spool =
+                Spool::new(self.options.spool_directory.clone(), Account::new(self.spool_budget.clone()));
+            let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()), spool);
             transmit(&mut stream, volume, agreement, memory, lane, dismissal, self.options.polling).await?;
         }
         // Closing on unread input resets the connection, which could destroy the last replies.

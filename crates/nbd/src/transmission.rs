@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use crate::Hangup;
-use crate::backlog::{Action, Backlog};
+use crate::backlog::{Action, Backlog, Situation};
 use crate::budget::Account;
 use crate::gate::Gate;
 use crate::inbox::Inbox;
@@ -24,6 +24,7 @@ use crate::overtaking::Lane;
 use crate::piece::{Finished, Piece, Workshop};
 use crate::read_ahead::ReadAhead;
 use crate::request::{Agreement, Failure};
+use crate::spool::Spool;
 
 /// How long a closing connection waits for a client that isn't taking its replies.
 const LINGER: Duration = Duration::from_secs(5);
@@ -39,14 +40,14 @@ pub async fn transmit(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     volume: impl Volume,
     agreement: Agreement,
-    (inbox, account): (Inbox, Account),
+    (inbox, account, spool): (Inbox, Account, Spool),
     lane: Lane<'_>,
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
     let workshop = Workshop { volume, outage: Outage::new(PATIENCE, IoError::TimedOut), unbegun: 0.into() };
     let mut connection = Connection {
-        input: ReadAhead::new(stream, account.sibling()),
+        input: ReadAhead::new(stream, account.sibling(), spool),
         backlog: None,
         drain: None,
         full_since: None,
@@ -119,13 +120,16 @@ where
             self.lane.note_behind();
         }
         self.keep_vigil(cx, some_finished, all_sent);
+        let has_time_limit = || self.workshop.volume.outage() == OutagePolicy::Fail;
         match stopped_at {
             Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
-            Poll::Ready(Next::Full) if !self.running.is_empty() && self.input.watch(cx)? => {
+            Poll::Ready(Next::Full)
+                if !self.running.is_empty() && self.input.watch(cx, has_time_limit())? =>
+            {
                 self.lane.note_stuck();
-                if self.input.is_full() && self.workshop.volume.outage() == OutagePolicy::Fail {
+                if self.input.has_overflowed() && has_time_limit() {
                     self.backlog.get_or_insert_with(Backlog::begin);
                 }
             }
@@ -139,16 +143,24 @@ where
     fn time_backlog(&mut self, cx: &mut Context<'_>, is_idle: bool, all_sent: bool) {
         let Workshop { volume, outage, .. } = self.workshop;
         let was_draining = self.drain.take().is_some();
-        match self.backlog.as_mut().and_then(|backlog| backlog.poll(cx, is_idle, volume.is_throttled())) {
+        let Some(backlog) = &mut self.backlog else { return };
+        let situation = Situation {
+            is_idle,
+            has_answered_all_seen: self.input.is_empty() && self.running.is_empty(),
+            is_midway: self.intake.is_midway(),
+            is_beyond_sight: self.input.is_full(),
+            is_throttled: volume.is_throttled(),
+        };
+        match backlog.poll(cx, situation) {
             None => self.backlog = None,
             Some(Action::Serve) => {}
             Some(Action::Drain(_)) if self.running.is_empty() => {}
             Some(Action::Drain(error)) if self.intake.is_monopolised() => outage.expire(error),
             // Refusals take no room, so it is for unsent replies to bound them.
             Some(Action::Drain(error)) => self.drain = all_sent.then_some(error),
-            Some(Action::Expire(error)) => {
+            Some(Action::Expire { error, is_over }) => {
                 outage.expire(error);
-                self.backlog = None;
+                self.backlog.take_if(|_| is_over);
             }
         }
         if self.drain.is_some() && !was_draining {
@@ -189,6 +201,7 @@ where
                 load,
             )? {
                 Poll::Ready(Next::Piece((piece, input))) => {
+                    self.backlog.iter_mut().for_each(Backlog::note_input);
                     let from_backlog = || self.backlog.is_some().then(tokio::time::Instant::now);
                     let queued_since = self.input.queued_since().or_else(from_backlog);
                     let first_in_line_since = self.full_since.take();

@@ -32,11 +32,10 @@ struct Timeout<E> {
 }
 
 /// A request that had to queue.
-#[derive(Clone, Copy)]
-pub struct Queued {
+pub struct Queued<F> {
     pub since: Instant,
-    /// Its disk has limits, which can space requests out by any amount.
-    pub is_throttled: bool,
+    /// Says whether its disk's limits are at work just then. They can space requests out by any amount.
+    pub is_throttled: F,
 }
 
 impl<E: Copy> Outage<E> {
@@ -65,7 +64,11 @@ impl<E: Copy> Outage<E> {
     }
 
     /// Runs a request until it ends, or has waited out an outage for as long as any may.
-    pub async fn limit<T>(&self, queued: Queued, request: impl Future<Output = T>) -> Result<T, E> {
+    pub async fn limit<T>(
+        &self,
+        queued: Queued<impl Fn() -> bool>,
+        request: impl Future<Output = T>,
+    ) -> Result<T, E> {
         tokio::select! {
             biased;
             outcome = request => Ok(outcome),
@@ -74,7 +77,7 @@ impl<E: Copy> Outage<E> {
         }
     }
 
-    async fn until_overdue(&self, Queued { since, is_throttled }: Queued) -> E {
+    async fn until_overdue(&self, Queued { since, is_throttled }: Queued<impl Fn() -> bool>) -> E {
         let due = since + self.patience;
         sleep_until(due - STANDSTILL).await;
         let (mut successes, mut still_since) = (self.successes.get(), Instant::now());
@@ -90,7 +93,7 @@ impl<E: Copy> Outage<E> {
             }
             if self.successes.get() != successes {
                 (successes, still_since) = (self.successes.get(), Instant::now());
-            } else if !is_throttled && still_since.elapsed() >= STANDSTILL {
+            } else if !is_throttled() && still_since.elapsed() >= STANDSTILL {
                 self.note_timeout(self.timed_out);
                 return self.timed_out;
             }
@@ -113,7 +116,11 @@ mod tests {
     async fn fails_after_if(outage: &Outage<()>, ago: u32, is_throttled: bool) -> Option<u64> {
         let since = Instant::now() - ago * SECOND;
         let slow = sleep(100 * SECOND);
-        outage.limit(Queued { since, is_throttled }, slow).await.err().map(|()| since.elapsed().as_secs())
+        outage
+            .limit(Queued { since, is_throttled: || is_throttled }, slow)
+            .await
+            .err()
+            .map(|()| since.elapsed().as_secs())
     }
 
     #[tokio::test(start_paused = true)]

@@ -57,7 +57,7 @@ impl<V: Volume> Request<V> {
         let result = match self.queued_since {
             None => self.attempt().await,
             Some(since) => {
-                let is_throttled = volume.as_ref().is_some_and(|volume| volume.is_throttled());
+                let is_throttled = || volume.as_ref().is_some_and(|volume| volume.is_throttled());
                 let outcome =
                     Box::pin(self.outage.clone().limit(Queued { since, is_throttled }, self.attempt())).await;
                 outcome.unwrap_or_else(|cause| {

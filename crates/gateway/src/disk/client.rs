@@ -190,7 +190,7 @@ impl Client {
     }
 
     pub fn is_throttled(&self) -> bool {
-        self.ledger().has_limits()
+        self.ledger().is_holding_back(self.disk.gateway.rt().now())
     }
 
     /// Waits until the disk's limits have let all writes to `blocks` go, if they are holding any.
@@ -217,6 +217,7 @@ impl Client {
         // It can't pass a write to its blocks, and the wait for that mustn't count against its time limit.
         let due = ledger.charge(bytes).max(ledger.delayed_until(&blocks, now));
         if let Some(due) = due.filter(|&due| due > rt.now()) {
+            ledger.note_delay(due);
             if is_write {
                 ledger.delay_write(blocks, due);
             }

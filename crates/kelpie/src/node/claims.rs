@@ -49,7 +49,12 @@ impl Claims {
         let vhost = settings.vhost_dir.as_deref().map(kelpie_vhost::Folder::open);
         let front_ends = FrontEnds {
             nbd,
-            nbd_options: kelpie_nbd::Options { tls, polling: settings.polling, ..Default::default() },
+            nbd_options: kelpie_nbd::Options {
+                tls,
+                polling: settings.polling,
+                spool_directory: Some(settings.data.as_path().into()),
+                ..Default::default()
+            },
             vhost: vhost.transpose().map_err(Error::failed)?,
         };
         Ok(Self {

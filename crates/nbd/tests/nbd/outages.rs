@@ -1,15 +1,18 @@
 //! How long requests wait when they have to queue.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
 use kelpie_nbd::Options;
 use kelpie_ramdisk::{Call, RamDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::client::*;
-use crate::{MIB, SIZE, run};
+use crate::{MIB, Rig, SIZE, run};
 
 /// The whole seconds since `sent` at which each of the next `count` replies comes. All must be errors.
 async fn failure_times(client: &mut Client, count: usize, sent: Instant) -> BTreeSet<u64> {
@@ -91,16 +94,21 @@ fn an_outage_that_lifts_for_a_moment_does_not_restart_the_queues_time() {
 /// and the whole seconds of waiting of each of the `count` replies, which must have no data.
 async fn flood(client: &mut Client, requests: &[u8], count: usize) -> Vec<(u32, u64)> {
     let (began, (mut input, mut output)) = (Instant::now(), tokio::io::split(&mut client.stream));
-    let receiving = async {
-        let mut replies = Vec::new();
-        for _ in 0..count {
-            let mut reply = [0; 16];
-            input.read_exact(&mut reply).await.unwrap();
-            replies.push((u32::from_be_bytes(reply[4..8].try_into().unwrap()), began.elapsed().as_secs()));
-        }
-        replies
-    };
-    tokio::join!(receiving, async { output.write_all(requests).await.unwrap() }).0
+    tokio::join!(receive(&mut input, count, began), async { output.write_all(requests).await.unwrap() }).0
+}
+
+async fn receive(input: &mut (impl AsyncReadExt + Unpin), count: usize, began: Instant) -> Vec<(u32, u64)> {
+    let mut replies = Vec::new();
+    for _ in 0..count {
+        let mut reply = [0; 16];
+        input.read_exact(&mut reply).await.unwrap();
+        replies.push((u32::from_be_bytes(reply[4..8].try_into().unwrap()), began.elapsed().as_secs()));
+    }
+    replies
+}
+
+fn spooling() -> Options {
+    Options { spool_directory: Some(Path::new(env!("CARGO_TARGET_TMPDIR")).into()), ..Options::default() }
 }
 
 #[track_caller]
@@ -119,9 +127,10 @@ fn a_queue_too_deep_to_read_ahead_fails_on_time() {
         (long_read_among_writes.repeat(3), 63),
         ([request(READ, 0, 0, 32 * MIB), write(0, MIB)].concat().repeat(20), 40),
     ];
-    for memory in [0, Options::default().memory] {
+    let scant = |options| Options { memory: 0, ..options };
+    for options in [scant(Options::default()), Options::default(), scant(spooling()), spooling()] {
         for (requests, count) in &loads {
-            run(Options { memory, ..Options::default() }, async |rig| {
+            run(options.clone(), async |rig| {
                 let mut client = rig.open("disk", false).await;
                 rig.disk.begin_outage();
                 for _ in 0..2 {
@@ -148,21 +157,106 @@ fn a_deep_queue_fails_on_time_though_the_outage_lifts_for_a_moment() {
     });
 }
 
+/// Outages of 20 s, the first at once. After each, the next 40 MiB of the disk are served in two seconds.
+async fn serve_between_outages(disk: &RamDisk, mebibytes: u64) {
+    for served in 0..=mebibytes {
+        disk.hold(served * MIB..SIZE);
+        sleep(Duration::from_millis(if served % 40 == 0 { 20_000 } else { 50 })).await;
+    }
+}
+
+/// Writes the first `count` MiB of the disk in turn, with its number, and sends the next whenever fewer than `depth` are
+/// unanswered. Returns the error of each reply, and the whole seconds since its request was queued.
+async fn keep_queued(client: &mut Client, count: u64, depth: usize) -> Vec<(u32, u64)> {
+    let (mut input, mut output) = tokio::io::split(&mut client.stream);
+    let (room, queued) = (Semaphore::new(depth), RefCell::new(vec![Instant::now(); depth]));
+    let sending = async {
+        for index in 0..count {
+            room.acquire().await.unwrap().forget();
+            let payload = vec![index as u8; MIB as usize];
+            output.write_all(&[request(WRITE, 0, index * MIB, MIB), payload].concat()).await.unwrap();
+        }
+    };
+    let receiving = async {
+        let mut replies = Vec::new();
+        for _ in 0..count {
+            input.read_u32().await.unwrap();
+            let (errno, offset) = (input.read_u32().await.unwrap(), input.read_u64().await.unwrap());
+            replies.push((errno, queued.borrow()[(offset / MIB) as usize].elapsed().as_secs()));
+            queued.borrow_mut().push(Instant::now());
+            room.add_permits(1);
+        }
+        replies
+    };
+    tokio::join!(receiving, sending).0
+}
+
 #[test]
 fn a_deep_queue_survives_outages_that_only_add_up_to_the_limit() {
-    run(Options::default(), async |rig| {
+    run(spooling(), async |rig| {
         let mut client = rig.open("disk", false).await;
-        let requests: Vec<_> = (0..128).flat_map(|index| write(index * MIB, MIB)).collect();
-        // Three outages of 20 s, with two seconds of service after each.
-        let service = async {
-            for served in 0..=120 {
-                rig.disk.hold(served * MIB..SIZE);
-                sleep(Duration::from_millis(if served % 40 == 0 { 20_000 } else { 50 })).await;
-            }
-            rig.disk.hold(0..0);
-        };
-        let replies = tokio::join!(biased; service, flood(&mut client, &requests, 128)).1;
+        let service = serve_between_outages(&rig.disk, SIZE / MIB);
+        let replies = tokio::join!(biased; service, keep_queued(&mut client, SIZE / MIB, 32)).1;
         assert!(replies.iter().all(|&(errno, _)| errno == 0), "{replies:?}");
+        let is_intact =
+            |index| rig.disk.contents(index * MIB, MIB as usize) == vec![index as u8; MIB as usize];
+        assert!((0..SIZE / MIB).all(is_intact));
+    });
+}
+
+#[test]
+fn when_an_outage_lifts_for_seconds_each_request_is_timed_from_when_it_was_sent() {
+    run(spooling(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        let replies =
+            tokio::join!(biased; serve_between_outages(&rig.disk, 40), keep_queued(&mut client, 120, 80)).1;
+        assert!(replies[..40].iter().all(|&(errno, _)| errno == 0), "{replies:?}");
+        assert_fail_on_time(&replies[40..]);
+    });
+}
+
+/// Nothing says when most of these were sent, so it is the disk's 25 s out of service that count.
+#[test]
+fn a_queue_too_deep_to_spool_fails_on_time_though_the_outage_lifts_for_seconds() {
+    let unusable = Options { spool_directory: Some(Path::new("/nowhere").into()), ..spooling() };
+    for options in [Options::default(), Options { spool_size: 32 << 20, ..spooling() }, unusable] {
+        run(options, async |rig| {
+            let mut client = rig.open("disk", false).await;
+            let service = serve_between_outages(&rig.disk, 40);
+            let replies = tokio::join!(biased; service, keep_queued(&mut client, 128, 128)).1;
+            assert!(replies[..40].iter().all(|&(errno, _)| errno == 0), "{replies:?}");
+            assert_fail_on_time(&replies[40..]);
+        });
+    }
+}
+
+/// Sends 128 MiB in ten seconds, if the server takes them.
+async fn flood_over_a_slow_link(rig: Rig) -> Vec<(u32, u64)> {
+    let mut client = rig.open("disk", false).await;
+    rig.disk.begin_outage();
+    let (began, (mut input, mut output)) = (Instant::now(), tokio::io::split(&mut client.stream));
+    let sending = async {
+        for part in write(0, MIB).repeat(128).chunks(128 << 10) {
+            output.write_all(part).await.unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::join!(receive(&mut input, 128, began), sending).0
+}
+
+#[test]
+fn a_queue_that_takes_long_to_transmit_fails_on_time() {
+    run(spooling(), async |rig| assert_fail_on_time(&flood_over_a_slow_link(rig).await));
+}
+
+#[test]
+fn a_queue_too_deep_to_spool_is_refused_as_fast_as_its_link_brings_it() {
+    run(Options::default(), async |rig| {
+        let replies = flood_over_a_slow_link(rig).await;
+        assert!(
+            replies.iter().all(|&(errno, waited)| errno == EIO && (25..40).contains(&waited)),
+            "{replies:?}"
+        );
     });
 }
 
