@@ -22,7 +22,7 @@ had no fault at all. We had also thought only of writes. Most failures were a *r
 
 A queued write is dangerous exactly when a request for the same bytes has overtaken it. So connections to one disk tell each other what they start, and an overtaken
 write waits for evidence that its client was there afterwards (`nbd/src/overtaking.rs`). Over a Unix socket the kernel knows. Over TCP, a connection that is keeping up would have seen
-the end of its stream. One that is behind needs the client to acknowledge a byte, which a closed socket never does. If there is no reply to send, it sends the start of the
+the end of its stream (or [so we thought](#taking-the-clocks-out)). One that is behind needs the client to acknowledge a byte, which a closed socket never does. If there is no reply to send, it sends the start of the
 next one, which is always the same magic number. The gateway had the same hole further in: a read could pass a write that was being staged, or waiting for room. Now it waits.
 
 **Thought about only.**
@@ -58,8 +58,7 @@ The dead-client test also failed once, with all tests in one process on a loaded
 **Two doubts that we wrote down and left** were a challenge that goes out after its right of way has ended, and a long write that is overtaken until the magic number runs out. The next audit hit the second at once: over TLS,
 four clients with 32 MiB writes to the same bytes got errors in 8 rounds of 8. Now the last two bytes are kept for a write that is whole, and right of way begins with the challenge. That load then passed 32 rounds of 32.
 
-**What it can't cover.** A write that is still in the network when the client closes, on a connection that has kept up, arrives looking like any new one. And a proxy
-acknowledges for its client, so it counts as the client until it closes too. The first design gave a new connection 250 ms of cover against that, which is lost.
+**What it can't cover.** A proxy acknowledges for its client, so it counts as the client until it closes too. The first design gave a new connection 250 ms of cover against that, which is lost.
 
 **Mistakes on the way.** The very first test passed on the old code: the end of the stream came straight after the queued write, and was
 read before that write had begun. And the gateway's queue woke its waiters only if it still held a write, so the first read to wait there slept for 25 s; its test caught that.
@@ -76,5 +75,25 @@ A [reserved export](reservations.md) has one connection at a time, so it uses no
 | The right of way of a write that awaits its evidence | 1 |
 | Noticing that the node's own thread was away for 10 ms | 0 |
 
-The last stays all the same. It covers a node that wakes to a full socket and drains it before the dead client's kernel has sent the rest, and no test makes that moment. Tools that open
-several connections by name are still promised what they were. The code can go when that promise does, as where a node serves only reserved exports.
+Tools that open several connections by name are still promised what they were. The code can go when that promise does, as where a node serves only reserved exports.
+
+## Taking the clocks out
+
+Three parts of this still went by time, and each let a dead client's write land. Two did so in a test, and the third was found by reading.
+
+- **A connection that had kept up was trusted,** on the guess that its end would have come by then. A write that the network holds up beats that. Now every overtaken write over TCP needs an acknowledged byte. So the guesses
+  about much unread data and a thread that was away are gone.
+- **A vhost-user guest or an export was kept clear only of a queue that had stood still for a second.** Now the gateway counts such clients, and each new one overtakes all bytes on every NBD connection.
+- **A request gave way to a waiting write for only 500 ms,** and an acknowledgment that came later still counted. Now the wait begins again. There are only four bytes to send early, so a write that this happens to twice,
+  with no reply in between, fails after 25 s.
+
+The price, with `examples/null.rs` at `opt-level` 1 and four fio jobs of 4 KiB writes; thousands a second, 2 s a run, old and new in turn, at a load average of 110:
+
+| Depth of each job | Blocks | Before | After |
+|---|---|---|---|
+| 1 | 1 GiB | 44, 48 | 42, 54 |
+| 16 | 1 GiB | 268, 269 | 269, 232 |
+| 1 | the same 1 MiB | 46, 51 | 35, 43 |
+| 16 | the same 1 MiB | 197, 163 | 90, 87 |
+
+So connections that keep writing the same blocks lose up to half of the front end's speed. A single connection, and so any reserved disk, is never overtaken.

@@ -72,6 +72,11 @@ pub trait Volume: 'static {
     fn outage(&self) -> OutagePolicy {
         OutagePolicy::Fail
     }
+    /// How many clients have begun to use the disk at this node without having called this first. It is for
+    /// a front end that keeps its own clients' requests in order, and has to know of anybody else's.
+    fn other_clients(&self) -> u64 {
+        0
+    }
     /// The front end has failed a request that queued for too long. It is logged and counted like any other.
     fn note_overdue(&self, _cause: IoError) {}
     /// The request that the front end makes next has queued there for this long.

@@ -11,7 +11,7 @@ use kelpie_front::{CacheMode, Error, Extent, IoError, OutagePolicy, ReservedExpo
 use kelpie_types::DiskId;
 
 use crate::Gateway;
-use crate::disk::Connection;
+use crate::disk::{Client, Connection};
 use crate::image::BLOCK;
 use crate::volume::Direct;
 
@@ -25,6 +25,8 @@ pub struct Handle {
     export: Export,
     /// How long the next request has waited in the front end.
     queued: Cell<Duration>,
+    /// It has been counted among the disk's other clients, or has asked for that count.
+    is_accounted_for: Cell<bool>,
 }
 
 enum Export {
@@ -96,7 +98,14 @@ impl Gateway {
     }
 
     fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
-        Handle { gateway: self.clone(), disk, name: name.into(), export, queued: Cell::default() }
+        Handle {
+            gateway: self.clone(),
+            disk,
+            name: name.into(),
+            export,
+            queued: Cell::default(),
+            is_accounted_for: Cell::new(false),
+        }
     }
 
     fn log_refusal(&self, id: DiskId, disk: &str, cause: &Error) {
@@ -107,6 +116,18 @@ impl Gateway {
 }
 
 impl Handle {
+    /// Only a bare name's attachment can have several clients.
+    fn shared_count(&self) -> Option<&Cell<u64>> {
+        let Export::Named(direct) = &self.export else { return None };
+        direct.client().ok().map(Client::other_clients)
+    }
+
+    fn note_use(&self) {
+        if !self.is_accounted_for.replace(true) {
+            self.shared_count().inspect(|count| count.update(|count| count + 1));
+        }
+    }
+
     /// It is no `async fn`, which would hold a second copy of the large `request`.
     fn run<T>(
         &self,
@@ -114,6 +135,7 @@ impl Handle {
         bytes: u64,
         request: impl Future<Output = Result<T, IoError>>,
     ) -> impl Future<Output = Result<T, IoError>> {
+        self.note_use();
         let queued = self.queued.take();
         self.gateway.rt().timed(request).map(move |(outcome, mut breakdown)| {
             breakdown.charge(Wait::Queued, queued);
@@ -164,6 +186,11 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.outage())
     }
 
+    fn other_clients(&self) -> u64 {
+        self.is_accounted_for.set(true);
+        self.shared_count().map_or(0, Cell::get)
+    }
+
     fn note_overdue(&self, cause: IoError) {
         let _ = self.report::<()>("queued", Err(cause));
     }
@@ -196,6 +223,7 @@ impl Volume for Handle {
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        self.note_use();
         self.report("extents", with_volume!(self, |volume| volume.extents(offset, length).await))
     }
 }

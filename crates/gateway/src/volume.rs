@@ -78,7 +78,7 @@ impl Direct {
         result
     }
 
-    fn client(&self) -> Result<&Client, IoError> {
+    pub fn client(&self) -> Result<&Client, IoError> {
         if let Target::Live(client) = &self.target { Ok(client) } else { Err(IoError::ReadOnly) }
     }
 

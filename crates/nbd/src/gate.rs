@@ -17,7 +17,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Hangup;
 use crate::outbox::Outbox;
-use crate::overtaking::Lane;
+use crate::overtaking::{Lane, Mark};
 use crate::piece::Piece;
 use crate::request::{Failure, is_change};
 
@@ -42,6 +42,8 @@ pub struct Gate {
 struct Wait {
     began: Instant,
     next_look: Pin<Box<Sleep>>,
+    /// What the lane last waited for, and how many bytes have been sent for that.
+    mark: Option<Mark>,
     challenge_bytes: usize,
 }
 
@@ -79,7 +81,7 @@ impl Gate {
             if !lane.may_start(&bytes, is_change(&request), held_since)? {
                 return Ok(());
             }
-            lane.overtake(&bytes);
+            lane.overtake(&bytes, held_since);
         }
         let queued_since = piece.queued_since.or(held_since);
         self.wait = None;
@@ -93,11 +95,16 @@ impl Gate {
         let wait = self.wait.get_or_insert_with(|| Wait {
             began: Instant::now(),
             next_look: Box::pin(sleep(LOOK_EVERY.start)),
+            mark: None,
             challenge_bytes: 0,
         });
+        if std::mem::replace(&mut wait.mark, lane.awaited_mark()) != wait.mark {
+            wait.challenge_bytes = 0;
+        }
         let waited = wait.began.elapsed();
         let may_challenge = lane.is_waiting() && (is_whole || waited >= TAKING_TIME_MAX);
-        // The end of the magic number is kept for a whole write. So if it runs out, a reply is on its way.
+        // The end of the magic number is kept for a whole write. So unless its wait has had to begin again, it
+        // runs out only when a reply is on its way.
         let reserve = if is_whole { 0 } else { CHALLENGE_BYTES };
         if may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && outbox.push_early_byte(reserve) {
             wait.challenge_bytes += 1;

@@ -1,6 +1,6 @@
 //! Keeps a dead client's queued writes from landing after newer requests for the same bytes.
 //!
-//! A write can wait in a socket while its client gives up, closes it, and carries on over another connection.
+//! A write can wait in a socket or the network while its client gives up, closes it, and carries on over another connection.
 //! Nothing tells that write from a new one, and the end of the stream lies behind it, unseen. So each
 //! connection has a lane, where the others note what they have *overtaken* it on. It starts a write to
 //! any of those bytes only on evidence that its client was still there afterwards:
@@ -8,8 +8,7 @@
 //! | Connection | Evidence |
 //! |---|---|
 //! | Unix socket | The kernel says that it is open. |
-//! | TCP, keeping up with its client | The stream hasn't ended. Its end would have come by now. |
-//! | TCP, otherwise | The client has acknowledged a byte sent since. A closed socket would have reset. |
+//! | TCP | The client has acknowledged a byte sent since. A closed socket would have reset. |
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -24,8 +23,6 @@ use crate::socket::{Sighting, Socket};
 
 /// Beyond this, the oldest are merged, which can only ask for more evidence than is needed.
 const OVERTAKINGS_MAX: usize = 64;
-/// A thread that was away for this long, paused perhaps, wasn't keeping up.
-const ABSENCE: Duration = Duration::from_millis(10);
 /// The longest that TCP lets a client delay an acknowledgment.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(500);
 
@@ -42,11 +39,12 @@ pub struct Lane<'a> {
     road: Road,
     own: Rc<Traffic>,
     can_be_overtaken: bool,
-    last_turn: Instant,
+    /// [`kelpie_front::Volume::other_clients`], when it was last asked.
+    other_clients: u64,
 }
 
 /// A count of the bytes written to a client. Its acknowledging any later one shows that it was there since.
-type Mark = u64;
+pub type Mark = u64;
 
 struct Overtaking {
     bytes: Range<u64>,
@@ -56,7 +54,7 @@ struct Overtaking {
 /// A write that is waiting for evidence, which has to be newer than the wait.
 ///
 /// It ignores further overtakings, or a busy block would starve it. So requests that come after the byte
-/// that is to draw the evidence give way.
+/// that is to draw the evidence give way. If one stops doing so, the wait begins again.
 struct Waiting {
     bytes: Range<u64>,
     mark: Mark,
@@ -64,13 +62,19 @@ struct Waiting {
     challenged: Option<Instant>,
 }
 
+impl Waiting {
+    /// When it was challenged, if that was too early to show that its client outlived a request.
+    fn challenged_before(&self, bytes: &Range<u64>, held_since: Option<Instant>) -> Option<Instant> {
+        let came_later = |challenged: &Instant| held_since.is_none_or(|held_since| *challenged <= held_since);
+        self.challenged.filter(came_later).filter(|_| overlap(&self.bytes, bytes))
+    }
+}
+
 struct Traffic {
     socket: Socket,
     written: Cell<Mark>,
     /// Of those written, the ones that have certainly reached the socket, through any TLS.
     flushed: Cell<u64>,
-    /// When it last was behind its client, unless that has been seen since.
-    fell_behind: Cell<Option<Mark>>,
     overtakings: RefCell<VecDeque<Overtaking>>,
     waiting: RefCell<Option<Waiting>>,
 }
@@ -80,12 +84,17 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 }
 
 impl Roads {
-    pub fn join(&self, export: String, can_be_overtaken: bool, socket: Socket) -> Lane<'_> {
+    pub fn join(
+        &self,
+        export: String,
+        can_be_overtaken: bool,
+        socket: Socket,
+        other_clients: u64,
+    ) -> Lane<'_> {
         let own = Rc::new(Traffic {
             socket,
             written: Cell::new(0),
             flushed: Cell::new(0),
-            fell_behind: Cell::new(None),
             overtakings: RefCell::default(),
             waiting: RefCell::default(),
         });
@@ -94,7 +103,7 @@ impl Roads {
             false => Road::default(),
         };
         road.borrow_mut().push(own.clone());
-        Lane { roads: self, export, road, own, can_be_overtaken, last_turn: Instant::now() }
+        Lane { roads: self, export, road, own, can_be_overtaken, other_clients }
     }
 }
 
@@ -109,15 +118,11 @@ impl Drop for Lane<'_> {
 }
 
 impl Lane<'_> {
-    /// Comes before anything is read in a turn.
-    pub fn begin_turn(&mut self) {
-        if self.road.borrow().len() == 1 && self.own.overtakings.borrow().is_empty() {
-            return;
-        }
-        let now = Instant::now();
-        let was_away = now - std::mem::replace(&mut self.last_turn, now) >= ABSENCE;
-        if was_away && self.own.socket.was_neglected_for(ABSENCE) {
-            self.note_behind();
+    /// A client that has no lane may use any of the disk's bytes.
+    pub fn note_other_clients(&mut self, count: u64) {
+        if std::mem::replace(&mut self.other_clients, count) != count {
+            self.own.waiting.take();
+            self.own.overtake(0..u64::MAX);
         }
     }
 
@@ -131,12 +136,7 @@ impl Lane<'_> {
         }
     }
 
-    /// It has left requests unread.
-    pub fn note_behind(&self) {
-        self.own.fell_behind.set(Some(self.own.written.get()));
-    }
-
-    /// It has stood still for so long that its client may have gone on by some way that has no lane.
+    /// It has stood still for so long that its client may have gone on by a way that was open already, and has no lane.
     pub fn note_stuck(&self) {
         if self.can_be_overtaken {
             self.own.overtake(0..u64::MAX);
@@ -144,7 +144,11 @@ impl Lane<'_> {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.own.waiting.borrow().is_some()
+        self.awaited_mark().is_some()
+    }
+
+    pub fn awaited_mark(&self) -> Option<Mark> {
+        self.own.waiting.borrow().as_ref().map(|waiting| waiting.mark)
     }
 
     /// Whether a request for `bytes` may start now. Until it may, it is the only one to ask about, and
@@ -181,8 +185,9 @@ impl Lane<'_> {
     }
 
     /// A request for `bytes` is starting.
-    pub fn overtake(&self, bytes: &Range<u64>) {
+    pub fn overtake(&self, bytes: &Range<u64>, held_since: Option<Instant>) {
         for other in self.road.borrow().iter().filter(|other| !Rc::ptr_eq(other, &self.own)) {
+            other.waiting.borrow_mut().take_if(|it| it.challenged_before(bytes, held_since).is_some());
             other.overtake(bytes.clone());
         }
     }
@@ -206,11 +211,9 @@ impl Traffic {
 
     fn has_right_of_way(&self, bytes: &Range<u64>, held_since: Option<Instant>) -> bool {
         self.waiting.borrow().as_ref().is_some_and(|waiting| {
-            let Some(challenged) = waiting.challenged else { return false };
+            let Some(challenged) = waiting.challenged_before(bytes, held_since) else { return false };
             let has_evidence = || self.last_seen().is_some_and(|seen| waiting.mark < seen);
-            overlap(&waiting.bytes, bytes)
-                && held_since.is_none_or(|held_since| challenged <= held_since)
-                && (challenged.elapsed() < RIGHT_OF_WAY || has_evidence())
+            challenged.elapsed() < RIGHT_OF_WAY || has_evidence()
         })
     }
 
@@ -219,11 +222,36 @@ impl Traffic {
         match self.socket.sighting() {
             Sighting::Gone => None,
             Sighting::There => Some(Mark::MAX),
-            Sighting::Afar { is_suspect, unacknowledged } => {
-                let acknowledged = self.flushed.get().saturating_sub(unacknowledged);
-                self.fell_behind.update(|behind| behind.filter(|&mark| mark >= acknowledged));
-                Some(if is_suspect || self.fell_behind.get().is_some() { acknowledged } else { Mark::MAX })
+            Sighting::Afar { unacknowledged } => Some(self.flushed.get().saturating_sub(unacknowledged)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_acknowledgment_is_no_evidence_against_a_request_that_came_after_the_challenge() {
+        for by_lane in [true, false] {
+            let (roads, bytes) = (Roads::default(), 0..1);
+            let [mut old, new] = [(); 2].map(|()| roads.join("disk".into(), true, Socket::Opaque, 0));
+            let may_write = |lane: &Lane| lane.may_start(&bytes, true, None).unwrap();
+            new.overtake(&bytes, None);
+            assert!(!may_write(&old));
+            old.note_written(2, false);
+
+            tokio::time::sleep(RIGHT_OF_WAY).await;
+            if by_lane {
+                assert!(may_write(&new));
+                new.overtake(&bytes, None);
+            } else {
+                old.note_other_clients(1);
             }
+            old.note_written(2, true);
+            assert!(!may_write(&old));
+            old.note_written(4, true);
+            assert!(may_write(&old));
         }
     }
 }

@@ -282,7 +282,7 @@ impl<E: Exports> Server<E> {
             debug!(export = loggable(&export), "an NBD client connected");
             // A reserved export has one connection at a time, so nothing can overtake it.
             let can_be_overtaken = !volume.info().read_only && !is_reserved(&export);
-            let lane = self.roads.join(export, can_be_overtaken, socket);
+            let lane = self.roads.join(export, can_be_overtaken, socket, volume.other_clients());
             let spool =
                 Spool::new(self.options.spool_directory.clone(), Account::new(self.spool_budget.clone()));
             let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()), spool);

@@ -104,7 +104,7 @@ where
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
             self.close();
         }
-        self.lane.begin_turn();
+        self.lane.note_other_clients(self.workshop.volume.other_clients());
         let stopped_at = self.start_pieces(cx, run)?;
         let has_yielded = self.intake.inbox.end_turn();
         let (was_running, was_held) = (self.running.len(), self.account.held());
@@ -116,9 +116,6 @@ where
         let all_sent = self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready();
 
         self.lane.note_written(self.outbox.bytes_sent(), all_sent);
-        if has_yielded || matches!(stopped_at, Poll::Ready(Next::Full)) {
-            self.lane.note_behind();
-        }
         self.keep_vigil(cx, some_finished, all_sent);
         let has_time_limit = || self.workshop.volume.outage() == OutagePolicy::Fail;
         match stopped_at {

@@ -68,7 +68,7 @@ impl Exports for RamDisks {
         }
         disk.clients.send_modify(|count| *count += 1);
         disk.most_clients.set(disk.most_clients.get().max(disk.clients()));
-        Ok(RamVolume(disk))
+        Ok(RamVolume(disk, Cell::new(false)))
     }
 
     async fn open_flushed(&self, export: &str) -> Result<RamVolume, Error> {
@@ -88,6 +88,7 @@ pub struct RamDisk {
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
+    other_clients: Cell<u64>,
     calls: watch::Sender<Vec<Call>>,
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
@@ -230,7 +231,15 @@ fn spans(offset: u64, length: u64) -> impl Iterator<Item = (u64, Range<usize>)> 
     })
 }
 
-pub struct RamVolume(Rc<RamDisk>);
+/// The flag is set once it has been counted among the disk's other clients, or has asked for that count.
+pub struct RamVolume(Rc<RamDisk>, Cell<bool>);
+
+impl RamVolume {
+    fn admit(&self, call: Call, offset: u64, length: u64) -> impl Future<Output = Result<(), IoError>> {
+        self.0.other_clients.update(|count| count + u64::from(!self.1.replace(true)));
+        self.0.admit(call, offset, length)
+    }
+}
 
 impl Drop for RamVolume {
     fn drop(&mut self) {
@@ -251,12 +260,17 @@ impl Volume for RamVolume {
         self.0.throttled.get()
     }
 
+    fn other_clients(&self) -> u64 {
+        self.1.set(true);
+        self.0.other_clients.get()
+    }
+
     fn outage(&self) -> OutagePolicy {
         self.0.outage.get()
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
-        self.0.admit(Call::Read { offset, length: length as u64 }, offset, length as u64).await?;
+        self.admit(Call::Read { offset, length: length as u64 }, offset, length as u64).await?;
         // In uneven parts, since a front end mustn't count on their sizes.
         let mut rest = Bytes::from(self.0.contents(offset, length));
         Ok(vec![rest.split_to(length / 3), rest])
@@ -264,13 +278,13 @@ impl Volume for RamVolume {
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
         let length = data.len() as u64;
-        self.0.admit(Call::Write { offset, length, fua }, offset, length).await?;
+        self.admit(Call::Write { offset, length, fua }, offset, length).await?;
         self.0.store(offset, &data);
         Ok(())
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.0.admit(Call::Zero { offset, length, fua }, offset, length).await?;
+        self.admit(Call::Zero { offset, length, fua }, offset, length).await?;
         let mut blocks = self.0.blocks.borrow_mut();
         for (block, within) in spans(offset, length) {
             if within.len() == BLOCK_SIZE as usize {
@@ -283,11 +297,11 @@ impl Volume for RamVolume {
     }
 
     async fn flush(&self) -> Result<(), IoError> {
-        self.0.admit(Call::Flush, 0, 0).await
+        self.admit(Call::Flush, 0, 0).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
-        self.0.admit(Call::Extents { offset, length }, offset, length).await?;
+        self.admit(Call::Extents { offset, length }, offset, length).await?;
         let blocks = self.0.blocks.borrow();
         let extent = |(block, within): (u64, Range<usize>)| Extent {
             length: within.len() as u64,

@@ -16,6 +16,8 @@ pub(super) struct Attachment {
     /// When another node last told it, to its surprise, that it had lost the log.
     pub surprised_at: Cell<Option<Instant>>,
     pub clients: Cell<usize>,
+    /// For [`kelpie_front::Volume::other_clients`].
+    pub other_clients: Cell<u64>,
     /// When a reserved disk last took a write that it might answer from memory.
     pub last_cached_write: Cell<Instant>,
     /// The log may still say that it has such writes.
@@ -46,6 +48,7 @@ impl Attachment {
             fenced: Cell::new(false),
             surprised_at: Cell::new(None),
             clients: Cell::new(0),
+            other_clients: Cell::new(0),
             last_cached_write: Cell::default(),
             awaits_flushed: Cell::new(false),
             flushes_paid_until: Cell::default(),

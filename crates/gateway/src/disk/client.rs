@@ -180,6 +180,10 @@ impl Client {
         self.size.get()
     }
 
+    pub fn other_clients(&self) -> &Cell<u64> {
+        &self.attachment.other_clients
+    }
+
     pub fn lacks_space(&self) -> bool {
         self.disk.lacks_space()
     }

@@ -162,7 +162,7 @@ fn a_stopping_server_does_not_answer_a_long_write_of_which_it_holds_a_part_back(
     });
 }
 
-async fn open_bare(stream: &mut (impl AsyncReadExt + AsyncWriteExt + Unpin)) {
+pub async fn open_bare(stream: &mut (impl AsyncReadExt + AsyncWriteExt + Unpin)) {
     stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04disk").await.unwrap();
     stream.read_exact(&mut [0; 18 + 10]).await.unwrap();
 }

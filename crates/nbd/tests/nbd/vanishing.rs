@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use kelpie_front::{Exports, Volume};
 use kelpie_nbd::{Options, Tls};
+use socket2::{SockFilter, SockRef};
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::client::*;
-use crate::link::{over_tcp, tls};
+use crate::link::{on_the_real_clock, over_tcp, tls};
+use crate::overtaking::open_bare;
 use crate::{MIB, SIZE, run, settle};
 
 fn replace_a_vanished_client(stall: Duration) {
@@ -27,6 +31,45 @@ fn replace_a_vanished_client(stall: Duration) {
         assert_eq!(new.reply(0).await.errno, 0);
         rig.disk.until_clients(1).await;
         assert_eq!(rig.disk.contents(PIECE, 1), [9]);
+    });
+}
+
+#[test]
+fn a_write_that_is_held_up_in_the_network_does_not_land_once_its_client_has_gone_on() {
+    on_the_real_clock(Options::default(), async |rig| {
+        let mut old = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
+        open_bare(&mut old).await;
+        let mut new = rig.open("disk", false).await;
+        assert_eq!(new.ask(WRITE, 0, 0, 1).await.errno, 0);
+        // To the server this is a write that was sent before that one, by a socket that was closed before it
+        // too: the write comes late, the end of the stream later, and nothing that is sent back is taken.
+        ignore_all_packets(&old);
+        old.write_all(&write(0, 1)).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+        assert_eq!(rig.disk.contents(0, 1), [1]);
+    });
+}
+
+fn ignore_all_packets(socket: &TcpStream) {
+    let accept_nothing = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    SockRef::from(socket).attach_filter(&[accept_nothing]).unwrap();
+}
+
+#[test]
+fn a_closed_connections_queue_never_lands_on_the_writes_of_another_front_end() {
+    over_tcp(Options { memory: 0, ..Options::default() }, async |rig, mut client, link| {
+        rig.disk.hold(0..1);
+        client
+            .send(&[write(0, 4096).repeat(12), write(MIB, 4096), write(0, 4096).repeat(4000)].concat())
+            .await;
+        rig.disk.until_calls(|calls| calls.len() == 12).await;
+        sleep(Duration::from_millis(100)).await;
+        link.close().await;
+        let guest = rig.disks.open("disk").await.unwrap();
+        guest.write(MIB, vec![9].into(), false).await.unwrap();
+        rig.disk.hold(0..0);
+        rig.disk.until_clients(1).await;
+        assert_eq!(rig.disk.contents(MIB, 1), [9]);
     });
 }
 

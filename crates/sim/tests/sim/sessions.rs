@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_env::race;
-use kelpie_front::{CacheMode, Control, DiskCommand, Limits, Refusal};
+use kelpie_front::{CacheMode, Control, DiskCommand, Exports, Limits, Refusal, Volume};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -16,6 +16,25 @@ async fn depose_and_heal(cluster: &Cluster) {
     cluster.sleep(secs(4)).await;
     cluster.server(1).call(async |node| node.disk("disk").await).await.unwrap().unwrap();
     cluster.world.heal();
+}
+
+#[test]
+fn a_front_end_learns_of_each_client_that_it_does_not_order_itself() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let server = cluster.server(0);
+        let counts = server.call(async |node| {
+            let open = async || node.open("vm").await.unwrap();
+            let (first, sibling, stranger) = (open().await, open().await, open().await);
+            let mut counts = vec![first.other_clients(), sibling.other_clients()];
+            for client in [&sibling, &stranger, &stranger] {
+                client.read(0, BLOCK).await.unwrap();
+                counts.push(first.other_clients());
+            }
+            counts
+        });
+        assert_eq!(counts.await.unwrap(), [0, 0, 0, 1, 1]);
+    });
 }
 
 #[test]
