@@ -27,6 +27,7 @@ mod transmission;
 
 pub use listener::{BindError, Endpoint, EndpointError, Listener};
 pub use server::{Departure, Options, Server};
+pub use spool::SpoolDirectory;
 pub use tls::{PskError, Tls};
 
 /// Why a connection ended other than by agreement.

@@ -4,9 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
-use std::path::Path;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kelpie_front::{Exports, Volume, is_reserved, loggable};
@@ -24,7 +22,7 @@ use crate::inbox::{Inbox, Spare};
 use crate::lookups::Lookups;
 use crate::overtaking::Roads;
 use crate::socket::Socket;
-use crate::spool::Spool;
+use crate::spool::{Spool, SpoolDirectory};
 use crate::transmission::{Dismissal, transmit};
 use crate::{Endpoint, Hangup, Listener, Tls};
 
@@ -41,7 +39,7 @@ pub struct Options {
     /// Bytes for requests and replies. When they run out, each connection still gets 64 KiB.
     pub memory: usize,
     /// Where requests that memory has no room for are kept in an outage, and how many bytes of them in all.
-    pub spool_directory: Option<Arc<Path>>,
+    pub spool_directory: Option<SpoolDirectory>,
     pub spool_size: usize,
     pub connections_max: usize,
     /// How long in all a client may keep its handshake waiting.

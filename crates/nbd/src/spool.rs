@@ -27,11 +27,23 @@ use crate::read_ahead::{CHUNK_SIZE_MAX, STUCK_AFTER};
 const PAGE_SIZE: usize = 128 << 10;
 /// A page has one time, that of its last byte, so it is closed when it is this old.
 const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
-/// The drive is the node's own, and saving writes comes first.
-const FREE_SPACE_MIN: u64 = 2 << 30;
+
+/// Where queues are spooled.
+#[derive(Clone)]
+pub struct SpoolDirectory {
+    pub path: Arc<Path>,
+    /// The drive is the node's own, and saving writes comes first.
+    pub free_space_min: u64,
+}
+
+impl SpoolDirectory {
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.into(), free_space_min: 2 << 30 }
+    }
+}
 
 pub struct Spool {
-    directory: Option<Arc<Path>>,
+    directory: Option<SpoolDirectory>,
     /// Holds the length of the file, which shrinks only by being dropped.
     account: Account,
     file: Option<Arc<File>>,
@@ -66,7 +78,7 @@ struct Writing {
 
 impl Spool {
     /// Without a directory, it is always full.
-    pub fn new(directory: Option<Arc<Path>>, account: Account) -> Self {
+    pub fn new(directory: Option<SpoolDirectory>, account: Account) -> Self {
         let written = VecDeque::new();
         Self { directory, account, file: None, written, last: None, reading: None, has_failed: false }
     }
@@ -166,15 +178,15 @@ fn poll_job<T>(job: &mut JoinHandle<io::Result<T>>, cx: &mut Context<'_>) -> Pol
 }
 
 fn write_page(
-    directory: &Path,
+    directory: &SpoolDirectory,
     file: Option<Arc<File>>,
     offset: u64,
     bytes: &[u8],
     arrived: Instant,
 ) -> io::Result<(Arc<File>, WrittenPage)> {
-    let file = file.map_or_else(|| tempfile::tempfile_in(directory).map(Arc::new), Ok)?;
+    let file = file.map_or_else(|| tempfile::tempfile_in(&directory.path).map(Arc::new), Ok)?;
     let drive = rustix::fs::fstatvfs(&*file)?;
-    if drive.f_bavail.saturating_mul(drive.f_frsize) < FREE_SPACE_MIN {
+    if drive.f_bavail.saturating_mul(drive.f_frsize) < directory.free_space_min {
         return Err(io::ErrorKind::StorageFull.into());
     }
     file.write_all_at(bytes, offset)?;

@@ -52,7 +52,7 @@ impl Claims {
             nbd_options: kelpie_nbd::Options {
                 tls,
                 polling: settings.polling,
-                spool_directory: Some(settings.data.as_path().into()),
+                spool_directory: Some(kelpie_nbd::SpoolDirectory::new(&settings.data)),
                 ..Default::default()
             },
             vhost: vhost.transpose().map_err(Error::failed)?,

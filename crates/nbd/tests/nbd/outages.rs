@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use kelpie_nbd::Options;
+use kelpie_nbd::{Options, SpoolDirectory};
 use kelpie_ramdisk::{Call, RamDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
@@ -108,7 +108,12 @@ async fn receive(input: &mut (impl AsyncReadExt + Unpin), count: usize, began: I
 }
 
 fn spooling() -> Options {
-    Options { spool_directory: Some(Path::new(env!("CARGO_TARGET_TMPDIR")).into()), ..Options::default() }
+    spooling_down_to(0)
+}
+
+fn spooling_down_to(free_space_min: u64) -> Options {
+    let directory = SpoolDirectory { path: Path::new(env!("CARGO_TARGET_TMPDIR")).into(), free_space_min };
+    Options { spool_directory: Some(directory), ..Options::default() }
 }
 
 #[track_caller]
@@ -218,8 +223,9 @@ fn when_an_outage_lifts_for_seconds_each_request_is_timed_from_when_it_was_sent(
 /// Nothing says when most of these were sent, so it is the disk's 25 s out of service that count.
 #[test]
 fn a_queue_too_deep_to_spool_fails_on_time_though_the_outage_lifts_for_seconds() {
-    let unusable = Options { spool_directory: Some(Path::new("/nowhere").into()), ..spooling() };
-    for options in [Options::default(), Options { spool_size: 32 << 20, ..spooling() }, unusable] {
+    for options in
+        [Options::default(), Options { spool_size: 32 << 20, ..spooling() }, spooling_down_to(u64::MAX)]
+    {
         run(options, async |rig| {
             let mut client = rig.open("disk", false).await;
             let service = serve_between_outages(&rig.disk, 40);
