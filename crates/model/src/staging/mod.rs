@@ -105,6 +105,11 @@ impl State {
         if self.has_moved { 1..4 } else { 0..3 }
     }
 
+    /// The holder that is no home.
+    fn outsider(&self) -> usize {
+        if self.has_moved { 0 } else { HOLDERS - 1 }
+    }
+
     fn has_staged(&self, holder: usize, write: u8) -> bool {
         self.holders[holder].staged[usize::from(self.birth(write))] == Some(write)
     }
@@ -137,6 +142,8 @@ impl Staging {
             let in_object = state.holders[holder].object & bits_of(write, block) != 0;
             if state.log[..state.through.into()].contains(&write) {
                 in_object
+            } else if holder == state.outsider() && !self.keeps(Rule::SuccessorAsksStandIns) {
+                false
             } else {
                 state.has_staged(holder, write) || (in_object && self.keeps(Rule::SuccessorLooksInObject))
             }
@@ -163,7 +170,8 @@ impl Model for Staging {
         actions.extend([Begin, Fold, Checkpoint, GatewayCrash, Move]);
         actions.extend(begun.clone().map(|write| Point { write }));
         // A former home still gets what was sent under the old epoch.
-        for holder in 0..state.homes().end {
+        let uses_all = state.has_moved || self.scenario.stands_in;
+        for holder in 0..if uses_all { HOLDERS } else { state.homes().end } {
             actions.extend(begun.clone().map(|write| Stage { holder, write }));
             actions.extend(begun.clone().map(|birth| Free { holder, birth }));
             for &fold in &state.sent {
@@ -173,12 +181,12 @@ impl Model for Staging {
                     TornPromote { holder, fold },
                 ]);
             }
-            for to in state.homes().filter(|&to| state.has_moved && to != holder) {
+            for to in state.homes().filter(|&to| uses_all && to != holder) {
                 actions.push(FetchObject { from: holder, to });
                 actions.extend(begun.clone().map(|birth| FetchStaged { from: holder, to, birth }));
             }
         }
-        if state.has_moved {
+        if uses_all {
             actions.extend(begun.map(|birth| DropStaged { birth }).chain([DropObject]));
         }
     }

@@ -18,6 +18,8 @@ pub enum Rule {
     MissingSourceRefused,
     /// A successor looks only in the staged object.
     SuccessorLooksInObject,
+    /// A successor asks only the homes.
+    SuccessorAsksStandIns,
     /// A surplus staged object is dropped once two homes have it.
     DropNeedsAllHomes,
 }

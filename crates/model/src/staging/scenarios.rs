@@ -12,6 +12,8 @@ pub struct Scenario {
     pub gateway_crashes: u8,
     /// Whether the fourth holder may become a home in place of the first.
     pub moves: bool,
+    /// Whether it may stand in for a late home while it isn't one, in staging and in write-back alike.
+    pub stands_in: bool,
 }
 
 const OVERWRITES: Scenario = Scenario {
@@ -20,12 +22,14 @@ const OVERWRITES: Scenario = Scenario {
     snapshots: false,
     gateway_crashes: 1,
     moves: false,
+    stands_in: false,
 };
 const SNAPSHOTS: Scenario = Scenario { name: "staged_snapshots", snapshots: true, ..OVERWRITES };
 const MOVE: Scenario = Scenario { name: "staged_move", writes: &[0b11, 0b01], moves: true, ..OVERWRITES };
+const STAND_IN: Scenario = Scenario { name: "staged_stand_in", moves: false, stands_in: true, ..MOVE };
 
 /// Checked by the tests.
-pub const QUICK: &[Scenario] = &[OVERWRITES, SNAPSHOTS, MOVE];
+pub const QUICK: &[Scenario] = &[OVERWRITES, SNAPSHOTS, MOVE, STAND_IN];
 
 /// Each rule, with a scenario that is safe with it and unsafe without.
 pub const NEEDED: &[(Rule, Scenario)] = &[
@@ -38,4 +42,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::MissingSourceRefused, MOVE),
     (Rule::SuccessorLooksInObject, SNAPSHOTS),
     (Rule::DropNeedsAllHomes, MOVE),
+    (Rule::MissingSourceRefused, STAND_IN),
+    (Rule::DropNeedsAllHomes, STAND_IN),
+    (Rule::SuccessorAsksStandIns, STAND_IN),
 ];

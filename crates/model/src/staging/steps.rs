@@ -105,10 +105,10 @@ impl Staging {
                 let confirmed = state.homes().filter(|&home| state.holders[home].staged[birth].is_some());
                 let needed = if self.keeps(Rule::DropNeedsAllHomes) { COPIES } else { COPIES - 1 };
                 require(confirmed.count() as u32 >= needed)?;
-                state.holders[0].staged[birth] = None;
+                state.holders[state.outsider()].staged[birth] = None;
             }
             Action::DropObject => {
-                let surplus = std::mem::take(&mut state.holders[0].object);
+                let surplus = std::mem::take(&mut state.holders[state.outsider()].object);
                 require(state.homes().all(|home| surplus & !state.holders[home].object == 0))?;
             }
         }
