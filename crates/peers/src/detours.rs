@@ -5,9 +5,12 @@
 //! A node that is dead costs each caller a few pings, and nothing once the epoch says that it is down.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, FULL_PACKET, Signal, race};
 use kelpie_epoch::State;
 use kelpie_types::{Map, NodeId};
@@ -27,6 +30,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(8);
 /// When everybody is late, this is all the probing that a node adds.
 const SEARCHES_AT_ONCE: usize = 16;
+const RELAYS_PER_SEARCH: usize = 3;
 /// A relay that answered this recently is likely to be alive, and to have a connection open.
 const RECENT: Duration = Duration::from_secs(2);
 
@@ -180,14 +184,24 @@ impl Peers {
     async fn find_detour(&self, node: NodeId, present: &Way) -> Option<Way> {
         let moved = self.0.membership.moved_to(node).map(Way::Moved);
         let kept = matches!(present, Way::Relay(_)).then(|| present.clone());
-        let drawn = std::iter::once_with(|| self.draw_relay(node, present).map(Way::Relay)).flatten();
-        // The relay in use gets a second try, since it may be the only one, and merely unlucky.
-        for way in moved.into_iter().chain(kept.clone()).chain(drawn).chain(kept) {
-            if self.carries_data(way.clone(), node, DETOUR_PATIENCE).await {
+        let if_it_works =
+            async |way: Way| self.carries_data(way.clone(), node, DETOUR_PATIENCE).await.then_some(way);
+        for way in moved.into_iter().chain(kept.clone()) {
+            if let Some(way) = if_it_works(way).await {
                 return Some(way);
             }
         }
-        None
+        // Several, since one may be cut off too, and a search that fails isn't repeated until a call does.
+        let drawn: BTreeSet<_> =
+            (0..RELAYS_PER_SEARCH).filter_map(|_| self.draw_relay(node, present)).collect();
+        let mut tries: FuturesUnordered<_> = drawn.into_iter().map(Way::Relay).map(&if_it_works).collect();
+        while let Some(outcome) = tries.next().await {
+            if outcome.is_some() {
+                return outcome;
+            }
+        }
+        // The relay in use gets a second try, since it may be the only one, and merely unlucky.
+        if_it_works(kept?).await
     }
 
     pub(crate) fn draw_relay(&self, node: NodeId, failed: &Way) -> Option<NodeId> {
