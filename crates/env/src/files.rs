@@ -51,6 +51,8 @@ pub trait Folder {
     /// Replaces `to` atomically.
     fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>>;
     fn sync(&self) -> Local<'static, Result<(), FileError>>;
+    /// Where an operator would find it, and its drive.
+    fn location(&self) -> String;
     /// Bytes that can still be written to the drive, as of about a second ago at worst.
     fn free_space(&self) -> u64;
 }

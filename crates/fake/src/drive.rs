@@ -49,6 +49,8 @@ pub(crate) struct Device {
     capacity: Cell<u64>,
     latency: RefCell<RangeInclusive<Duration>>,
     bytes_per_second: Cell<u64>,
+    /// The least that an operation keeps the drive to itself, in nanoseconds.
+    operation_time: Cell<u64>,
     busy_until: Cell<u64>,
     /// While it is frozen, the operations that would have ended.
     frozen: RefCell<Option<Vec<u64>>>,
@@ -68,7 +70,7 @@ impl Device {
     /// Transfers take turns, and a random latency on top lets them finish out of order.
     pub fn start(self: &Rc<Self>, bytes: u64, operation: impl FnOnce(Ending) + 'static) {
         let (executor, device) = (&self.executor, self.clone());
-        let transfer = bytes * 1_000_000_000 / self.bytes_per_second.get();
+        let transfer = (bytes * 1_000_000_000 / self.bytes_per_second.get()).max(self.operation_time.get());
         self.busy_until.set(self.busy_until.get().max(executor.now()) + transfer);
         let queueing = Duration::from_nanos(self.busy_until.get() - executor.now());
         let id = executor.serial();
@@ -108,6 +110,7 @@ impl Drive {
             capacity: Cell::new(CAPACITY),
             latency: RefCell::new(LATENCY),
             bytes_per_second: Cell::new(BYTES_PER_SECOND),
+            operation_time: Cell::default(),
             busy_until: Cell::default(),
             frozen: RefCell::default(),
             under_way: RefCell::default(),
@@ -227,6 +230,11 @@ impl Drive {
         self.0.bytes_per_second.set(bytes_per_second);
     }
 
+    /// Lets it do only this many operations a second, until it is [mended](Self::mend).
+    pub fn set_operation_rate(&self, per_second: u64) {
+        self.0.operation_time.set(1_000_000_000 / per_second);
+    }
+
     /// Makes each read fail with this chance.
     pub fn fail_reads(&self, chance: f64) {
         self.0.failing_reads.set(chance);
@@ -268,6 +276,7 @@ impl Drive {
     pub fn mend(&self) {
         self.0.frozen.take().into_iter().flatten().for_each(|id| self.0.end(id));
         self.set_latency(LATENCY);
+        self.0.operation_time.set(0);
         self.set_capacity(CAPACITY);
         self.fail_syncs(0.0);
         self.fail_writes(0.0);

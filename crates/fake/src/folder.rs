@@ -152,6 +152,10 @@ impl Folder for Mount {
         })
     }
 
+    fn location(&self) -> String {
+        "a simulated drive".into()
+    }
+
     fn free_space(&self) -> u64 {
         self.device.free_space()
     }

@@ -19,7 +19,7 @@ const REMOVALS_PER_TURN: usize = 256;
 
 impl Holder {
     /// Whether guests have lately needed this node, as a holder, a gateway or a keeper.
-    pub(crate) fn has_guests(&self) -> bool {
+    pub fn has_guests(&self) -> bool {
         let last = self.last_guest.get().max(self.peers.last_append());
         last.0 != 0 && self.peers.rt().now() - last < GUEST_MEMORY
     }

@@ -70,6 +70,7 @@ pub struct Node {
     membership: Membership,
     peers: Peers,
     folder: Rc<dyn Folder>,
+    write_times: drive_watch::WriteTimes,
     wal: Wal,
     keeper: Rc<Keeper>,
     logs: Logs,
@@ -121,6 +122,7 @@ impl Node {
         let node = Rc::new(Self {
             keeper: Keeper::start(peers.clone(), identity.life, wal.clone(), recovered),
             folder: env.folder.clone(),
+            write_times: drive_watch::WriteTimes::default(),
             wal,
             holder: Holder::start(peers.clone(), store),
             gateway: Gateway::start(

@@ -48,6 +48,9 @@ pub(crate) struct NodeReport {
     /// The nodes that it reaches only by way of a third.
     pub relayed: Vec<NodeId>,
     pub writes_lack_space: bool,
+    /// Where its data is, and how long a small synced write takes there.
+    pub drive: String,
+    pub write_time: Duration,
     pub recovery_speed: Option<u64>,
     pub attached_disks: u64,
     pub traffic: Traffic,
@@ -77,6 +80,8 @@ impl Node {
             harmed_disks: self.harmed_disks.borrow().clone(),
             has_unreported_damage: self.has_unreported_damage(),
             writes_lack_space: self.gateway.lacks_space(),
+            drive: self.folder.location(),
+            write_time: self.write_times.steady(),
             recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
             attached_disks: metrics.attached_disks,
             traffic: metrics.traffic,

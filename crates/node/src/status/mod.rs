@@ -123,8 +123,13 @@ impl Node {
             nodes: roll.nodes(),
             recovery: roll.recovery(),
             problems,
-            warnings: [roll.sicknesses(State::Out, "out"), roll.critical_racks(), roll.broken_links()]
-                .concat(),
+            warnings: [
+                roll.sicknesses(State::Out, "out"),
+                roll.critical_racks(),
+                roll.broken_links(),
+                roll.slow_drives(),
+            ]
+            .concat(),
             stranded: self.name_logs(stranded.logs, deadline).await,
             traffic: roll.traffic(),
             busiest_disks: roll.busiest_disks(),

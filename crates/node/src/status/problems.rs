@@ -7,10 +7,13 @@ use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_types::COPIES;
 
 use super::{RollCall, Stranded};
+use crate::drive_watch::SLOW_WRITE;
 use crate::report::NodeReport;
 
 /// A drive with less than this free is as good as full.
 const NEARLY_FULL: u64 = 1 << 20;
+/// A drive is slow if its writes take this many times as long as those of the median node.
+const SLOW_FACTOR: u32 = 4;
 /// The most sentences of a kind that every node may have one of.
 const SENTENCES_MAX: usize = 10;
 
@@ -186,6 +189,23 @@ impl RollCall<'_> {
             format!("losing {rack} would {effect}; three racks of two or more hosts can lose any one")
         };
         self.view.critical_racks().into_iter().map(describe).take(SENTENCES_MAX).collect()
+    }
+
+    pub fn slow_drives(&self) -> Vec<String> {
+        let mut timed: Vec<_> = self.answered().collect();
+        timed.sort_by_key(|(_, report)| std::cmp::Reverse(report.write_time));
+        let Some(usual) = timed.get(timed.len() / 2).map(|(_, report)| report.write_time) else {
+            return Vec::new();
+        };
+        let slow =
+            timed.iter().take_while(|(_, report)| report.write_time >= SLOW_WRITE.max(SLOW_FACTOR * usual));
+        let describe = |(member, report): &(&Member, &NodeReport)| {
+            format!(
+                "{} on host {} has a slow drive ({}): a synced write takes {:.0?}, against {usual:.1?} on most nodes",
+                member.name, member.host, report.drive, report.write_time
+            )
+        };
+        slow.map(describe).take(SENTENCES_MAX).collect()
     }
 
     pub fn broken_links(&self) -> Vec<String> {

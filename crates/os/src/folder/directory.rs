@@ -36,6 +36,13 @@ impl Directory {
         Ok(Self { handle: Arc::new(handle), open: Mutex::default() })
     }
 
+    /// The kernel's name for the block device that it is on, if it is on one.
+    pub fn device_name(&self) -> Option<String> {
+        let device = self.handle.metadata().ok()?.dev();
+        let link = format!("/sys/dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+        Some(fs::read_link(link).ok()?.file_name()?.to_string_lossy().into_owned())
+    }
+
     pub fn open_file(&self, name: &str, direct: bool) -> io::Result<Arc<Stored>> {
         let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
         let file = fs::File::from(rustix::fs::openat(&self.handle, name, flags, Mode::RUSR | Mode::WUSR)?);

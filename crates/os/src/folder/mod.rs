@@ -76,6 +76,7 @@ pub struct DataFolder {
     pool: Pool,
     ring: Option<Rc<Ring>>,
     free_space: Cell<u64>,
+    location: String,
 }
 
 impl DataFolder {
@@ -106,8 +107,17 @@ impl DataFolder {
                 .inspect_err(|error| tracing::info!(%error, "no io_uring, so using threads"))
                 .ok(),
         };
-        let folder =
-            Rc::new(Self { directory: Arc::new(directory), pool: Pool::default(), ring, free_space });
+        let location = match directory.device_name() {
+            Some(device) => format!("{} on {device}", path.display()),
+            None => path.display().to_string(),
+        };
+        let folder = Rc::new(Self {
+            directory: Arc::new(directory),
+            pool: Pool::default(),
+            ring,
+            free_space,
+            location,
+        });
         rt.spawn(watch_free_space(rt.clone(), Rc::downgrade(&folder)));
         Ok(folder)
     }
@@ -151,6 +161,10 @@ impl Folder for DataFolder {
     fn sync(&self) -> Local<'static, Result<(), FileError>> {
         let handle = self.directory.handle.clone();
         self.pool.run(self.directory.handle.as_raw_fd(), move || handle.sync_all().map_err(sync_error))
+    }
+
+    fn location(&self) -> String {
+        self.location.clone()
     }
 
     fn free_space(&self) -> u64 {

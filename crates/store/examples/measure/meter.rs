@@ -88,6 +88,10 @@ impl Folder for Metered<Rc<dyn Folder>> {
     fn sync(&self) -> Done {
         self.0.sync()
     }
+    fn location(&self) -> String {
+        self.0.location()
+    }
+
     fn free_space(&self) -> u64 {
         self.0.free_space()
     }
