@@ -48,7 +48,7 @@ fn intercept(server: &str, attack: impl Fn(&str, &str) -> Option<String> + Send 
         let (mut stream, _) = listener.accept().unwrap();
         while let Some(request) = message(&mut stream) {
             assert!(!request.contains("horse"));
-            let command = request.contains("/commands ");
+            let command = request.contains("/commands ") || request.contains("/commands?");
             let reply = if command { attack(&server, &request) } else { Some(send(&server, &request)) };
             let Some(reply) = reply else { return };
             stream.write_all(reply.as_bytes()).unwrap();
@@ -62,7 +62,8 @@ async fn errors_say_whether_anything_may_have_changed() {
     let (node, _server, address) = start();
     let client = client(&address);
     node.state().failures = vec![Error::Unknown, Error::Unavailable];
-    assert!(!client.change("a", CREATE).await.unwrap_err().may_have_happened());
+    // The node changed nothing, but nor has it ended an earlier attempt.
+    assert_eq!(client.change("a", CREATE).await, Err(kelpie_api::ClientError::Unsettled(Fault::Unavailable)));
     assert!(client.change("a", CREATE).await.unwrap_err().may_have_happened());
     node.state().failures = vec![Refusal::Superseded.into(); 3];
     assert_eq!(client.change("a", CREATE).await, Ok(()));
@@ -153,7 +154,7 @@ async fn a_node_that_has_not_joined_says_so() {
     let _running = Server::start::<Pretend>(listener, Key::new(SECRET), "n7").unwrap();
     assert!(!client.about().await.unwrap().joined);
     assert_eq!(client.status().await.unwrap().health, Health::Unavailable);
-    assert_eq!(client.change("a", CREATE).await, Err(Fault::Joining.into()));
+    assert_eq!(client.change("a", CREATE).await, Err(kelpie_api::ClientError::Unsettled(Fault::Joining)));
 }
 
 #[tokio::test]

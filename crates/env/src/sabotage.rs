@@ -53,6 +53,8 @@ pub enum Rule {
     GarbleDiskRecords,
     /// The same for its checkpoints.
     GarbleDiskCheckpoints,
+    /// A node can't replay any disk's log, though there is nothing wrong with them.
+    MisreadDiskLogs,
     /// The same for a catalog shard's checkpoints.
     GarbleShardCheckpoints,
 }

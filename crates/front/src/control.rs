@@ -209,7 +209,8 @@ pub trait Control: 'static {
         command: ReservationCommand,
         ticket: Ticket,
     ) -> Result<Option<Grant>, Error>;
-    async fn administer(&self, command: ClusterCommand) -> Result<(), Error>;
+    /// `epoch_seen` is its ticket: it is superseded if a later epoch has carried out a command on the same thing.
+    async fn administer(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error>;
     /// What it would cost to give these nodes up. It needs no majority of anything, changes nothing, and may
     /// take a minute or so.
     async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error>;

@@ -27,7 +27,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use disk::Disk;
-pub use disk::{SEEN_WHILE_STOPPED, StagingPolicy};
+pub use disk::StagingPolicy;
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::Rt;

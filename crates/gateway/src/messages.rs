@@ -38,6 +38,11 @@ pub(crate) enum Reply {
     Described(Box<Description>),
     Done,
     Refused(Refusal),
+    /// A stopped disk's answer to `Describe`, with the count to put in a ticket.
+    Stopped {
+        refusal: Refusal,
+        seen: u64,
+    },
     /// It wasn't carried out now, and whether it was before is no longer known.
     Forgotten,
     Reservation(Box<ReservationOutcome>),

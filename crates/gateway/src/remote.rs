@@ -61,6 +61,17 @@ impl Gateway {
     ) -> Result<Description, Error> {
         match self.command(disk, Command::Describe(settle), deadline).await? {
             Reply::Described(description) => Ok(*description),
+            Reply::Stopped { refusal, .. } => Err(refusal.into()),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// The `disk_seen` of a new ticket.
+    pub async fn commands_seen(&self, disk: DiskId, deadline: Instant) -> Result<u64, Error> {
+        match self.command(disk, Command::Describe(Settle::No), deadline).await? {
+            Reply::Described(description) if description.meta.deleted => Err(Refusal::NoSuchDisk.into()),
+            Reply::Described(description) => Ok(description.meta.recent.count()),
+            Reply::Stopped { seen, .. } => Ok(seen),
             _ => Err(Error::Unavailable),
         }
     }

@@ -314,7 +314,7 @@ impl Meta {
             Action::Reservation(change) => {
                 self.set_reservation(change.apply(self.reservation.clone(), position))
             }
-            Action::Refused { .. } => {}
+            Action::Refused { .. } | Action::Stopped => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }
         self.snapshots

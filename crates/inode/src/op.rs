@@ -91,6 +91,8 @@ pub enum Action {
     Freeze,
     /// The log was salvaged, so objects may have blocks from records that are lost. It also freezes.
     Salvaged,
+    /// A writer couldn't replay the log, and so refused every command. It ends all older tickets.
+    Stopped,
     Reservation(ReservationChange),
 }
 
@@ -177,6 +179,7 @@ impl Action {
             Self::Delete { .. } => Some("delete".into()),
             Self::Reservation(_) => Some("reservation".into()),
             Self::Refused { intent } => Some(format!("refused {intent}")),
+            Self::Stopped => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),
             Self::Flattened | Self::Listed(_) | Self::Freeze | Self::Salvaged => None,
         }
     }

@@ -70,7 +70,7 @@ fn exit_statuses_tell_outcomes_apart() {
         rig.run(2, line);
     }
     rig.node.state().failures = vec![Error::Unknown, Error::Unavailable];
-    rig.run(1, "disk delete a");
+    assert!(rig.run(3, "disk delete a").contains("may yet take effect"));
     assert!(rig.run(3, "disk delete a").contains("safe to repeat"));
 }
 
@@ -221,7 +221,7 @@ fn a_flatten_that_has_begun_never_says_that_nothing_changed() {
     let rig = Rig::new();
     let story = "disk create a --size 1M; snapshot create a@s; disk clone a@s b";
     story.split("; ").for_each(|line| _ = rig.run(0, line));
-    rig.node.state().failures = vec![Error::Unavailable];
+    rig.node.state().failures = vec![kelpie_front::Refusal::NoSuchDisk.into()];
     rig.run(1, "disk flatten b");
     let executed = rig.node.state().executed;
     rig.node.state().unavailable_from = Some(executed + 1);

@@ -1,10 +1,10 @@
 //! Logs whose contents their user can't replay, as when a newer release or a bug wrote them.
 //!
 //! Aborting would only pass the log to the next node, and so end every node in turn. Instead this node stays
-//! its writer and adds nothing to it. So it keeps its copies as keepers come and go, nobody takes it over
+//! its writer and makes no change to it. So it keeps its copies as keepers come and go, nobody takes it over
 //! again and again, and there is one node to ask about it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -48,6 +48,8 @@ pub struct Stopped {
     /// Closing it lets another node try, or this one again.
     pub writer: Writer,
     pub cause: Unreplayable,
+    /// Random. It stands in for the state that can't be read, in tickets for the log.
+    pub nonce: Cell<u64>,
 }
 
 pub(crate) type StoppedLogs = RefCell<BTreeMap<LogId, Rc<Stopped>>>;
@@ -56,7 +58,8 @@ impl Logs {
     /// Holds the log for as long as this node stays its writer. Until then, this node's own takeovers
     /// fail with [`TakeoverError::Stopped`](crate::TakeoverError::Stopped).
     pub fn stop(&self, log: LogId, writer: Writer, cause: Unreplayable) {
-        let (this, stopped) = (self.clone(), Rc::new(Stopped { writer, cause }));
+        let nonce = Cell::new(self.rt().random());
+        let (this, stopped) = (self.clone(), Rc::new(Stopped { writer, cause, nonce }));
         self.0.stopped.borrow_mut().insert(log, stopped.clone());
         self.rt().spawn(async move {
             stopped.writer.deposed().await;

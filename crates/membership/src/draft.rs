@@ -15,7 +15,7 @@ pub struct Draft<'a> {
     removed: Vec<NodeId>,
     settings: Settings,
     losses: Losses,
-    receipt: Option<u64>,
+    receipt: Option<(u64, Request)>,
 }
 
 /// Why an operator's request can't be carried out.
@@ -189,7 +189,7 @@ impl<'a> Draft<'a> {
                 self.losses = Losses { serial: serial + 1, dismissed, ..Losses::default() }
             }
         }
-        self.receipt = Some(id);
+        self.receipt = Some((id, request.clone()));
         Ok(())
     }
 

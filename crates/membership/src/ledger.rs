@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::seats::SEATS;
+use crate::{Request, RequestError};
 
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
@@ -38,6 +39,7 @@ pub struct Ledger {
 struct Receipt {
     epoch: u64,
     order: u64,
+    request: Request,
 }
 
 /// What turns one epoch into the next. This is the value that the voters agree on.
@@ -54,7 +56,8 @@ pub struct Delta {
     pub mass_failure: bool,
     pub settings: Settings,
     pub losses: Losses,
-    pub receipt: Option<u64>,
+    /// The order that it carries out, and its id.
+    pub receipt: Option<(u64, Request)>,
 }
 
 fn store_view<S: Serializer>(view: &Rc<View>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -111,6 +114,19 @@ impl Ledger {
         self.receipts.iter().any(|receipt| receipt.order == order)
     }
 
+    /// Fails unless an order that has no receipt, and was given in the epoch `seen`, may still be carried out.
+    pub fn check_order_is_fresh(&self, request: &Request, seen: u64) -> Result<(), RequestError> {
+        let mut later = self.receipts.iter().filter(|receipt| receipt.epoch > seen);
+        if later.clone().count() >= RECEIPTS_KEPT {
+            // Its own receipt may have been dropped.
+            Err(RequestError::Unknown)
+        } else if later.any(|receipt| receipt.request.has_subject_of(request)) {
+            Err(RequestError::Superseded)
+        } else {
+            Ok(())
+        }
+    }
+
     /// The last epoch that carried out an operator's order.
     pub fn last_order(&self) -> u64 {
         self.receipts.last().map_or(0, |receipt| receipt.epoch)
@@ -152,7 +168,8 @@ impl Ledger {
         let mut replaced = self.replaced.clone();
         replaced.extend(&delta.gone);
         replaced.retain(|id| !removed.contains(id) && !next.changed.contains_key(id));
-        next.receipts.extend(delta.receipt.map(|order| Receipt { epoch: delta.number, order }));
+        let receipt = |(order, request)| Receipt { epoch: delta.number, order, request };
+        next.receipts.extend(delta.receipt.clone().map(receipt));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
         next.hash = xxh3_64(&codec::encode(delta));
         let is_establishing = next.is_established && !self.is_established;

@@ -135,7 +135,13 @@ impl Membership {
 
     /// Returns once this node has the resulting epoch, or after 15 s at most.
     pub async fn request(&self, change: Request) -> Result<(), RequestError> {
-        self.0.request(change).await
+        self.request_as_of(change, self.0.ledger().number).await
+    }
+
+    /// The same, unless a request on the same subject has been carried out after the epoch `seen`. So an
+    /// attempt that is held up can't take effect after its repeat has.
+    pub async fn request_as_of(&self, change: Request, seen: u64) -> Result<(), RequestError> {
+        self.0.request(change, seen).await
     }
 
     /// Asks the voters whether they could decide an epoch now, and gives those that they lack if not.

@@ -73,6 +73,17 @@ impl Request {
         }
     }
 
+    /// Whether one could undo or repeat the other.
+    pub(crate) fn has_subject_of(&self, other: &Self) -> bool {
+        let node = |request: &Self| match *request {
+            Self::Drain { node, .. } | Self::Maintenance { node, .. } | Self::ReportDamage { node } => {
+                Some(node)
+            }
+            _ => None,
+        };
+        std::mem::discriminant(self) == std::mem::discriminant(other) && node(self) == node(other)
+    }
+
     /// Whether voters that wait might be able to decide, given what it says.
     pub(crate) fn speaks_for_voters(&self) -> bool {
         matches!(self, Self::ConfirmVoter { .. }) || !self.given_up().is_empty()
@@ -85,6 +96,8 @@ pub enum RequestError {
     Unavailable,
     #[error("the voters didn't decide in time, so the outcome is unknown")]
     Unknown,
+    #[error("another request on the same subject got in first, so nothing was changed")]
+    Superseded,
     #[error("{0}")]
     Refused(String),
 }
@@ -98,13 +111,13 @@ fn unconfirmed() -> RequestError {
 }
 
 impl Node {
-    pub async fn request(self: &Rc<Self>, request: Request) -> Result<(), RequestError> {
+    pub async fn request(self: &Rc<Self>, request: Request, seen: u64) -> Result<(), RequestError> {
         if self.phase.get() != Phase::Running {
             return Err(RequestError::Unavailable);
         }
         let id = self.env.rt.random();
         match &request {
-            Request::AcceptLoss { lost } => return self.accept_loss(id, lost).await,
+            Request::AcceptLoss { lost } => return self.accept_loss(id, seen, lost).await,
             Request::Remove { .. } => self.check_removal(&request).await?,
             // Asked before an order is sent, since afterwards nobody could say that it had no effect.
             _ => match self.awaited_voters(Some(&request)).await {
@@ -113,7 +126,7 @@ impl Node {
                 None => {}
             },
         }
-        self.order(id, &request).await
+        self.order(id, seen, &request).await
     }
 
     pub async fn awaited_voters(self: &Rc<Self>, order: Option<&Request>) -> Option<Awaited> {
@@ -144,10 +157,12 @@ impl Node {
         Err(RequestError::Refused(reason))
     }
 
-    async fn order(self: &Rc<Self>, id: u64, request: &Request) -> Result<(), RequestError> {
+    async fn order(self: &Rc<Self>, id: u64, seen: u64, request: &Request) -> Result<(), RequestError> {
         let asking = async {
             let mut turn = 0;
             while !self.ledger().has_receipt(id) {
+                // Voters ignore a wish that was made before the last order, so this check can't be outrun.
+                self.ledger().check_order_is_fresh(request, seen)?;
                 let number = self.ledger().number;
                 let refusal = self.wish(Wish::Order { id, request: request.clone() }, turn).await;
                 if let Some(reason) = refusal.filter(|_| !self.ledger().has_receipt(id)) {
@@ -179,7 +194,7 @@ impl Node {
     }
 
     /// Leaves it to the voters if enough of them are left to decide, and otherwise forces an epoch.
-    async fn accept_loss(self: &Rc<Self>, id: u64, lost: &[NodeId]) -> Result<(), RequestError> {
+    async fn accept_loss(self: &Rc<Self>, id: u64, seen: u64, lost: &[NodeId]) -> Result<(), RequestError> {
         let present = self.census(lost).await;
         let ledger = self.ledger();
         if let Some(&alive) = lost.iter().find(|node| present.contains(node) || **node == self.identity.node)
@@ -200,9 +215,10 @@ impl Node {
                 )))
             }
             Err(RoundError::NoQuorum(_)) if self.ledger().stamp() == ledger.stamp() => {
+                ledger.check_order_is_fresh(&request, seen)?;
                 self.force(&ledger, id, &request, &present).await
             }
-            _ => self.order(id, &request).await,
+            _ => self.order(id, seen, &request).await,
         }
     }
 

@@ -37,9 +37,9 @@ pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
 }
 
 impl Node {
-    pub(crate) async fn change_cluster(&self, command: ClusterCommand) -> Result<(), Error> {
+    pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
         let view = self.peers.view();
-        self.request(match command {
+        let request = match command {
             ClusterCommand::Drain { node, on } => Request::Drain { node: id_of(&view, &node)?, on },
             ClusterCommand::Maintenance { node, on } => {
                 Request::Maintenance { node: id_of(&view, &node)?, on }
@@ -60,15 +60,16 @@ impl Node {
                 Some(_) => return Err(Error::Unavailable),
                 None => return Ok(()),
             },
-            ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost).await,
-        })
-        .await
+            ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost, epoch_seen).await,
+        };
+        self.request(request, epoch_seen).await
     }
 
-    async fn request(&self, request: Request) -> Result<(), Error> {
-        self.membership.request(request).await.map_err(|error| match error {
+    async fn request(&self, request: Request, epoch_seen: u64) -> Result<(), Error> {
+        self.membership.request_as_of(request, epoch_seen).await.map_err(|error| match error {
             RequestError::Unavailable => Error::Unavailable,
             RequestError::Unknown => Error::Unknown,
+            RequestError::Superseded => Refusal::Superseded.into(),
             RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
         })
     }
@@ -84,7 +85,7 @@ impl Node {
         }
     }
 
-    async fn accept_loss(&self, view: &View, names: &[String]) -> Result<(), Error> {
+    async fn accept_loss(&self, view: &View, names: &[String], epoch_seen: u64) -> Result<(), Error> {
         let lost = names.iter().map(|name| id_of(view, name)).collect::<Result<Vec<_>, _>>()?;
         let reports = self.reports(view, |_| true, &[]).await;
         for (member, report) in view.members.iter().zip(reports) {
@@ -97,7 +98,7 @@ impl Node {
             };
             return Err(Refusal::Unsafe { why }.into());
         }
-        self.request(Request::AcceptLoss { lost }).await?;
+        self.request(Request::AcceptLoss { lost }, epoch_seen).await?;
 
         // One node at a time, or they would fight over the logs that they share.
         for _ in 0..SALVAGE_ROUNDS {

@@ -6,7 +6,7 @@ use kelpie_front::{
     Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status,
     Ticket, VolumeInfo, check_name, check_size, is_reserved,
 };
-use kelpie_gateway::{Handle, SEEN_WHILE_STOPPED, Settle};
+use kelpie_gateway::{Handle, Settle};
 use kelpie_inode::{Action, Pages, Reservation};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
@@ -69,13 +69,8 @@ impl Control for Node {
             if self.is_log_gone(DiskId(found.id)).await {
                 return Ok(Ticket { disk: Some(found.id), ..ticket });
             }
-            match self.gateway.describe(DiskId(found.id), Settle::No, deadline).await {
-                Ok(description) => {
-                    (ticket.disk, ticket.disk_seen) = (Some(found.id), description.meta.recent.count())
-                }
-                Err(Error::Refused(Refusal::Stopped { .. })) => {
-                    (ticket.disk, ticket.disk_seen) = (Some(found.id), SEEN_WHILE_STOPPED)
-                }
+            match self.gateway.commands_seen(DiskId(found.id), deadline).await {
+                Ok(seen) => (ticket.disk, ticket.disk_seen) = (Some(found.id), seen),
                 // It was being deleted, and by now the catalog knows, unless a salvage has made it forget.
                 Err(Error::Refused(Refusal::NoSuchDisk)) => {
                     self.catalog.unlist(DiskId(found.id), deadline).await.map_err(|_| Error::Unavailable)?;
@@ -130,8 +125,8 @@ impl Control for Node {
         self.change_reservation(name, command, ticket).await
     }
 
-    async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
-        self.change_cluster(command).await
+    async fn administer(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
+        self.change_cluster(command, epoch_seen).await
     }
 
     async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error> {

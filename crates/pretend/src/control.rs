@@ -25,7 +25,7 @@ impl Control for Pretend {
         Err(Refusal::NoSuchNode.into())
     }
 
-    async fn administer(&self, command: ClusterCommand) -> Result<(), Error> {
+    async fn administer(&self, command: ClusterCommand, _: u64) -> Result<(), Error> {
         self.state().administered.push(command);
         Ok(())
     }

@@ -129,6 +129,11 @@ impl Server {
         self.call(work).await.expect("the node outlives the command")
     }
 
+    /// Gives a command on the cluster, as of the node's epoch. `None` if the node dies meanwhile.
+    pub async fn administer(&self, command: kelpie_front::ClusterCommand) -> Option<Result<(), Error>> {
+        self.call(async |node| node.administer(command, node.metrics().epoch).await).await
+    }
+
     /// What SIGTERM does.
     pub async fn shut_down(&self) -> Option<Result<(), ShutdownError>> {
         let outcome = self.call(async |node| node.shutdown().await).await;

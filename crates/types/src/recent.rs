@@ -29,6 +29,9 @@ pub enum Novelty {
 }
 
 impl Recent {
+    /// A command on this subject supersedes all others.
+    pub const EVERY_SUBJECT: &str = "*";
+
     /// As if `count` commands had been carried out and forgotten.
     pub fn after(count: u64) -> Self {
         Self { count, last: VecDeque::new() }
@@ -39,13 +42,15 @@ impl Recent {
     }
 
     pub fn judge(&self, id: u64, seen: u64, subject: &str) -> Novelty {
-        let since = self.count.saturating_sub(seen) as usize;
+        // The client looked at some other state, so there is no telling what has been done since.
+        let Some(since) = self.count.checked_sub(seen) else { return Novelty::Superseded };
+        let since = since as usize;
         let (subject, newer) = (hash(subject), self.last.iter().rev().take(since));
         if newer.clone().any(|&command| command == (id, subject)) {
             Novelty::Repeat
         } else if since > self.last.len() {
             Novelty::Forgotten
-        } else if newer.clone().any(|&(_, other)| other == subject) {
+        } else if newer.clone().any(|&(_, other)| other == subject || other == hash(Self::EVERY_SUBJECT)) {
             Novelty::Superseded
         } else {
             Novelty::Fresh

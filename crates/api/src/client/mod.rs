@@ -3,6 +3,7 @@
 mod exchange;
 mod session;
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ pub enum ClientError {
     /// A change was sent, and no trustworthy reply came.
     #[error("the outcome is unknown: {why}; it is safe to repeat the command, through any node")]
     Lost { why: String },
+    /// The node couldn't put a change to the cluster, so an earlier attempt at it may yet take effect.
+    #[error("{0}. If the command was tried before, that attempt may yet take effect; it is safe to repeat")]
+    Unsettled(Fault),
     #[error("the transfer failed: {why}")]
     Transfer { why: String },
 }
@@ -42,7 +46,17 @@ pub enum ClientError {
 impl ClientError {
     /// If not, nothing was changed.
     pub fn may_have_happened(&self) -> bool {
-        matches!(self, Self::Lost { .. } | Self::Fault(Fault::Unknown))
+        matches!(self, Self::Lost { .. } | Self::Unsettled(_) | Self::Fault(Fault::Unknown))
+    }
+
+    /// What the error means as a step of a change, which for all that the client knows is a repeat.
+    pub fn in_change(self) -> Self {
+        match self {
+            Self::Fault(fault @ (Fault::Unavailable | Fault::Joining | Fault::Busy)) => {
+                Self::Unsettled(fault)
+            }
+            other => other,
+        }
     }
 
     pub fn refusal(&self) -> Option<&Refusal> {
@@ -117,7 +131,7 @@ impl Client {
     }
 
     pub async fn ticket(&self, disk: &str) -> Result<Ticket, ClientError> {
-        self.query(Call::new(Method::POST, path(disk, "/ticket")?)).await
+        self.query(Call::new(Method::POST, path(disk, "/ticket")?)).await.map_err(ClientError::in_change)
     }
 
     pub async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), ClientError> {
@@ -146,31 +160,22 @@ impl Client {
         serde_json::from_slice(&reply).map_err(|error| ClientError::Lost { why: error.to_string() })
     }
 
-    /// Being superseded is a definite no, so starting again is the same as having been a little slower.
     async fn with_ticket<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         disk: &str,
         send: impl Fn(Ticket) -> F,
     ) -> Result<T, ClientError> {
-        for attempt in 1..=ATTEMPTS_MAX {
-            let ticket = self.ticket(disk).await?;
-            match send(ticket).await {
-                Err(error) if error.refusal() == Some(&Refusal::Superseded) => {
-                    let jitter = Duration::from_micros(ticket.id % 5000);
-                    tokio::time::sleep(jitter * attempt).await;
-                }
-                outcome => return outcome,
-            }
-        }
-        Err(Refusal::Superseded.into())
+        until_not_superseded(|| async { send(self.ticket(disk).await?).await }).await
     }
 
     pub async fn administer(&self, command: ClusterCommand) -> Result<(), ClientError> {
-        // A wrong secret is found out here, while it is still certain that nothing has changed.
-        self.about().await?;
         let slow = matches!(command, ClusterCommand::AcceptLoss { .. } | ClusterCommand::Remove { .. });
         let patience = if slow { Patience::WhileAlive } else { Patience::Limited };
-        self.command("/v1/cluster/commands".into(), &command, patience).await.map(drop)
+        let attempt = || async {
+            let epoch = self.counters().await.map_err(ClientError::in_change)?.epoch;
+            self.command(format!("/v1/cluster/commands?epoch={epoch}"), &command, patience).await
+        };
+        until_not_superseded(attempt).await.map(drop)
     }
 
     async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T, ClientError> {
@@ -192,7 +197,24 @@ impl Client {
         self.exchange(Call { body, patience, purpose: Purpose::Change, ..Call::new(Method::POST, target) })
             .await
             .map(|reply| reply.body)
+            .map_err(ClientError::in_change)
     }
+}
+
+/// Being superseded is a definite no, so starting again is the same as having been a little slower.
+async fn until_not_superseded<T, F: Future<Output = Result<T, ClientError>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    for count in 1..=ATTEMPTS_MAX {
+        match attempt().await {
+            Err(error) if error.refusal() == Some(&Refusal::Superseded) => {
+                let jitter = Duration::from_micros(RandomState::new().hash_one(count) % 5000);
+                tokio::time::sleep(jitter * count).await;
+            }
+            outcome => return outcome,
+        }
+    }
+    Err(Refusal::Superseded.into())
 }
 
 /// A valid name needs no escaping.

@@ -89,6 +89,13 @@ struct Offset {
     offset: u64,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct EpochSeen {
+    /// From `/v1/node/counters`. The command is superseded if a later epoch has changed the same thing.
+    epoch: u64,
+}
+
 /// A nonce for one signed request to this node, good for 30 seconds.
 #[utoipa::path(get, path = "/v1/nonce", security(()), responses((status = 200, body = String)))]
 async fn nonce(Extension(guard): Extension<Arc<Guard>>) -> impl IntoResponse {
@@ -130,11 +137,15 @@ async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
 }
 
 /// Changes a member's standing, or the pace of background work.
-#[utoipa::path(post, path = "/v1/cluster/commands", request_body = ClusterCommand,
+#[utoipa::path(post, path = "/v1/cluster/commands", params(EpochSeen), request_body = ClusterCommand,
     responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
-async fn administer<N: Control>(State(link): Node<N>, Json(command): Json<ClusterCommand>) -> Answer<()> {
+async fn administer<N: Control>(
+    State(link): Node<N>,
+    Query(seen): Query<EpochSeen>,
+    Json(command): Json<ClusterCommand>,
+) -> Answer<()> {
     tracing::info!(?command, "cluster command");
-    Ok(Json(link.tell(|node| async move { node.administer(command).await }).await??))
+    Ok(Json(link.tell(move |node| async move { node.administer(command, seen.epoch).await }).await??))
 }
 
 /// Which disks would lose data, or their VM, if the named nodes were given up. It changes nothing.

@@ -26,8 +26,8 @@ impl Gateway {
         let mut session = disk.acquire().await;
         if let Some(stopped) = disk.stopped() {
             let deleted = self.rt().timeout(PATIENCE, disk.delete_stopped(&stopped, &request.command)).await;
-            if let Err(refusal) = deleted.ok()?? {
-                return Some(Reply::Refused(refusal));
+            if let Err(reply) = deleted.ok()?? {
+                return Some(reply);
             }
             session = disk.acquire().await;
         }

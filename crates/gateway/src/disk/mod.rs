@@ -47,7 +47,6 @@ use kelpie_types::DiskId;
 pub(crate) use reserved::Connection;
 use session::Session;
 pub use staging::StagingPolicy;
-pub use stopped::SEEN_WHILE_STOPPED;
 pub(crate) use write::Data;
 use write::Writes;
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::Rt;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, Refusal};
 use kelpie_inode::{Action, Meta, Op, Step};
 use kelpie_log::{Payload, Replay, Stopped, Unreplayable, Writer};
@@ -12,11 +13,11 @@ use kelpie_types::{DiskId, Recent, codec};
 
 use super::Disk;
 use super::session::Base;
-use crate::messages::Command;
+use crate::messages::{Command, Reply};
 
-/// The `disk_seen` of a ticket for a stopped disk. No disk has had so many commands, so a delete that was
-/// issued while the disk was well, and perhaps refused then, can't pass for one that was meant for it now.
-pub const SEEN_WHILE_STOPPED: u64 = 1 << 52;
+/// The least `disk_seen` of a ticket for a stopped disk. No disk has had so many commands, so a ticket that was
+/// taken while the disk was well is no good while it is stopped, nor the other way round.
+const SEEN_WHILE_STOPPED: u64 = 1 << 52;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(3);
 const CLONES_NAMED_MAX: usize = 10;
 
@@ -29,7 +30,7 @@ pub(super) struct Contents {
 impl Contents {
     pub fn decode(disk: DiskId, replay: Replay, rt: &Rt) -> Result<Self, Unreplayable> {
         let meta: Meta = codec::decode(&replay.state).map_err(Unreplayable::UnknownCheckpoint)?;
-        if meta.disk != disk || !meta.is_possible_at(replay.through) {
+        if broken(Rule::MisreadDiskLogs) || meta.disk != disk || !meta.is_possible_at(replay.through) {
             return Err(Unreplayable::ImpossibleCheckpoint);
         }
         let (mut head, mut steps) = (meta.clone(), Vec::with_capacity(replay.records.len()));
@@ -52,15 +53,21 @@ pub(super) fn refusal(stopped: &Stopped) -> Refusal {
     Refusal::Stopped { cause: stopped.cause.to_string() }
 }
 
+/// The `disk_seen` of a ticket that is taken now.
+fn seen_now(stopped: &Stopped) -> u64 {
+    SEEN_WHILE_STOPPED + stopped.nonce.get() % (SEEN_WHILE_STOPPED / 2)
+}
+
 impl Disk {
     pub(super) fn stopped(&self) -> Option<Rc<Stopped>> {
         self.gateway.logs.stopped(self.id.into())
     }
 
     pub(super) fn stop(&self, writer: Writer, cause: Unreplayable, was_salvaged: bool) {
-        if was_salvaged {
-            // For a release that can replay the log, which must not use the lost records' positions again.
-            writer.append(Payload { head: codec::encode(&Op::act(0, Action::Salvaged)), body: Bytes::new() });
+        // These are for a release that can replay the log. It must not use the lost records' positions again,
+        // nor carry out an attempt at a command whose repeat has been refused here.
+        for action in was_salvaged.then_some(Action::Salvaged).into_iter().chain([Action::Stopped]) {
+            writer.append(Payload { head: codec::encode(&Op::act(0, action)), body: Bytes::new() });
         }
         self.fence("its log can't be replayed");
         self.gateway.logs.stop(self.id.into(), writer, cause.clone());
@@ -77,21 +84,31 @@ impl Disk {
         &self,
         stopped: &Stopped,
         command: &Command,
-    ) -> Option<Result<(), Refusal>> {
+    ) -> Option<Result<(), Reply>> {
         let writer = &stopped.writer;
         writer.confirm().await.ok()?;
+        if let Command::Describe(_) = command {
+            return Some(Err(Reply::Stopped { refusal: refusal(stopped), seen: seen_now(stopped) }));
+        }
+        let through = writer.last();
+        writer.commit(through).await.ok()?;
         let &Command::Act {
             ticket,
-            seen: SEEN_WHILE_STOPPED,
+            seen: seen @ SEEN_WHILE_STOPPED..,
             action: ref delete @ Action::Delete { with_snapshots: true },
             objection: None,
         } = command
         else {
-            return Some(Err(refusal(stopped)));
+            return Some(Err(Reply::Refused(refusal(stopped))));
         };
         // The holds can't be read. But a clone is in the catalog before it gets one, and none is given now.
         let deadline = self.gateway.rt().now() + CATALOG_TIMEOUT;
         let clones = self.gateway.catalog.clones(self.id, deadline).await.ok()?;
+        // Whether it is refused or not, this ends every ticket so far, at no cost to a log that can't be trimmed.
+        if seen != seen_now(stopped) {
+            return Some(Err(Reply::Forgotten));
+        }
+        stopped.nonce.set(self.gateway.rt().random());
         if !clones.is_empty() {
             let names: Vec<_> =
                 clones.iter().take(CLONES_NAMED_MAX).map(|clone| clone.name.as_str()).collect();
@@ -99,13 +116,11 @@ impl Disk {
                 "the disk is stopped, and clones may need its objects; first delete {}",
                 names.join(", ")
             );
-            return Some(Err(Refusal::Unsafe { why }));
+            return Some(Err(Reply::Refused(Refusal::Unsafe { why })));
         }
         let blank = Meta::new(self.id, 0, CacheMode::default());
-        let mut meta = Meta { written: true, recent: Recent::after(SEEN_WHILE_STOPPED), ..blank };
-        let through = writer.last();
+        let mut meta = Meta { written: true, recent: Recent::after(seen), ..blank };
         meta.apply(through, &Op::act(ticket, delete.clone()));
-        writer.commit(through).await.ok()?;
         writer.checkpoint(through, codec::encode(&meta), true).await.ok()?;
         writer.close().await;
         Some(Ok(()))

@@ -26,7 +26,7 @@ pub struct Change {
 }
 
 pub async fn run(client: &Client, name: &str, change: Change, output: Output) -> Result {
-    let old = client.disk(name).await?.limits;
+    let old = client.disk(name).await.map_err(kelpie_api::ClientError::in_change)?.limits;
     let limits = change.apply(old);
     let for_people = |limits: &Limits| format!("Limits on {name}: {}.", describe(limits));
     if limits == old {

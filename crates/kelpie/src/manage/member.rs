@@ -82,7 +82,7 @@ impl Command {
 }
 
 async fn remove(client: &Client, nodes: Vec<String>, yes: bool, output: Output) -> Result {
-    let stakes = client.stakes(&nodes).await?;
+    let stakes = client.stakes(&nodes).await.map_err(kelpie_api::ClientError::in_change)?;
     let mut lines = stakes::describe(&stakes);
     let report = |done: bool| stakes::report(&stakes, json!({"done": done, "nodes": nodes}));
     if !yes && !stakes.is_harmless() {

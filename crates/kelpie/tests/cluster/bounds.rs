@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kelpie_api::{Client, ClientError, Key};
 use kelpie_env::{Address, Bounds, Lane, Local, NetError, Network, Rt};
-use kelpie_front::{CacheMode, DiskCommand, Ticket};
+use kelpie_front::{CacheMode, DiskCommand};
 use kelpie_os::{PeerNetwork, Secret};
 use kelpie_types::{ClusterId, Coverage, DiskId, NodeId, ObjectId, Position, Slot, codec};
 
@@ -63,12 +63,8 @@ impl Impostor {
 fn execute_all(cluster: &Cluster, commands: Vec<(String, DiskCommand)>) -> Vec<Result<(), ClientError>> {
     let client = Client::new(cluster.flag(0, "api"), Key::new(secret(cluster).reveal().as_bytes()));
     kelpie_os::run(async |_| {
-        // They are about different names and none is repeated, so they can do without tickets of their own.
-        let shared = client.ticket(&commands[0].0).await.unwrap();
-        let outcomes = stream::iter(commands).zip(stream::iter(1..)).map(async |((disk, command), id)| {
-            let ticket = Ticket { id, catalog_seen: u64::MAX, disk_seen: u64::MAX, ..shared };
-            client.execute(&disk, command, ticket).await
-        });
+        let outcomes =
+            stream::iter(commands).map(async |(disk, command)| client.change(&disk, command).await);
         outcomes.buffer_unordered(64).collect().await
     })
 }
@@ -275,10 +271,10 @@ fn a_peer_that_sends_absurd_requests_aborts_no_node() {
     // Enums are their variants' numbers: a change that reserves, and commands that snapshot and resize.
     let requests = [
         (CATALOG, codec::encode(&(0u64, 3u8, 0u8, summary))),
-        (DISK, codec::encode(&(disk, 1u8, 1u64, u64::MAX, 2u8, &long, 0u64, None::<()>))),
-        (DISK, codec::encode(&(disk, 1u8, 2u64, u64::MAX, 0u8, u64::MAX, None::<()>))),
+        (DISK, codec::encode(&(disk, 1u8, 1u64, 0u64, 2u8, &long, 0u64, None::<()>))),
+        (DISK, codec::encode(&(disk, 1u8, 2u64, 0u64, 0u8, u64::MAX, None::<()>))),
         // This one is sane, and shows that the others get as far as they are meant to.
-        (DISK, codec::encode(&(disk, 1u8, 3u64, u64::MAX, 2u8, "sane", 0u64, None::<()>))),
+        (DISK, codec::encode(&(disk, 1u8, 3u64, 0u64, 2u8, "sane", 0u64, None::<()>))),
     ];
     kelpie_os::run(async |rt| {
         let peer = Impostor::new(&rt, &cluster);

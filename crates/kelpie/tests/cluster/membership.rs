@@ -48,7 +48,7 @@ fn a_cluster_serves_once_its_third_host_has_joined() {
     cluster.found();
     cluster.add_node();
     assert_eq!(cluster.await_state(1, "up")["health"], "unavailable");
-    cluster.try_run("disk create vm --size 1M").exits(1).says("too few nodes");
+    cluster.try_run("disk create vm --size 1M").exits(3).says("too few nodes");
     cluster.add_node();
     cluster.await_ok();
     let image = cluster.fill("vm", MIB);

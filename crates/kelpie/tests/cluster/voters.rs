@@ -63,7 +63,7 @@ fn one_command_removes_the_voters_that_a_power_cut_took() {
     cluster.revive(&rest);
 
     await_problem(&cluster, &format!("`kelpie member remove {names}`"));
-    cluster.try_run("scrub pause").exits(1);
+    cluster.try_run("scrub pause").exits(3).says("too few nodes");
     cluster.try_run(&format!("member remove n{} --yes", lost[0])).exits(1).says(&format!("n{}", lost[1]));
     cluster.run(&format!("member remove {names} --yes"));
     assert_eq!(cluster.names("member list").len(), 5);

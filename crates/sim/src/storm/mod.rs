@@ -247,7 +247,7 @@ impl Run {
 
     async fn administer(&self, command: ClusterCommand) {
         // It may well fail in a control run, which goes on regardless.
-        let outcome = self.cluster.server(OPERATOR).call(async |node| node.administer(command).await).await;
+        let outcome = self.cluster.server(OPERATOR).administer(command).await;
         tracing::debug!(?outcome, "gave an order");
     }
 

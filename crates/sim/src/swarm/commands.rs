@@ -114,15 +114,8 @@ impl Commands {
             self.stage.cluster.sleep(RETRY).await;
         };
         self.stage.work.borrow_mut().commands += u64::from(outcome == Outcome::Done);
-        // A stopped disk's log can't take the record that makes a refusal final.
-        let is_stopped = matches!(
-            outcome,
-            Outcome::Refused(Refusal::Stopped { .. }) | Outcome::RefusedOnRepeat(Refusal::Stopped { .. })
-        );
-        if !is_stopped {
-            let tickets = held_up.into_iter().chain([ticket]);
-            self.spent.borrow_mut().extend(tickets.map(|ticket| (command.clone(), ticket)));
-        }
+        let tickets = held_up.into_iter().chain([ticket]);
+        self.spent.borrow_mut().extend(tickets.map(|ticket| (command.clone(), ticket)));
         (outcome, grant)
     }
 

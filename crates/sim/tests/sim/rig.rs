@@ -47,7 +47,7 @@ pub async fn execute(cluster: &Cluster, disk: &str, command: DiskCommand) {
 }
 
 pub async fn administer(cluster: &Cluster, command: ClusterCommand) {
-    let outcome = cluster.any_server().await.call(async |node| node.administer(command).await).await;
+    let outcome = cluster.any_server().await.administer(command).await;
     assert_eq!(outcome, Some(Ok(())));
 }
 

@@ -19,7 +19,7 @@ async fn stakes(cluster: &Cluster, nodes: &[usize]) -> Stakes {
 
 async fn is_refused_without_yes(cluster: &Cluster, nodes: &[usize]) -> bool {
     let remove = ClusterCommand::Remove { nodes: names(cluster, nodes), yes: false };
-    let outcome = cluster.any_server().await.call(async |node| node.administer(remove).await).await;
+    let outcome = cluster.any_server().await.administer(remove).await;
     outcome == Some(Err(Refusal::Unconfirmed.into()))
 }
 

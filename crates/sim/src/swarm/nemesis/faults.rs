@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::{Conditions, Filter};
-use kelpie_front::{ClusterCommand, Control};
+use kelpie_front::ClusterCommand;
 
 use super::Nemesis;
 use crate::judge::NEVER;
@@ -190,7 +190,7 @@ impl Nemesis {
         let cluster = self.cluster.clone();
         self.cluster.rt().spawn(async move {
             let command = ClusterCommand::Drain { node: cluster.member(index).name.clone(), on: true };
-            let outcome = cluster.any_server().await.call(async |node| node.administer(command).await).await;
+            let outcome = cluster.any_server().await.administer(command).await;
             tracing::info!("draining n{index}: {outcome:?}");
         });
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use kelpie_front::{ClusterCommand, Control};
+use kelpie_front::ClusterCommand;
 
 use super::{Fault, Nemesis};
 use crate::Cluster;
@@ -108,7 +108,7 @@ impl Nemesis {
         tracing::info!("removing {nodes:?}");
         self.stage.work.borrow_mut().removals += 1;
         let command = ClusterCommand::Remove { nodes, yes: true };
-        let outcome = server.call(async |node| node.administer(command).await).await;
+        let outcome = server.administer(command).await;
         tracing::info!("the removal ended with {outcome:?}");
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_fake::Conditions;
-use kelpie_front::{CacheMode, Control, DiskCommand, Error, Refusal, Ticket};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal, Ticket};
 use kelpie_sim::{Cluster, Layout, Server};
 
 use crate::rig::*;
@@ -129,4 +129,100 @@ fn repeats_of_a_create_leave_no_logs_behind_for_long() {
         execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
         cluster.until_empty(secs(20)).await;
     });
+}
+
+#[test]
+fn a_cluster_command_that_was_held_up_in_a_paused_node_does_nothing_after_its_repeat() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let scrub = |rate| ClusterCommand::ScrubRate { rate: Some(rate) };
+        let (held_up, other) = (cluster.server(6), cluster.server(5));
+        let first = held_up.administer(scrub(0));
+        let meanwhile = async {
+            cluster.sleep(Duration::from_micros(1)).await;
+            held_up.process.pause();
+            for rate in [0, 7] {
+                let outcome = other.administer(scrub(rate)).await;
+                assert_eq!(outcome, Some(Ok(())));
+            }
+            held_up.process.resume();
+        };
+        let (first, ()) = futures::join!(first, meanwhile);
+        assert_eq!(first, Some(Err(Refusal::Superseded.into())));
+        let status = other.call(async |node| node.status().await).await.unwrap();
+        assert_eq!(status.recovery.scrub_rate_limit, Some(7));
+    });
+}
+
+#[cfg(feature = "sabotage")]
+mod stopped {
+    use kelpie_env::sabotage::{self, Rule};
+
+    use super::*;
+
+    const DELETE: DiskCommand = DiskCommand::Delete { with_snapshots: true };
+
+    fn rollback() -> DiskCommand {
+        DiskCommand::Rollback { snapshot: "old".into() }
+    }
+
+    /// Restarts every node, on a release that can replay disks' logs or on one that can't.
+    async fn change_release(cluster: &Cluster, can_replay: bool) {
+        sabotage::set(if can_replay { &[] } else { &[Rule::MisreadDiskLogs] });
+        cluster.nodes().for_each(|index| cluster.start(index));
+        cluster.sleep(secs(30)).await;
+    }
+
+    async fn disk_with_snapshot(cluster: &Cluster) {
+        let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+        snapshot(cluster, "disk", "old").await;
+        write_slots(&guest, 1, 1).await;
+    }
+
+    #[test]
+    fn a_first_attempt_does_nothing_once_its_repeat_has_been_refused_by_a_stopped_disk() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            disk_with_snapshot(&cluster).await;
+            let first = Repeatable::new(&cluster.server(1), "disk", rollback()).await;
+            change_release(&cluster, false).await;
+            let repeat = cluster.server(2).execute("disk", rollback()).await;
+            assert!(matches!(repeat, Err(Error::Refused(Refusal::Stopped { .. }))), "{repeat:?}");
+            change_release(&cluster, true).await;
+            assert_ne!(first.send(&cluster.server(1)).await, Some(Ok(())));
+            expect_slots(&open(&cluster, "disk").await, 1, 1).await;
+        });
+    }
+
+    #[test]
+    fn a_first_attempt_at_a_stopped_disk_does_nothing_once_its_repeat_has_been_done() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            disk_with_snapshot(&cluster).await;
+            change_release(&cluster, false).await;
+            let first = Repeatable::new(&cluster.server(1), "disk", rollback()).await;
+            change_release(&cluster, true).await;
+            execute(&cluster, "disk", rollback()).await;
+            write_slots(&open(&cluster, "disk").await, 1, 2).await;
+            assert_eq!(first.send(&cluster.server(1)).await, Some(Err(Refusal::Superseded.into())));
+            expect_slots(&open(&cluster, "disk").await, 1, 2).await;
+        });
+    }
+
+    #[test]
+    fn a_refusal_to_delete_a_stopped_disk_outlasts_its_clones() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            disk_with_snapshot(&cluster).await;
+            let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "old".into(), cache: None };
+            execute(&cluster, "clone", clone).await;
+            change_release(&cluster, false).await;
+            let server = cluster.server(1);
+            let first = Repeatable::new(&server, "disk", DELETE).await;
+            let repeat = server.execute("disk", DELETE).await;
+            assert!(matches!(repeat, Err(Error::Refused(Refusal::Unsafe { .. }))), "{repeat:?}");
+            // The blank state that this leaves must be readable, or the clone is never cleared away.
+            sabotage::set(&[]);
+            execute(&cluster, "clone", DELETE).await;
+            cluster.sleep(secs(30)).await;
+            assert_ne!(first.send(&server).await, Some(Ok(())));
+            execute(&cluster, "disk", DELETE).await;
+        });
+    }
 }
