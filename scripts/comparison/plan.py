@@ -21,7 +21,8 @@ DATA_MIB = {
     "many": lambda options: DISKS * options.disk_mib,
     # Much of each disk is in its snapshot too, by the end.
     "host": lambda options: 1.6 * sum(host_disks(options).values()),
-    "clones": lambda options: options.solo_mib + 67 * min(options.solo_mib, 1024) * min(1, options.scale) / 4,
+    # Each clone writes to two or three slots, which Ceph copies whole.
+    "clones": lambda options: min(options.solo_mib, 1024) + 12 * rows.BOOT_CLONES,
 }
 
 

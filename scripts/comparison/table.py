@@ -37,7 +37,10 @@ class Results:
 
     def median(self, system, row, line):
         values = self.values(system, row, line.figure)
-        return statistics.median(values) if values else None
+        if not values:
+            return None
+        # A bound must hold in every run.
+        return max(values) if line is MEMORY else statistics.median(values)
 
     def verdicts(self, row, line):
         """For each goal that can be judged: the goal, Kelpie's figure or ratio, and whether it is met."""

@@ -151,12 +151,10 @@ impl Requests {
             Mix::Commit => match self.rng.random_range(0..4) {
                 0 => (Kind::Read, self.database_page()),
                 1 => (LAZY_WRITE, self.database_page()),
-                _ => (FLUSHED_WRITE, self.database_log()),
+                _ => (FLUSHED_WRITE, self.log_append()),
             },
-            Mix::Boot => {
-                let kind = if self.rng.random_bool(BOOT_WRITE_SHARE) { USUAL_WRITE } else { Kind::Read };
-                (kind, self.mixed(kind))
-            }
+            Mix::Boot if self.rng.random_bool(BOOT_WRITE_SHARE) => (USUAL_WRITE, self.log_append()),
+            Mix::Boot => (Kind::Read, self.mixed(Kind::Read)),
             Mix::Write => (USUAL_WRITE, self.uniform(small)),
             Mix::WriteFlush => (FLUSHED_WRITE, self.uniform(small)),
             Mix::Read => (Kind::Read, self.uniform(small)),
@@ -212,7 +210,7 @@ impl Requests {
     }
 
     /// The log goes round the first sixteenth of the disk.
-    fn database_log(&mut self) -> Range<u64> {
+    fn log_append(&mut self) -> Range<u64> {
         let length = self.rng.random_range(1..=4);
         self.onward(FLUSHED_WRITE, length, self.disk_blocks / 16)
     }

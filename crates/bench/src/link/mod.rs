@@ -10,7 +10,7 @@ use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use crate::Fault;
-use crate::block::Stamp;
+use crate::block::{BLOCK_SIZE, Stamp};
 use crate::uri::{Server, Uri};
 
 const UNASKED: Fault = Fault::Protocol("a reply to no request");
@@ -136,9 +136,11 @@ impl Awaited {
 
 /// Adds a write's data to `out`.
 fn make_data(blocks: Range<u64>, stamp: Stamp, block_size: usize, out: &mut Vec<u8>) {
-    let start = out.len();
-    out.resize(start + (blocks.end - blocks.start) as usize * block_size, 0);
-    for (block, data) in blocks.zip(out[start..].chunks_exact_mut(block_size)) {
+    // Copying from here is quicker than zeroing `out` first, which would take a second pass over a long write.
+    let data = &mut [0; BLOCK_SIZE][..block_size];
+    out.reserve((blocks.end - blocks.start) as usize * block_size);
+    for block in blocks {
         Stamp { block, ..stamp }.fill(data);
+        out.extend_from_slice(data);
     }
 }

@@ -23,7 +23,7 @@ const BATCH_SIZE: usize = 128 << 10;
 
 pub struct Socket {
     socket: OwnedFd,
-    /// What the socket would not take, and how much of that it has taken since.
+    /// A batch that the socket would not take all of, and how much it has taken.
     refused: Option<(Vec<u8>, usize)>,
     awaited: Awaited,
     /// The cookie of the reply that is arriving, and how many of its blocks are to come.
@@ -74,6 +74,8 @@ impl Socket {
             if *sent < bytes.len() {
                 return Ok(());
             }
+            // Its memory is warm, and may be the only buffer that the thread has.
+            *scratch = std::mem::take(bytes);
             self.refused = None;
         }
         while !unsent.is_empty() && !self.is_blocked() {
@@ -85,7 +87,7 @@ impl Socket {
                 encode(cookie, command, block_size, scratch);
             }
             let sent = send_some(&self.socket, scratch)?;
-            self.refused = (sent < scratch.len()).then(|| (scratch[sent..].to_vec(), 0));
+            self.refused = (sent < scratch.len()).then(|| (std::mem::take(scratch), sent));
         }
         Ok(())
     }
