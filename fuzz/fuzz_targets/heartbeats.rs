@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Datagrams, Local, Service};
+use kelpie_env::{Address, Datagrams, Local, Message, Service};
 use kelpie_fake::{Process, World};
 use kelpie_fuzz::Splice;
 use kelpie_fuzz::cluster::membership_config;
@@ -33,8 +33,9 @@ impl Datagrams for Tap {
 struct Serve(Membership);
 
 impl Service for Serve {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
-        self.0.handle(request)
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
+        let reply = self.0.handle(request);
+        Box::pin(async { reply.await.into() })
     }
 }
 

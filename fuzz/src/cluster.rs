@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Local, Service};
+use kelpie_env::{Local, Message, Service};
 use kelpie_fake::{Process, World};
 use kelpie_front::{Control, DiskCommand, Error};
 use kelpie_node::Node;
@@ -20,7 +20,7 @@ pub struct Cluster {
 struct Tap(Rc<dyn Service>, Rc<RefCell<Vec<Bytes>>>);
 
 impl Service for Tap {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
         self.1.borrow_mut().push(request.clone());
         self.0.handle(request)
     }

@@ -13,6 +13,7 @@ mod reread;
 mod run_dir;
 mod runtime;
 pub mod sabotage;
+mod steps;
 mod waits;
 
 use std::rc::Rc;
@@ -25,7 +26,8 @@ pub use network::{
 pub use pace::Pacer;
 pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
-pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task, race, yield_now};
+pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task, race};
+pub use steps::{contended_steps, poll_again_later, schedule_steps, yield_now};
 pub use waits::{Breakdown, Labelled, Timed, Wait};
 
 /// A boxed future that stays on its thread.

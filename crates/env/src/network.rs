@@ -38,6 +38,8 @@ pub enum Lane {
     Control,
     /// What a guest is waiting for: appends and reads.
     Guest,
+    /// The same, where the request or its reply is large.
+    GuestBulk,
     /// Write-back.
     Bulk,
     /// Recovery and scrubbing.
@@ -46,12 +48,20 @@ pub enum Lane {
     Probe,
 }
 
+/// From this size on, a message would hold up the small ones behind it for longer than they take themselves.
+const GUEST_BULK_SIZE_MIN: usize = 32 << 10;
+
 impl Lane {
+    /// For a call that a guest is waiting for, and that moves this many bytes.
+    pub fn for_guest(bytes: usize) -> Self {
+        if bytes < GUEST_BULK_SIZE_MIN { Self::Guest } else { Self::GuestBulk }
+    }
+
     /// See [`Bounds::work_bytes`](crate::Bounds::work_bytes).
     pub(crate) fn work_limit(self) -> usize {
         match self {
             Self::Control | Self::Repair | Self::Probe => 16 << 20,
-            Self::Guest | Self::Bulk => 32 << 20,
+            Self::Guest | Self::GuestBulk | Self::Bulk => 32 << 20,
         }
     }
 
@@ -59,7 +69,7 @@ impl Lane {
     pub(crate) fn queue_limit(self) -> usize {
         match self {
             Self::Control => 4 << 20,
-            Self::Guest => 32 << 20,
+            Self::Guest | Self::GuestBulk => 32 << 20,
             Self::Bulk => 16 << 20,
             Self::Repair | Self::Probe => 8 << 20,
         }
@@ -128,7 +138,7 @@ pub trait Network {
 /// The receiving end of [`Network::call`].
 pub trait Service {
     /// The future is run to its end even if the peer has gone, unless the request is cancellable.
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes>;
+    fn handle(&self, request: Bytes) -> Local<'static, Message>;
 
     /// Whether the request's future is to be dropped once its caller has stopped waiting.
     fn is_cancellable(&self, _request: &[u8]) -> bool {

@@ -147,14 +147,6 @@ pub async fn race<T>(preferred: impl Future<Output = T>, other: impl Future<Outp
     }
 }
 
-/// Lets the other tasks that are ready run first, and the event loop look for I/O.
-///
-/// A task that merely woke itself would be run again dozens of times before any socket was read.
-/// Outside tokio, as in the simulator, that is all that this does.
-pub async fn yield_now() {
-    tokio::task::yield_now().await;
-}
-
 /// A condition variable for tasks on one thread.
 #[derive(Default)]
 pub struct Signal(Notify);

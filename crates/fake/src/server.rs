@@ -91,6 +91,7 @@ impl Running {
         } else {
             service.handle(request).await
         };
+        let reply = reply.joined();
         if reply.len() > self.bounds().message_bytes {
             self.reached(Bound::MessageBytes);
             return Some(Err(NetError::TooLarge));

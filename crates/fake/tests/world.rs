@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Elapsed, FileError, Lane, Local, NetError, Rt, Service};
+use kelpie_env::{Elapsed, FileError, Lane, Local, Message, NetError, Rt, Service};
 use kelpie_fake::{Conditions, Machine, Process, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -16,7 +16,7 @@ const SECOND: Duration = Duration::from_secs(1);
 struct Counter(Cell<u32>);
 
 impl Service for Counter {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
         self.0.set(self.0.get() + 1);
         Box::pin(async move { request.len().to_string().into() })
     }

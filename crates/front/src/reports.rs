@@ -216,8 +216,8 @@ pub struct NodeMetrics {
     pub hedged_reads: u64,
     /// Times that a writer asked its keepers whether it still is the writer.
     pub confirmation_rounds: u64,
-    /// Requests of a busy disk that waited, for a quiet one's sake.
-    pub fairness_waits: u64,
+    /// Times that a step of some long work had to queue for the node's thread.
+    pub contended_steps: u64,
     pub cached_bytes: u64,
     pub cache_hits: u64,
     pub cache_misses: u64,

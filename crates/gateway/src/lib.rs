@@ -9,7 +9,6 @@ mod cache;
 mod dirty;
 mod disk;
 mod events;
-mod fairness;
 mod handle;
 mod image;
 mod messages;
@@ -47,7 +46,6 @@ pub struct Gateway {
     objects: Objects,
     cache: Rc<cache::Cache>,
     budget: Rc<budget::Budget>,
-    fairness: Rc<fairness::Fairness>,
     events: events::Events,
     slow_requests: slow::SlowRequests,
     staging: StagingPolicy,
@@ -79,7 +77,6 @@ impl Gateway {
             catalog,
             cache: Rc::new(cache::Cache::new(half)),
             budget: Rc::new(budget::Budget::new(half)),
-            fairness: fairness::Fairness::new(peers.rt().clone()),
             events: events::Events::new(peers.rt().clone()),
             slow_requests: slow::SlowRequests::new(peers.clone(), slow_request),
             staging,
@@ -124,7 +121,6 @@ impl Gateway {
         metrics.attached_disks = self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
         metrics.staged_bytes = self.staged_bytes.get();
         metrics.hedged_reads = self.objects.hedged_reads();
-        metrics.fairness_waits = self.fairness.waits();
         metrics.dirty_bytes = self.budget.used();
         self.cache.measure(metrics);
         self.slow_requests.measure(metrics);

@@ -66,10 +66,9 @@ impl Direct {
         }
         let (rt, began) = (self.gateway.rt(), self.gateway.rt().now());
         let client = self.client().ok();
-        let _admission = match client {
-            Some(client) => Some(client.throttle(demand).await),
-            None => None,
-        };
+        if let Some(client) = client {
+            client.throttle(demand).await;
+        }
         let result = self.in_time(request).await.unwrap_or_else(|| {
             Err(if client.is_some_and(Client::lacks_space) { IoError::NoSpace } else { IoError::TimedOut })
         });

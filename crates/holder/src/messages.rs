@@ -35,7 +35,15 @@ pub(crate) struct Read {
     pub version: Position,
     pub blocks: BlockMask,
 }
-call!(Read -> Result<Vec<BlockData>, ReadError>, Lane::Guest);
+
+impl Call for Read {
+    const KIND: Kind = Kind::Read;
+    type Reply = Result<Vec<BlockData>, ReadError>;
+
+    fn lane(&self) -> Lane {
+        Lane::for_guest(self.blocks.len() * kelpie_types::BLOCK_SIZE)
+    }
+}
 
 /// Write-back.
 #[derive(Serialize, Deserialize)]
@@ -61,7 +69,7 @@ pub(crate) struct Stage {
     pub epoch: u64,
     pub change: Rc<Change>,
 }
-call!(Stage -> Result<(), NotStored>, Lane::Guest);
+call!(Stage -> Result<(), NotStored>, Lane::GuestBulk);
 
 /// Something proved dead.
 #[derive(Clone, Debug, Serialize, Deserialize)]

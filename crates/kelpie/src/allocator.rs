@@ -92,6 +92,7 @@ mod system {
 
     const M_TRIM_THRESHOLD: c_int = -1;
     const M_MMAP_THRESHOLD: c_int = -3;
+    const M_ARENA_MAX: c_int = -8;
 
     /// Smaller buffers come from the heap, and not from a mapping of their own.
     const MAPPED_SIZE_MIN: c_int = 16 << 20;
@@ -107,6 +108,8 @@ mod system {
     pub fn keep_free_pages() {
         mallopt(M_MMAP_THRESHOLD, MAPPED_SIZE_MIN);
         mallopt(M_TRIM_THRESHOLD, FREE_END_MAX);
+        // A buffer is often freed by another thread than took it, and each arena would keep its own spares.
+        mallopt(M_ARENA_MAX, 1);
     }
 
     pub fn release_free_pages() {

@@ -152,7 +152,7 @@ impl Call for Append {
 
     fn lane(&self) -> Lane {
         match self.errand {
-            Errand::Commit => Lane::Guest,
+            Errand::Commit => Lane::for_guest(self.records.iter().map(Record::weight).sum()),
             Errand::Copy => Lane::Bulk,
         }
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Local, Service};
+use kelpie_env::{Address, Local, Message, Service};
 use kelpie_epoch::{Epoch, Member, State, View};
 use kelpie_fake::{Machine, Process, World};
 use kelpie_peers::{Membership, Peers};
@@ -28,7 +28,7 @@ struct Node {
 struct Serving(Peers);
 
 impl Service for Serving {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
         self.0.handle(request)
     }
 }

@@ -14,8 +14,10 @@ use crate::Hangup;
 const BUFFER_SIZE: usize = 64 << 10;
 /// From this size on, a system call of its own costs less than copying the payload.
 const DIRECT_SIZE_MIN: usize = 32 << 10;
-/// A client that never stops sending has to let the thread's other work in.
-const READS_PER_TURN: u32 = 8;
+/// A client that never stops sending has to let the thread's other work in. This is about 100 µs of work.
+const COST_PER_TURN: usize = 512 << 10;
+/// Copying this many bytes takes as long as starting one request, or as a system call.
+const REQUEST_COST: usize = 12 << 10;
 
 /// The one buffer that all connections pass around.
 pub type Spare = Rc<Cell<Vec<u8>>>;
@@ -29,7 +31,7 @@ pub struct Inbox {
 
 #[derive(Default)]
 struct Turn {
-    reads: u32,
+    cost: usize,
     has_yielded: bool,
 }
 
@@ -55,6 +57,7 @@ impl Inbox {
     ) -> Poll<Result<[u8; N], Hangup>> {
         loop {
             if let Some(&array) = self.unread().first_chunk() {
+                self.turn.cost += REQUEST_COST;
                 self.consumed += N;
                 return Poll::Ready(Ok(array));
             }
@@ -130,12 +133,14 @@ fn poll_read(
     at_most: usize,
     turn: &mut Turn,
 ) -> Poll<Result<(), Hangup>> {
-    if turn.reads == READS_PER_TURN {
+    // A turn ends only here, so whatever has been read starts before another connection's requests can.
+    if turn.cost >= COST_PER_TURN {
         turn.has_yielded = true;
         yield_turn(cx);
         return Poll::Pending;
     }
-    turn.reads += 1;
+    let at_most = at_most.min((COST_PER_TURN - turn.cost).max(BUFFER_SIZE));
     let count = ready!(pin!(stream.read_buf(&mut onto.limit(at_most))).poll(cx))?;
+    turn.cost += REQUEST_COST + count;
     Poll::Ready(if count == 0 { Err(Hangup::Left) } else { Ok(()) })
 }

@@ -27,8 +27,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use kelpie_catalog::Catalog;
-use kelpie_env::{Address, Env, Folder, Instant, Local, Rt, Service};
+use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Rt, Service};
 use kelpie_front::{Histogram, PATIENCE};
 use kelpie_gateway::Gateway;
 pub use kelpie_gateway::{Handle, StagingPolicy};
@@ -231,9 +232,9 @@ impl kelpie_peers::Membership for Members {
 }
 
 impl Service for Node {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
         if request.first() == Some(&kelpie_membership::SERVICE) {
-            self.membership.handle(request)
+            Box::pin(self.membership.handle(request).map(Message::from))
         } else {
             self.peers.handle(request)
         }

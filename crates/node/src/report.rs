@@ -128,6 +128,7 @@ impl Node {
             scrubbed_bytes: holder.scrubbed_bytes,
             peer_bytes_sent: self.peers.bytes_sent(),
             relayed_calls: self.peers.calls_relayed(),
+            contended_steps: kelpie_env::contended_steps(),
             hedged_appends: self.logs.hedges(),
             confirmation_rounds: self.logs.confirmation_rounds(),
             peer_calls: self.peers.calls_sent(),

@@ -15,7 +15,7 @@ use std::thread;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use common::{measure, print_heading};
-use kelpie_env::{Address, Lane, Local, Network, Rt, Service};
+use kelpie_env::{Address, Lane, Local, Message, Network, Rt, Service};
 use kelpie_os::{PeerListener, PeerNetwork, Secret, run};
 
 const REPLY: [u8; 16] = [0; 16];
@@ -24,8 +24,8 @@ const TLS_RECORD_SIZE: usize = 16 << 10;
 struct Acknowledge;
 
 impl Service for Acknowledge {
-    fn handle(&self, _: Bytes) -> Local<'static, Bytes> {
-        Box::pin(async { Bytes::from_static(&REPLY) })
+    fn handle(&self, _: Bytes) -> Local<'static, Message> {
+        Box::pin(async { Bytes::from_static(&REPLY).into() })
     }
 }
 

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use kelpie_env::{Address, Lane, Local, Network, Service};
+use kelpie_env::{Address, Lane, Local, Message, Network, Service};
 use kelpie_os::{PeerListener, PeerNetwork, Secret, raise_file_limit, run};
 
 const IDLE_CONNECTIONS: usize = 750;
@@ -17,8 +17,8 @@ const GAP_MIN: Duration = Duration::from_millis(500);
 struct Echo;
 
 impl Service for Echo {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
-        Box::pin(async { request })
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
+        Box::pin(async { request.into() })
     }
 }
 

@@ -11,6 +11,7 @@ mod run_dir;
 mod runtime;
 mod secret;
 mod tls;
+mod workers;
 
 pub use bind::BindError;
 pub use folder::{DataFolder, Engine, FolderError, UnknownEngine};

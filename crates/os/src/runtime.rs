@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io::Write;
 use std::rc::Rc;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use kelpie_env::{Bound, BoundCounts, Bounds, Instant, Local, Rt, Runtime};
@@ -32,6 +33,7 @@ pub fn run<F: Future>(main: impl FnOnce(Rt) -> F) -> F::Output {
         .expect("the event loop needs a few file descriptors");
     let random = RefCell::new(blake3::Hasher::new_keyed(&entropy()).finalize_xof());
     let rt = Rt(Rc::new(Host { random }));
+    event_loop.spawn_local(kelpie_env::schedule_steps());
     let output = event_loop.block_on(async { main(rt).await });
     // A name look-up can't be interrupted, and isn't worth waiting for.
     event_loop.shutdown_background();
@@ -56,13 +58,15 @@ pub(crate) fn entropy() -> [u8; 32] {
     bytes
 }
 
-thread_local! {
-/// Beside the runtime and not in it, because the peer server has no handle on that.
-static REACHED: RefCell<BoundCounts> = RefCell::default();
+/// Of the whole process, since any of its threads may meet a limit.
+static REACHED: Mutex<BoundCounts> = Mutex::new(BoundCounts::new());
+
+fn reached_so_far() -> MutexGuard<'static, BoundCounts> {
+    REACHED.lock().expect("nothing panics under this lock")
 }
 
 pub(crate) fn reached(bound: Bound) {
-    REACHED.with_borrow_mut(|counts| *counts.entry(bound).or_default() += 1);
+    *reached_so_far().entry(bound).or_default() += 1;
 }
 
 struct Host {
@@ -107,7 +111,7 @@ impl Runtime for Host {
     }
 
     fn bounds_reached(&self) -> BoundCounts {
-        REACHED.with_borrow(BoundCounts::clone)
+        reached_so_far().clone()
     }
 
     fn halt(&self, reason: &str) {

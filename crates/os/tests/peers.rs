@@ -47,7 +47,7 @@ impl Service for Echo {
         request.first() == Some(&ENDLESS)
     }
 
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
         let state = self.0.clone();
         state.seen.borrow_mut().push(request.clone());
         state.changed.notify();
@@ -62,7 +62,7 @@ impl Service for Echo {
             if request.first() == Some(&GATED) {
                 state.changed.until(|| state.gate_open.get().then_some(())).await;
             }
-            request
+            request.into()
         })
     }
 }

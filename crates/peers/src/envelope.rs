@@ -1,7 +1,7 @@
 //! What surrounds every request and reply.
 
 use bytes::Bytes;
-use kelpie_env::{Lane, Local};
+use kelpie_env::{Lane, Local, Message};
 use kelpie_types::{ClusterId, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -137,10 +137,10 @@ pub(crate) enum Rejection {
     Busy,
 }
 
-pub(crate) fn reply(epoch: u64, reply: &impl Serialize) -> Bytes {
-    codec::encode(&Ok::<_, Rejection>((epoch, reply)))
+pub(crate) fn reply(epoch: u64, reply: &impl Serialize) -> Message {
+    Message(codec::encode_in_parts(&Ok::<_, Rejection>((epoch, reply))))
 }
 
-pub(crate) fn reject(why: Rejection) -> Local<'static, Bytes> {
-    Box::pin(std::future::ready(codec::encode(&Err::<(), _>(why))))
+pub(crate) fn reject(why: Rejection) -> Local<'static, Message> {
+    Box::pin(std::future::ready(codec::encode(&Err::<(), _>(why)).into()))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use kelpie_env::{Lane, Local, race};
+use kelpie_env::{Lane, Local, Message, race};
 use kelpie_types::{Map, NodeId, codec};
 use tokio::sync::oneshot;
 
@@ -23,7 +23,7 @@ const RELAY_PATIENCE: Duration = Duration::from_secs(60);
 const RELAY_SILENCE: Duration = Duration::from_secs(3);
 
 type TypedHandler<C> = Rc<dyn Fn(NodeId, C) -> Local<'static, <C as Call>::Reply>>;
-type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Bytes>>;
+type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Message>>;
 
 struct Handler {
     /// A [`TypedHandler`], for this node's own calls, which are never encoded.
@@ -91,7 +91,7 @@ impl Peers {
     }
 
     /// Answers a request from the network.
-    pub fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+    pub fn handle(&self, request: Bytes) -> Local<'static, Message> {
         let Ok((header, body)) = codec::decode_prefix::<Header>(&request) else {
             return envelope::reject(Rejection::Unreadable);
         };
@@ -112,12 +112,12 @@ impl Peers {
         let running = header.call.map(|call| self.0.long_calls.begin(header.from, call));
         Box::pin(handler(header.from, request.slice_ref(body)).inspect(move |reply| {
             drop(running);
-            this.count_bytes(reply.len());
+            this.count_bytes(reply.size());
         }))
     }
 
     /// Passes a request on, always directly, so that none can go round in circles.
-    fn relay(&self, message: Bytes) -> Local<'static, Bytes> {
+    fn relay(&self, message: Bytes) -> Local<'static, Message> {
         let Ok((lane, request)) = codec::decode_prefix::<Lane>(&message) else {
             return envelope::reject(Rejection::Unreadable);
         };
@@ -155,7 +155,7 @@ impl Peers {
             match race(call.map(Result::ok), race(given_up, lost)).await {
                 Some(reply) => {
                     this.count_bytes(reply.len());
-                    reply
+                    reply.into()
                 }
                 None => envelope::reject(Rejection::NoWay).await,
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::abortable;
-use kelpie_env::{Bounds, Local, Rt, Service};
+use kelpie_env::{Bounds, Local, Message, Rt, Service};
 use kelpie_fake::{Machine, Process, Random, World};
 use kelpie_front::{Control, DiskCommand, Error, Health, Status};
 use kelpie_node::{Config, Node, ShutdownError, StagingPolicy, StartError};
@@ -77,7 +77,7 @@ struct Filtered {
 }
 
 impl Service for Filtered {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
         if self.agreement_halted.get() && request.first() == Some(&kelpie_membership::SERVICE) {
             return Box::pin(std::future::pending());
         }

@@ -6,14 +6,6 @@
 mod outage;
 mod vigil;
 
-use std::pin::pin;
-use std::task::Context;
-
+pub use kelpie_env::poll_again_later as yield_turn;
 pub use outage::{Outage, Queued, STANDSTILL};
 pub use vigil::{Polling, Vigil};
-
-/// Has the task run again, but only after the event loop has looked at its sockets. Simply waking it
-/// would give it dozens of turns first.
-pub fn yield_turn(context: &mut Context<'_>) {
-    let _ = pin!(tokio::task::yield_now()).poll(context);
-}

@@ -40,6 +40,7 @@ impl Display for Page {
             ("guest_read_bytes_total", m.traffic.bytes_read, "Bytes read by this gateway's clients."),
             ("guest_written_bytes_total", m.traffic.bytes_written, "Bytes written by this gateway's clients."),
             ("guest_errors_total", m.traffic.errors, "Client requests answered with an error."),
+            ("contended_steps_total", m.contended_steps, "Steps of long work that queued for the thread."),
             ("slow_requests_total", m.slow_requests, "Client requests that took --slow-request or longer."),
             ("attached_disks", m.attached_disks, "Disks attached to this gateway."),
             ("dirty_bytes", m.dirty_bytes, "Cached data that its holders don't have yet."),
@@ -60,7 +61,6 @@ impl Display for Page {
             ("hedged_appends_total", m.hedged_appends, "Times that more keepers were asked, as one was late."),
             ("hedged_reads_total", m.hedged_reads, "Times that another holder was asked, as one was late."),
             ("confirmation_rounds_total", m.confirmation_rounds, "Times that reads asked a log's keepers."),
-            ("fairness_waits_total", m.fairness_waits, "Requests of a busy disk that waited for a quiet one."),
             ("relayed_calls_total", m.relayed_calls, "Calls passed on between nodes with a broken link."),
             ("peer_sent_bytes_total", m.peer_bytes_sent, "Bytes sent to other nodes."),
         ];

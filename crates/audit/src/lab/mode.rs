@@ -81,7 +81,7 @@ impl Mode {
         match self {
             Mode::Staged => &["kelpie_staged_bytes_total"],
             Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
-            Mode::Hogs => &["kelpie_fairness_waits_total"],
+            Mode::Hogs => &["kelpie_contended_steps_total"],
             Mode::Drowsy => &["kelpie_confirmation_rounds_total"],
             Mode::Reserved => &["disk attach", "disk detach"],
             Mode::Chores => &["disk import"],

@@ -6,7 +6,6 @@ use kelpie_env::{Instant, Rt};
 use kelpie_inode::{Attached, Op, Snapshot, Step};
 
 use super::session::{Answer, Session};
-use crate::fairness::Queue;
 use crate::meter::Meter;
 
 pub(super) struct Attachment {
@@ -27,7 +26,6 @@ pub(super) struct Attachment {
     /// What the log kept of it, once a later attachment of the same VM has found that out.
     pub survivors: Cell<Option<Survivors>>,
     serial: Cell<u64>,
-    pub queue: Queue,
     pub meter: Meter,
 }
 
@@ -54,7 +52,6 @@ impl Attachment {
             flushes_paid_until: Cell::default(),
             survivors: Cell::new(None),
             serial: Cell::new(0),
-            queue: Queue::default(),
             meter: Meter::new(rt),
         }
     }

@@ -14,7 +14,6 @@ use super::reserved::{Pass, admit};
 use super::session::Session;
 use super::takeover::Setback;
 use super::{Disk, RETRY, RETRY_MAX};
-use crate::fairness::Admission;
 use crate::meter::{Demand, Ledger};
 
 const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -213,8 +212,8 @@ impl Client {
         }
     }
 
-    /// Counts a request, and holds it back as far as the disk's limits and its neighbours demand.
-    pub async fn throttle(&self, Demand { bytes, blocks, is_write }: Demand) -> Admission<'_> {
+    /// Counts a request, and holds it back as far as the disk's limits demand.
+    pub async fn throttle(&self, Demand { bytes, blocks, is_write }: Demand) {
         let (attachment, rt, ledger) = (&self.attachment, self.disk.gateway.rt(), self.ledger());
         let now = rt.now();
         attachment.meter.count(now, bytes);
@@ -227,7 +226,6 @@ impl Client {
             }
             self.serve_time(&ledger, due).await;
         }
-        self.disk.gateway.fairness.admit(&attachment.queue, rt.now()).await
     }
 }
 

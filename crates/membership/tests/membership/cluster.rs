@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Local, Service};
+use kelpie_env::{Local, Message, Service};
 use kelpie_epoch::{State, View};
 use kelpie_fake::{Machine, World};
 use kelpie_membership::{Awaited, Config, Membership, Request, RequestError, StartError};
@@ -25,8 +25,9 @@ pub const LOG_FILE: &str = "logs";
 struct Serve(Membership);
 
 impl Service for Serve {
-    fn handle(&self, request: Bytes) -> Local<'static, Bytes> {
-        self.0.handle(request)
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
+        let reply = self.0.handle(request);
+        Box::pin(async { reply.await.into() })
     }
 }
 

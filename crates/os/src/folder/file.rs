@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, File, FileError, Local};
 
 use super::pool::Pool;
-use super::ring::Ring;
+use super::rings::Rings;
 use super::stored::Stored;
 
 /// Up to this size, copying from the page cache costs the event loop less than waking a thread.
@@ -19,7 +19,7 @@ type Outcome<T> = Local<'static, Result<T, FileError>>;
 pub struct DataFile {
     stored: Arc<Stored>,
     pool: Pool,
-    ring: Option<Rc<Ring>>,
+    ring: Option<Rc<Rings>>,
     /// After `stored`, so that it is dropped later.
     _closer: Closer,
 }
@@ -44,7 +44,7 @@ impl Drop for Closer {
 }
 
 impl DataFile {
-    pub fn new(stored: Arc<Stored>, pool: Pool, ring: Option<Rc<Ring>>) -> Self {
+    pub fn new(stored: Arc<Stored>, pool: Pool, ring: Option<Rc<Rings>>) -> Self {
         let _closer = Closer { stored: Some(stored.clone()), pool: pool.clone() };
         Self { ring: ring.filter(|_| stored.direct), stored, pool, _closer }
     }
@@ -60,7 +60,7 @@ impl DataFile {
     fn start_write(&self, offset: u64, parts: Vec<Bytes>, synced: bool) -> Outcome<()> {
         check_alignment(offset, parts.iter().map(Bytes::len).sum());
         match &self.ring {
-            Some(ring) => ring.write(&self.stored, offset, &parts, synced),
+            Some(ring) => ring.write(&self.stored, offset, parts, synced),
             None => self.run(move |stored| {
                 stored.write(offset, &parts)?;
                 if synced { stored.sync() } else { Ok(()) }

@@ -10,6 +10,7 @@ mod file;
 mod operation;
 mod pool;
 mod ring;
+mod rings;
 mod stored;
 
 use std::cell::Cell;
@@ -29,7 +30,7 @@ use rustix::fs::AtFlags;
 use self::directory::Directory;
 use self::file::DataFile;
 use self::pool::Pool;
-use self::ring::Ring;
+use self::rings::Rings;
 
 const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);
 /// With less than this free, the figure is fetched whenever it is wanted.
@@ -74,7 +75,7 @@ pub enum FolderError {
 pub struct DataFolder {
     directory: Arc<Directory>,
     pool: Pool,
-    ring: Option<Rc<Ring>>,
+    ring: Option<Rc<Rings>>,
     free_space: Cell<u64>,
     location: String,
 }
@@ -103,7 +104,7 @@ impl DataFolder {
             directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?.into();
         let ring = match engine {
             Engine::Threads => None,
-            Engine::Uring => Ring::start(&rt, polling)
+            Engine::Uring => Rings::start(&rt, polling)
                 .inspect_err(|error| tracing::info!(%error, "no io_uring, so using threads"))
                 .ok(),
         };

@@ -1,16 +1,17 @@
 //! The calling end: connections made on demand, and the calls that wait on them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Bound, Lane, Local, Message, NetError, Network, Rt, yield_now};
+use kelpie_env::{Address, Bound, Lane, Local, Message, NetError, Rt, yield_now};
 use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
@@ -30,18 +31,13 @@ const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
 const BACK_OFF: Duration = Duration::from_millis(100);
 const IDLE_TICKS_MAX: u32 = ticks(Duration::from_secs(25));
 
-/// Makes calls to other nodes' [`PeerListener`](super::PeerListener)s.
-///
-/// A request whose future is dropped before any of it has been written is never sent. After that, the
-/// peer is told that nobody waits for it.
-pub struct PeerNetwork(Rc<Links>);
-
-struct Links {
+/// One thread's connections.
+pub struct Links {
     rt: Rt,
     connectors: [TlsConnector; LANES.len()],
     open: RefCell<FxHashMap<(Address, Lane), SharedLink>>,
     ticker: Rc<Ticker>,
-    bytes_sent: Cell<u64>,
+    bytes_sent: Arc<AtomicU64>,
 }
 
 type SharedLink = Rc<RefCell<Link>>;
@@ -63,35 +59,27 @@ struct Awaited {
     caller: Option<Waker>,
 }
 
-impl PeerNetwork {
-    pub fn new(rt: Rt, secret: &Secret) -> Rc<Self> {
+impl Links {
+    pub fn new(rt: Rt, secret: &Secret, bytes_sent: Arc<AtomicU64>) -> Rc<Self> {
         let config = secret.tls_client(TLS_PURPOSE);
         let connectors = LANES.map(|lane| {
             let mut config = config.clone();
             config.alpn_protocols = vec![protocol_name(lane).to_vec()];
             Arc::new(config).into()
         });
-        let links = Links {
-            rt,
-            connectors,
-            open: RefCell::default(),
-            ticker: Rc::default(),
-            bytes_sent: Cell::new(0),
-        };
-        Rc::new(Self(Rc::new(links)))
+        Rc::new(Self { rt, connectors, open: RefCell::default(), ticker: Rc::default(), bytes_sent })
     }
 
-    /// Bytes of requests so far, as encrypted.
-    pub fn bytes_sent(&self) -> u64 {
-        self.0.bytes_sent.get()
-    }
-}
-
-impl Network for PeerNetwork {
-    fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
-        let shared = self.0.link(to, lane);
+    /// See [`Network::call`](kelpie_env::Network::call).
+    pub fn call(
+        self: &Rc<Self>,
+        to: &Address,
+        lane: Lane,
+        request: Message,
+    ) -> Local<'static, Result<Bytes, NetError>> {
+        let shared = self.link(to, lane);
         let mut link = shared.borrow_mut();
-        match link.begin(&self.0.rt, lane, request) {
+        match link.begin(&self.rt, lane, request) {
             Ok(number) => Box::pin(Call { link: shared.clone(), number }),
             // Yielding keeps a caller that retries in a loop from starving the task that would end the error.
             Err(error) => Box::pin(async move {
@@ -100,9 +88,7 @@ impl Network for PeerNetwork {
             }),
         }
     }
-}
 
-impl Links {
     fn link(self: &Rc<Self>, to: &Address, lane: Lane) -> SharedLink {
         let mut open = self.open.borrow_mut();
         let link = open.entry((to.clone(), lane)).or_insert_with(|| {
@@ -163,7 +149,9 @@ impl Links {
         link.outbox.set_writer(context.waker());
         wire.receive(context, |frame| link.answer(frame))?;
         let sent = wire.send(context, &mut link.outbox)?;
-        self.bytes_sent.set(self.bytes_sent.get() + sent as u64);
+        if sent > 0 {
+            self.bytes_sent.fetch_add(sent as u64, Relaxed);
+        }
         if self.ticker.ticked(tick, context) {
             wire.inspect()?;
             if link.calls.is_empty() {

@@ -4,8 +4,11 @@
 //! and writes, and has no timer of its own.
 
 mod client;
+mod dispatch;
 pub mod frame;
 mod handshakes;
+mod listener;
+mod network;
 mod outbox;
 mod room;
 mod server;
@@ -15,19 +18,25 @@ mod wire;
 
 use std::time::Duration;
 
-pub use client::PeerNetwork;
 use kelpie_env::Lane;
-pub use server::PeerListener;
+pub use listener::PeerListener;
+pub use network::PeerNetwork;
 
 const TLS_PURPOSE: &str = "peer";
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
-const LANES: [Lane; 5] = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair, Lane::Probe];
+const LANES: [Lane; 6] = [Lane::Control, Lane::Guest, Lane::GuestBulk, Lane::Bulk, Lane::Repair, Lane::Probe];
+
+/// Whether the lane's connections are left to worker threads.
+fn is_bulky(lane: Lane) -> bool {
+    matches!(lane, Lane::GuestBulk | Lane::Bulk | Lane::Repair)
+}
 
 /// The ALPN name, which tells the server the wire version and the lane.
 fn protocol_name(lane: Lane) -> &'static [u8] {
     match lane {
         Lane::Control => b"kelpie/5/control",
         Lane::Guest => b"kelpie/5/guest",
+        Lane::GuestBulk => b"kelpie/5/guest-bulk",
         Lane::Bulk => b"kelpie/5/bulk",
         Lane::Repair => b"kelpie/5/repair",
         Lane::Probe => b"kelpie/5/probe",

@@ -1,4 +1,4 @@
-//! The answering end: accepts connections, and runs a task for each request.
+//! The answering end: reads one thread's connections, and runs a task for each request.
 //!
 //! Work is bounded by not reading, so the pressure reaches the caller's queue. Limits are checked
 //! between reads, and a connection can pass them by one read and the message that it ends.
@@ -8,34 +8,26 @@
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::{AbortHandle, Abortable};
-use kelpie_env::{Bound, Bounds, REQUEST_OVERHEAD, Service};
+use futures::future::AbortHandle;
+use kelpie_env::{Bound, Bounds, Lane, Message, REQUEST_OVERHEAD};
 use rustc_hash::FxHashMap;
-use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
+use rustls::ServerConnection;
 use tokio::task::spawn_local;
-use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 
+use super::LANES;
+use super::dispatch::Handler;
 use super::frame::{ABORT, Frame};
-use super::handshakes::Handshakes;
 use super::outbox::Outbox;
 use super::room::{Claim, Room, Waiter};
 use super::ticker::{Ticker, ticks};
 use super::wire::{STEP_SIZE, Wire};
-use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, protocol_name, tcp};
 use crate::runtime::reached;
-use crate::{BindError, Secret};
 
-const BACKLOG: i32 = 4096;
-const ACCEPT_BACK_OFF: Duration = Duration::from_millis(20);
 /// One connection isn't read while it has this many bytes of replies unsent.
 const UNSENT_MAX: usize = 4 << 20;
 /// A caller that leaves that many bytes untouched for this long is frozen, and is cut off to free them.
@@ -44,52 +36,8 @@ const STALLED_TICKS_MAX: u32 = ticks(Duration::from_secs(5));
 /// The bytes of long requests that may be on their way in, on each lane.
 const ARRIVING_MAX: usize = 64 << 20;
 
-/// The port that other nodes call.
-pub struct PeerListener {
-    socket: std::net::TcpListener,
-    address: SocketAddr,
-}
-
-impl PeerListener {
-    pub fn bind(address: SocketAddr) -> Result<Self, BindError> {
-        let bind = || -> io::Result<Self> {
-            let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-            socket.set_reuse_address(true)?;
-            socket.bind(&address.into())?;
-            socket.listen(BACKLOG)?;
-            let socket = std::net::TcpListener::from(socket);
-            Ok(Self { address: socket.local_addr()?, socket })
-        };
-        bind().map_err(|error| BindError::new(address, error))
-    }
-
-    pub fn local_addr(&self) -> SocketAddr {
-        self.address
-    }
-
-    /// Answers calls in the background, until this thread's event loop ends.
-    pub fn serve(self, secret: &Secret, service: Rc<dyn Service>) {
-        let mut config = secret.tls_server(TLS_PURPOSE);
-        config.alpn_protocols = LANES.map(|lane| protocol_name(lane).to_vec()).into();
-        let server = Server {
-            service,
-            acceptor: Arc::new(config).into(),
-            handshakes: Handshakes::default(),
-            lanes: LANES.map(|lane| Rooms {
-                running: Room::new(Bounds::STANDARD.work_bytes(lane)),
-                arriving: Room::new(ARRIVING_MAX),
-            }),
-            ticker: Rc::default(),
-        };
-        let listener = TcpListener::from_std(self.socket).expect("the event loop takes a listening socket");
-        spawn_local(Rc::new(server).accept(listener));
-    }
-}
-
-struct Server {
-    service: Rc<dyn Service>,
-    acceptor: TlsAcceptor,
-    handshakes: Handshakes,
+pub struct Server {
+    handler: Handler,
     lanes: [Rooms; LANES.len()],
     ticker: Rc<Ticker>,
 }
@@ -112,10 +60,10 @@ struct Caller {
 
 impl Caller {
     /// Ends a request, with its reply unless it was cancelled.
-    fn finish(&self, call: u64, reply: Option<Bytes>) {
+    fn finish(&self, call: u64, reply: Option<Message>) {
         self.running.update(|running| running - 1);
         let Some(replies) = &mut *self.replies.borrow_mut() else { return };
-        match reply.map(|reply| replies.push(call, reply.into())) {
+        match reply.map(|reply| replies.push(call, reply)) {
             Some(Ok(())) => {}
             Some(Err(error)) => {
                 tracing::warn!(%error, "a reply was not sent");
@@ -129,7 +77,7 @@ impl Caller {
 }
 
 struct Connection {
-    wire: Wire,
+    wire: Box<Wire>,
     caller: Rc<Caller>,
     rooms: Rooms,
     waiter: Waiter,
@@ -139,47 +87,30 @@ struct Connection {
 }
 
 impl Server {
-    async fn accept(self: Rc<Self>, listener: TcpListener) {
-        loop {
-            match listener.accept().await {
-                Ok((socket, from)) => drop(spawn_local(self.clone().run(socket, from))),
-                // Most likely out of file descriptors, which trying again at once won't cure.
-                Err(error) => {
-                    tracing::debug!(%error, "can't accept a connection");
-                    sleep(ACCEPT_BACK_OFF).await;
-                }
-            }
-            // Handshakes cost far more than calls, so a burst of them takes turns with the rest.
-            kelpie_env::yield_now().await;
-        }
+    pub fn new(handler: Handler) -> Rc<Self> {
+        let lanes = LANES.map(|lane| Rooms {
+            running: Room::new(Bounds::STANDARD.work_bytes(lane)),
+            arriving: Room::new(ARRIVING_MAX),
+        });
+        Rc::new(Self { handler, lanes, ticker: Rc::default() })
     }
 
-    async fn run(self: Rc<Self>, socket: TcpStream, from: SocketAddr) {
-        let handshake = self.handshakes.run(from.ip(), Box::pin(self.handshake(socket))).await;
-        let error = match handshake {
-            Some(Ok(mut connection)) => {
-                let error = poll_fn(|context| match self.step(context, &mut connection) {
-                    Ok(()) => Poll::Pending,
-                    Err(error) => Poll::Ready(error),
-                });
-                let error = error.await;
-                connection.caller.replies.take();
-                connection.caller.cancellable.take().values().for_each(AbortHandle::abort);
-                error
-            }
-            Some(Err(error)) => error,
-            None => io::Error::other("too many unfinished handshakes"),
-        };
-        tracing::debug!(%from, %error, "a caller's connection ended");
+    /// Answers a connection's calls in the background.
+    pub fn serve(self: &Rc<Self>, socket: TcpStream, tls: ServerConnection, lane: Lane, from: SocketAddr) {
+        let wire = tokio::net::TcpStream::from_std(socket).and_then(|socket| Wire::new(socket, tls.into()));
+        let (this, wire) = (self.clone(), wire.map(Box::new));
+        spawn_local(async move {
+            let error = match wire {
+                Ok(wire) => this.run(wire, lane).await,
+                Err(error) => error,
+            };
+            tracing::debug!(%from, %error, "a caller's connection ended");
+        });
     }
 
-    async fn handshake(&self, socket: TcpStream) -> io::Result<Box<Connection>> {
-        tcp::prepare_for_handshake(&socket)?;
-        let (socket, tls) = timeout(HANDSHAKE_TIME_MAX, self.acceptor.accept(socket)).await??.into_inner();
-        let lane = LANES.into_iter().find(|lane| tls.alpn_protocol() == Some(protocol_name(*lane)));
-        let lane = lane.ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
-        Ok(Box::new(Connection {
-            wire: Wire::new(socket, tls.into())?,
+    async fn run(&self, wire: Box<Wire>, lane: Lane) -> io::Error {
+        let mut connection = Connection {
+            wire,
             caller: Rc::new(Caller {
                 replies: RefCell::new(Some(Outbox::default())),
                 running: Cell::new(0),
@@ -190,7 +121,15 @@ impl Server {
             claim: None,
             tick: None,
             stalled_ticks: 0,
-        }))
+        };
+        let error = poll_fn(|context| match self.step(context, &mut connection) {
+            Ok(()) => Poll::Pending,
+            Err(error) => Poll::Ready(error),
+        });
+        let error = error.await;
+        connection.caller.replies.take();
+        connection.caller.cancellable.take().values().for_each(AbortHandle::abort);
+        error
     }
 
     fn step(&self, context: &mut Context, connection: &mut Connection) -> io::Result<()> {
@@ -219,21 +158,17 @@ impl Server {
         }
         let share = room.take(body.len() + REQUEST_OVERHEAD);
         caller.running.update(|running| running + 1);
-        let service = self.service.clone();
-        let cancellation = service.is_cancellable(&body).then(|| {
-            let (handle, registration) = AbortHandle::new_pair();
-            caller.cancellable.borrow_mut().insert(call, handle);
-            registration
-        });
+        let (reply, cancellation) = self.handler.start(body);
+        let is_listed = cancellation.is_some();
+        caller.cancellable.borrow_mut().extend(cancellation.map(|handle| (call, handle)));
         spawn_local(async move {
-            let reply = match cancellation {
-                None => Some(service.handle(body).await),
-                Some(registration) => {
-                    let reply = Abortable::new(service.handle(body), registration).await;
-                    caller.cancellable.borrow_mut().remove(&call);
-                    reply.inspect_err(|_| reached(Bound::CancelledCalls)).ok()
-                }
-            };
+            let reply = reply.await;
+            if is_listed {
+                caller.cancellable.borrow_mut().remove(&call);
+            }
+            if reply.is_none() {
+                reached(Bound::CancelledCalls);
+            }
             // First, so that the room goes to those who waited before this caller's connection wakes.
             drop(share);
             caller.finish(call, reply);

@@ -32,7 +32,7 @@ use crate::{Hangup, Target};
 /// A guest's requests wait in its own memory once those under way cost this much.
 const COST_MAX: u64 = 8 << 20;
 /// A busy guest has to let the thread's other work in.
-const COST_PER_TURN: u64 = 1 << 20;
+const COST_PER_TURN: u64 = 512 << 10;
 /// Covers the longest chain, and so allows some 400 small requests at once.
 const COST_PER_REQUEST: u64 = 16 << 10;
 const CHORE_PERIOD: Duration = Duration::from_secs(1);

@@ -1,0 +1,119 @@
+//! The port that other nodes call: accepts connections, and gives each to the thread that is to read it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kelpie_env::{Lane, Service};
+use rustls::ServerConnection;
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::dispatch::{Handler, Mailbox};
+use super::handshakes::Handshakes;
+use super::server::Server;
+use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, is_bulky, protocol_name, tcp};
+use crate::workers::{Workers, thread_count};
+use crate::{BindError, Secret};
+
+const BACKLOG: i32 = 4096;
+const ACCEPT_BACK_OFF: Duration = Duration::from_millis(20);
+
+pub struct PeerListener {
+    socket: std::net::TcpListener,
+    address: SocketAddr,
+}
+
+struct Acceptor {
+    tls: TlsAcceptor,
+    handshakes: Handshakes,
+    server: Rc<Server>,
+    /// For the lanes that carry bulk. Each has all its connections on one thread, which keeps its limits.
+    workers: Workers<Rc<Server>>,
+}
+
+/// A connection whose caller has proved itself.
+struct Accepted {
+    socket: std::net::TcpStream,
+    tls: ServerConnection,
+    lane: Lane,
+}
+
+impl PeerListener {
+    pub fn bind(address: SocketAddr) -> Result<Self, BindError> {
+        let bind = || -> io::Result<Self> {
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+            socket.set_reuse_address(true)?;
+            socket.bind(&address.into())?;
+            socket.listen(BACKLOG)?;
+            let socket = std::net::TcpListener::from(socket);
+            Ok(Self { address: socket.local_addr()?, socket })
+        };
+        bind().map_err(|error| BindError::new(address, error))
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Answers calls in the background, until this thread's event loop ends.
+    pub fn serve(self, secret: &Secret, service: Rc<dyn Service>) {
+        let mut config = secret.tls_server(TLS_PURPOSE);
+        config.alpn_protocols = LANES.map(|lane| protocol_name(lane).to_vec()).into();
+        let mailbox = Mailbox::open(service.clone());
+        let make_server = move |_| Server::new(Handler::Elsewhere(mailbox.clone()));
+        let acceptor = Acceptor {
+            tls: Arc::new(config).into(),
+            handshakes: Handshakes::default(),
+            server: Server::new(Handler::Here(service)),
+            workers: Workers::new("kelpie-receive", thread_count(), make_server),
+        };
+        let listener = TcpListener::from_std(self.socket).expect("the event loop takes a listening socket");
+        spawn_local(Rc::new(acceptor).accept(listener));
+    }
+}
+
+impl Acceptor {
+    async fn accept(self: Rc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => drop(spawn_local(self.clone().admit(socket, from))),
+                // Most likely out of file descriptors, which trying again at once won't cure.
+                Err(error) => {
+                    tracing::debug!(%error, "can't accept a connection");
+                    sleep(ACCEPT_BACK_OFF).await;
+                }
+            }
+            // Handshakes cost far more than calls, so a burst of them takes turns with the rest.
+            kelpie_env::yield_now().await;
+        }
+    }
+
+    async fn admit(self: Rc<Self>, socket: TcpStream, from: SocketAddr) {
+        let handshake = self.handshakes.run(from.ip(), Box::pin(self.handshake(socket))).await;
+        match handshake.unwrap_or_else(|| Err(io::Error::other("too many unfinished handshakes"))) {
+            Ok(Accepted { socket, tls, lane }) => {
+                let serve = move |server: &Rc<Server>| server.serve(socket, tls, lane, from);
+                if is_bulky(lane) {
+                    self.workers.post(lane as usize, serve);
+                } else {
+                    serve(&self.server);
+                }
+            }
+            Err(error) => tracing::debug!(%from, %error, "a caller's handshake failed"),
+        }
+    }
+
+    async fn handshake(&self, socket: TcpStream) -> io::Result<Accepted> {
+        tcp::prepare_for_handshake(&socket)?;
+        let (socket, tls) = timeout(HANDSHAKE_TIME_MAX, self.tls.accept(socket)).await??.into_inner();
+        let lane = LANES.into_iter().find(|lane| tls.alpn_protocol() == Some(protocol_name(*lane)));
+        let lane = lane.ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
+        Ok(Accepted { socket: socket.into_std()?, tls, lane })
+    }
+}
