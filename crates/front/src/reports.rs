@@ -210,6 +210,10 @@ pub struct NodeMetrics {
     pub dirty_bytes: u64,
     /// Bytes of guests' writes that went straight to their holders.
     pub staged_bytes: u64,
+    /// Times that a holder was late with a staged write, and a stand-in was asked.
+    pub hedged_stagings: u64,
+    /// Writes that waited for write-back to make room in memory.
+    pub throttled_writes: u64,
     /// Times that a log's records were late, and more keepers were asked.
     pub hedged_appends: u64,
     /// Times that a holder was late with a read, and another was asked.

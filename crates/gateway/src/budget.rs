@@ -2,6 +2,8 @@
 //!
 //! A disk may hold twice what is still free, as a port may in a switch's shared buffer. Busy disks then
 //! settle on equal shares, some is always left for a quiet one, and the sum stays bounded.
+//!
+//! Write-back aims to keep half of the memory free, so that a surge, or a holder's silence, finds room.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -10,6 +12,11 @@ use kelpie_env::Signal;
 
 /// A takeover reads and rewrites a log's whole tail, so this bounds how long one takes.
 const TAIL_MAX: u64 = 64 << 20;
+/// At this share of its allowance a disk starts a checkpoint, and at this it writes back as fast as it can.
+const CHECKPOINT_AT: f64 = 0.4;
+const HURRY_AT: f64 = 0.65;
+/// Writing back less than one part in this many of the memory would cost more than the room is worth.
+const SMALLEST_PART: u64 = 128;
 
 pub(crate) struct Budget {
     size: u64,
@@ -42,6 +49,18 @@ impl Share {
     pub fn fullness(&self) -> f64 {
         let free = self.budget.size.saturating_sub(self.budget.used.get());
         self.held.get() as f64 / (2 * free).clamp(1, TAIL_MAX) as f64
+    }
+
+    /// Whether the disk holds enough to be written back.
+    pub fn is_due(&self) -> bool {
+        let (size, used) = (self.budget.size, self.budget.used.get());
+        let free_in_first_half = (size / 2).saturating_sub(used);
+        self.held.get() >= free_in_first_half.max(size / SMALLEST_PART) || self.fullness() >= CHECKPOINT_AT
+    }
+
+    /// Whether this disk's writes, or the next surge of any other's, are close to finding no room.
+    pub fn is_pressing(&self) -> bool {
+        self.fullness() >= HURRY_AT || self.budget.used.get() >= self.budget.size / 4 * 3
     }
 
     pub fn take(&self, bytes: u64) {
@@ -79,5 +98,20 @@ mod tests {
         assert!(quiet.fullness() < 0.1);
         drop(greedy);
         assert_eq!(budget.used(), 4096);
+    }
+
+    #[test]
+    fn steady_writers_leave_room_for_a_surge() {
+        let budget = Rc::new(Budget::new(128 << 20));
+        let steady: Vec<_> = (0..66).map(|_| budget.share()).collect();
+        for share in steady.iter().cycle().take(20_000) {
+            share.take(64 << 10);
+            if share.is_due() {
+                share.give_back(share.held.get());
+            }
+            let surging = budget.share();
+            surging.take(35 << 20);
+            assert!(surging.fullness() < 0.85, "only {} bytes are free", budget.size - budget.used());
+        }
     }
 }

@@ -29,7 +29,7 @@ use disk::Disk;
 pub use disk::StagingPolicy;
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
-use kelpie_env::Rt;
+use kelpie_env::{Pacer, Rt};
 use kelpie_front::{DiskLoad, DiskRef, NodeMetrics, Traffic};
 use kelpie_holder::Objects;
 use kelpie_log::Logs;
@@ -45,6 +45,8 @@ pub struct Gateway {
     catalog: Rc<Catalog>,
     objects: Objects,
     cache: Rc<cache::Cache>,
+    /// Paces the written blocks that checkpoints put in the cache.
+    cache_fill: Pacer,
     budget: Rc<budget::Budget>,
     events: events::Events,
     slow_requests: slow::SlowRequests,
@@ -52,6 +54,7 @@ pub struct Gateway {
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     traffic: RefCell<Traffic>,
     staged_bytes: Cell<u64>,
+    throttled_writes: Cell<u64>,
     stopping: Cell<bool>,
 }
 
@@ -76,6 +79,7 @@ impl Gateway {
             logs,
             catalog,
             cache: Rc::new(cache::Cache::new(half)),
+            cache_fill: Pacer::new(peers.rt().clone(), Duration::ZERO),
             budget: Rc::new(budget::Budget::new(half)),
             events: events::Events::new(peers.rt().clone()),
             slow_requests: slow::SlowRequests::new(peers.clone(), slow_request),
@@ -83,6 +87,7 @@ impl Gateway {
             disks: RefCell::default(),
             traffic: RefCell::default(),
             staged_bytes: Cell::new(0),
+            throttled_writes: Cell::new(0),
             stopping: Cell::new(false),
         });
         peers.serve(&gateway, Self::answer);
@@ -120,6 +125,8 @@ impl Gateway {
         metrics.traffic = self.traffic.borrow().clone();
         metrics.attached_disks = self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
         metrics.staged_bytes = self.staged_bytes.get();
+        metrics.hedged_stagings = self.objects.hedged_stagings();
+        metrics.throttled_writes = self.throttled_writes.get();
         metrics.hedged_reads = self.objects.hedged_reads();
         metrics.dirty_bytes = self.budget.used();
         self.cache.measure(metrics);

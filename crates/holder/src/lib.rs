@@ -14,7 +14,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-pub use client::{Fault, Inspection, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms};
+pub use client::{
+    Fault, Inspection, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms, Urgency,
+};
 use kelpie_env::{Instant, Pacer, Signal};
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
@@ -26,6 +28,8 @@ use serde::{Deserialize, Serialize};
 
 /// How far down the placement order a copy is looked for, short of asking everybody.
 const NEAR_NODES: usize = 8;
+/// How far down it a write may be staged.
+const STAGING_NODES: usize = 5;
 
 /// Tells which of this node's copies are garbage. Inodes live a layer up, so it is handed in.
 pub trait Auditor {

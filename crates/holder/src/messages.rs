@@ -63,11 +63,11 @@ pub(crate) enum NotStored {
     Unstaged,
 }
 
-/// A staged object, which a guest is waiting for.
+/// Staged objects, which guests are waiting for. With none, it is a probe.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stage {
     pub epoch: u64,
-    pub change: Rc<Change>,
+    pub changes: Vec<Rc<Change>>,
 }
 call!(Stage -> Result<(), NotStored>, Lane::GuestBulk);
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use kelpie_env::yield_now;
 use kelpie_store::{ReadError, Space, WriteError};
-use kelpie_types::{BlockData, BlockMask, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BlockData, BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
 
-use crate::Holder;
 use crate::messages::{
     Doubt, Free, Garbage, Inspect, Inspected, Merge, Missed, NotStored, Outrun, Read, Stage,
 };
 use crate::recovery::Cause;
+use crate::{Holder, STAGING_NODES};
 
 /// For this long after a guest's request, background work holds back.
 const GUEST_MEMORY: Duration = Duration::from_secs(20);
@@ -32,6 +32,17 @@ impl Holder {
     }
 
     pub(crate) async fn merge(self: Rc<Self>, _: NodeId, merge: Merge) -> Result<(), NotStored> {
+        self.store_changes(merge, COPIES).await
+    }
+
+    /// A stand-in doesn't pass a staged object on: it has three copies, and will soon be dead.
+    pub(crate) async fn stage(self: Rc<Self>, _: NodeId, stage: Stage) -> Result<(), NotStored> {
+        let merge = Merge { epoch: stage.epoch, changes: stage.changes, space: Space::Normal };
+        self.store_changes(merge, STAGING_NODES).await
+    }
+
+    /// The changes may stay here if this is among the first `rightful` nodes that are up.
+    async fn store_changes(&self, merge: Merge, rightful: usize) -> Result<(), NotStored> {
         self.last_guest.set(self.peers.rt().now());
         let partitions: Vec<_> = merge.changes.iter().map(|change| change.object.partition()).collect();
         let changes = merge.changes.into_iter().map(Rc::unwrap_or_clone).collect();
@@ -39,7 +50,7 @@ impl Holder {
         // If the sender went by another epoch, some holder may have been left out, or this node be none.
         let view = self.peers.view();
         for partition in partitions {
-            if merge.epoch != view.number || !view.holders(partition).contains(&self.peers.me()) {
+            if merge.epoch != view.number || !view.first_up(partition, rightful).contains(&self.peers.me()) {
                 self.doubt(partition, Cause::StandIn);
             }
         }
@@ -48,11 +59,6 @@ impl Holder {
             WriteError::Unstaged => NotStored::Unstaged,
             WriteError::Interrupted | WriteError::Invalid => NotStored::TryAgain,
         })
-    }
-
-    pub(crate) async fn stage(self: Rc<Self>, from: NodeId, stage: Stage) -> Result<(), NotStored> {
-        self.merge(from, Merge { epoch: stage.epoch, changes: vec![stage.change], space: Space::Normal })
-            .await
     }
 
     pub(crate) async fn free(self: Rc<Self>, _: NodeId, Free(garbage): Free) {

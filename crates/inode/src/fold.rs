@@ -129,7 +129,7 @@ pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fol
     let mut work = 0;
     for step in steps {
         if let Some(blocks) = step.blocks() {
-            work += (step.body.len() / BLOCK_SIZE) as u64 + 1;
+            work += (blocks.end - blocks.start).min(BLOCKS_PER_TURN) + 1;
             folder.open().await?;
             match step.op {
                 Op::Zero { .. } => folder.trim(step.position, blocks).await?,

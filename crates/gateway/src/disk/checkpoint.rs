@@ -5,12 +5,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
 use kelpie_env::{Instant, Signal, yield_now};
-use kelpie_holder::{Space, Terms};
+use kelpie_holder::{Space, Terms, Urgency};
 use kelpie_inode::{Folded, Op, Step, Suspect, fold};
 use kelpie_log::Deposed;
-use kelpie_types::{Content, Map, ObjectId, Position, codec};
+use kelpie_types::{BLOCK_SIZE, Content, Position, codec};
 
 use super::session::{Base, Session, weight};
 use super::sweep::free_early;
@@ -22,12 +23,12 @@ use crate::cache::Vintage;
 const QUIET: Duration = Duration::from_secs(2);
 const AGE_MAX: Duration = Duration::from_secs(15);
 const LEISURE_MAX: Duration = Duration::from_secs(1);
-/// At this share of its allowance a disk starts a checkpoint, and at this it writes back as fast as it can.
-const CHECKPOINT_AT: f64 = 0.4;
-const HURRY_AT: f64 = 0.65;
 pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// Written blocks stay cached if they came in writes of at most this many.
 const CACHED_WRITE_BLOCKS: usize = 8;
+/// And only this many bytes a second on one node. More would cost a copy each, and soon be pushed out again.
+const CACHE_FILL_RATE: u64 = 8 << 20;
+const CACHE_FILL_BURST: Duration = Duration::from_secs(2);
 /// How many blocks are cached between chances for other tasks to run.
 const BLOCKS_PER_TURN: usize = 256;
 /// The records that an empty tail keeps room for.
@@ -59,7 +60,7 @@ impl Schedule {
         if is_first_in_tail {
             self.dirty_since.set(now);
         }
-        if is_first_in_tail || share.fullness() >= CHECKPOINT_AT {
+        if is_first_in_tail || share.is_due() {
             self.due.notify();
         }
     }
@@ -108,7 +109,7 @@ impl Session {
         let has_new_snapshot = head.snapshots.last().is_some_and(|last| last.position > through);
         if head.is_dead() || (self.writer.is_trimmed() && !is_wanted) {
             None
-        } else if is_wanted || has_new_snapshot || self.share.fullness() >= CHECKPOINT_AT {
+        } else if is_wanted || has_new_snapshot || self.share.is_due() || self.stager.is_due() {
             Some(Instant::default())
         } else {
             // Disks that were attached together shouldn't keep writing back together.
@@ -120,6 +121,7 @@ impl Session {
     pub(super) async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
         let through = self.writer.last();
         self.surcharges.borrow_mut().begin_checkpoint();
+        self.stager.begin_checkpoint();
         self.writer.commit(through).await?;
         let began = self.rt.now();
         // Half as long as it took to gather, so that it is done before the next is due.
@@ -134,8 +136,8 @@ impl Session {
         } else {
             self.staging_horizon(through)
         };
-        let is_spent = |object: &mut ObjectId| object.birth < meta.staging_horizon;
-        suspects.extend(self.stager.spent.borrow_mut().extract_if(.., is_spent).map(Suspect::whole));
+        let spent = self.stager.take_spent(meta.staging_horizon);
+        suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         suspects
             .extend(steps.iter().filter_map(|step| step.inherited_staging(meta.disk)).map(Suspect::whole));
         let has_chores = meta.has_chores();
@@ -143,14 +145,16 @@ impl Session {
             .checkpoint(through, garbled(Rule::GarbleDiskCheckpoints, codec::encode(&meta)), has_chores)
             .await?;
 
-        self.move_base(Base { meta, through }, &steps, began);
+        self.move_base(Base { meta, through }, &steps);
+        let strays = spent.iter().flat_map(|spent| spent.stand_ins.iter().map(|&node| (node, spent.object)));
+        gateway.objects.free_on_stand_ins(strays, through);
         self.sweeper.add(&self.rt, suspects, retired);
         self.checkpointed.notify();
         Ok(())
     }
 
-    /// Lets go of the `steps` that a committed checkpoint covers. Work on it `began` then.
-    fn move_base(&self, base: Base, steps: &[Step], began: Instant) {
+    /// Lets go of the `steps` that a committed checkpoint covers.
+    fn move_base(&self, base: Base, steps: &[Step]) {
         let through = base.through;
         assert!(through <= self.writer.committed(), "only committed records reach objects");
         let old = self.base.replace(Rc::new(base));
@@ -167,11 +171,17 @@ impl Session {
         let commands = steps.iter().filter(|step| step.blocks().is_none()).count();
         self.pending_commands.update(|count| count - commands);
         let bytes = steps.iter().map(weight).sum::<u64>() + self.surcharges.borrow_mut().settle(through);
-        self.share.give_back(bytes);
         self.brake.release();
-        // Only a checkpoint that had writes coming in beside it shows how fast they may come.
-        if self.share.fullness() > 0.0 {
-            self.brake.note_drain(bytes, self.rt.now() - began);
+        self.share.give_back(bytes);
+    }
+
+    fn urgency(&self) -> Urgency {
+        if self.share.is_pressing() {
+            Urgency::Guests
+        } else if self.schedule.wanted.get() > self.base.borrow().through || self.stager.is_due() {
+            Urgency::Somebody
+        } else {
+            Urgency::Nobody
         }
     }
 
@@ -184,9 +194,16 @@ impl Session {
         leisure: Duration,
     ) -> Option<Folded> {
         let base = self.base.borrow().clone();
+        // Staged blocks are folded as references, since they have their checksums already.
+        let without_bytes = |step: &Step| match step.op {
+            Op::Staged { .. } => Step { position: step.position, op: step.op.clone(), body: Bytes::new() },
+            _ => step.clone(),
+        };
+        let records: Vec<_> = steps.iter().map(without_bytes).collect();
         let folded = loop {
-            match fold(&base.meta, steps, gateway).await {
+            match fold(&base.meta, &records, gateway).await {
                 Ok(mut folded) => {
+                    self.stager.fill_in(&mut folded.data).await;
                     if self.load_inherited(gateway, steps, &mut folded).await {
                         break folded;
                     }
@@ -205,7 +222,8 @@ impl Session {
             stagings: &stagings,
             space: if frees { Space::Reserve } else { Space::Normal },
             leisure,
-            is_urgent: &|| self.schedule.wanted.get() > base.through || self.share.fullness() >= HURRY_AT,
+            urgency: &|| self.urgency(),
+            on_progress: &|progress| self.note_progress(gateway, progress),
         };
         if gateway.objects.store(&changes, &terms).await.is_ok() {
             self.out_of_space.set(false);
@@ -222,21 +240,27 @@ impl Session {
         None
     }
 
+    fn may_cache(&self, gateway: &Gateway, blocks: usize) -> bool {
+        let charge = |bytes| gateway.cache_fill.charge_with_burst(bytes, CACHE_FILL_RATE, CACHE_FILL_BURST);
+        let has_credit = charge(0) <= self.rt.now();
+        charge(if has_credit { (blocks * BLOCK_SIZE) as u64 } else { 0 });
+        has_credit
+    }
+
     /// Brings the clean cache up to the new checkpoint. Until that replaces the old one, the dirty
     /// map still hides these blocks, so this needn't happen in one instant.
     async fn refresh_cache(&self, gateway: &Gateway, folded: &Folded) {
         self.cache_round.update(|round| round + 1);
         let mut work = 0;
         for change in &folded.data {
-            let mut sizes: Map<Position, usize> = Map::default();
-            change.blocks.iter().for_each(|block| *sizes.entry(block.position).or_default() += 1);
-            for block in &change.blocks {
-                let key = (change.object, Vintage::Live(self.number), block.index);
-                match &block.content {
-                    Content::Data(data) if sizes[&block.position] <= CACHED_WRITE_BLOCKS => {
-                        gateway.cache.keep_block(key, &data.bytes)
+            for write in change.blocks.chunk_by(|one, next| one.position == next.position) {
+                let is_kept = write.len() <= CACHED_WRITE_BLOCKS && self.may_cache(gateway, write.len());
+                for block in write {
+                    let key = (change.object, Vintage::Live(self.number), block.index);
+                    match &block.content {
+                        Content::Data(data) if is_kept => gateway.cache.keep_block(key, &data.bytes),
+                        _ => gateway.cache.drop_block(&key),
                     }
-                    _ => gateway.cache.drop_block(&key),
                 }
             }
             work += change.blocks.len();

@@ -28,7 +28,7 @@ impl Session {
         for step in steps {
             if let Some(object) = step.inherited_staging(disk) {
                 // Sent as bytes they would need room a second time, which a full drive hasn't got.
-                let staging = Staging { birth: object.birth, nodes: view.holders(object.partition()) };
+                let staging = Staging::inherited(object, &view);
                 self.stager.stagings.borrow_mut().insert(step.position, staging);
                 inherits = true;
             }

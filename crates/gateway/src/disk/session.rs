@@ -25,7 +25,7 @@ use crate::cache::Cache;
 use crate::dirty::{DirtyMap, Run};
 
 /// What a record costs in memory beyond its body, here and in the log's writer.
-pub(super) const RECORD_OVERHEAD: u64 = 384;
+const RECORD_OVERHEAD: u64 = 384;
 
 /// When the guest is told that a change is done.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,7 +113,7 @@ impl Session {
             out_of_space: Cell::new(false),
             abandoned: Cell::new(false),
             stager: Stager::new(&rt, gateway.staging),
-            brake: Brake::new(&rt),
+            brake: Brake::default(),
             schedule: Schedule::new(now),
             sweeper: Sweeper::default(),
             told: Told::default(),
@@ -202,7 +202,7 @@ impl Session {
         let (base, rolled_back) = (self.base.borrow().clone(), self.head.borrow().rolled_back);
         let cost =
             weight(&step) + self.surcharges.borrow_mut().charge(&step, &base, rolled_back, &self.cache);
-        if matches!(step.op, Op::Zero { .. }) && self.share.fullness() >= 1.0 {
+        if matches!(step.op, Op::Zero { .. }) && !self.has_room() {
             self.brake.overdraw(cost);
         }
         self.share.take(cost);

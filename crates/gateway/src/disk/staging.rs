@@ -1,26 +1,31 @@
-//! Sending a busy disk's large writes straight to their holders, and logging only a pointer.
+//! Sending large writes straight to their holders, and logging only a pointer.
 //!
 //! The blocks go into a *staged* object of their own, which no read can see and which overwrites
 //! nothing. Write-back later moves them into their real object by reference. `docs/objects.md` has the rules.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Instant, Pacer, Rt};
+use kelpie_env::{Instant, Pacer, Rt, yield_now};
 use kelpie_holder::{Staging, Stagings};
 use kelpie_inode::{Op, Step, slot_runs, stored};
-use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Position, Slot};
 
 use super::session::{Answer, Session};
 use super::write::Writes;
 use crate::Gateway;
 
-/// One staged object holds this much. A write this long is bulk work, however slowly they come.
+/// One staged object holds this much.
 const STAGED_BYTES_MAX: usize = 1 << 20;
-/// Their bytes stay in memory until write-back, which costs little by reference. So it comes after this many.
-const BULK_WRITES_PER_CHECKPOINT: u32 = 8;
+/// A write this many times the smallest that is staged always is, however slowly they come.
+const ALWAYS_FROM: u64 = 2;
+/// Staged bytes stay in memory until write-back, which costs little by reference. So it comes after this many.
+const BYTES_PER_CHECKPOINT: u64 = 8 << 20;
+/// How many blocks are filled in between chances for other tasks to run.
+const BLOCKS_PER_YIELD: usize = 2048;
 const BUSY_BURST: Duration = Duration::from_millis(250);
 /// A guest with this many writes under way is waiting for the drives, which staging spares. So each
 /// counts as this many.
@@ -39,7 +44,7 @@ pub struct StagingPolicy {
 
 impl Default for StagingPolicy {
     fn default() -> Self {
-        Self { bytes_min: 64 << 10, logged_rate: 24 << 20 }
+        Self { bytes_min: 32 << 10, logged_rate: 24 << 20 }
     }
 }
 
@@ -49,25 +54,30 @@ pub(super) struct Stager {
     open: RefCell<BTreeSet<Position>>,
     next_birth: Cell<Position>,
     load: Pacer,
-    /// Full staged objects since one last asked for a checkpoint.
-    bulk_writes: Cell<u32>,
-    /// Of the pointers in the tail. For inherited ones, the nodes are a guess.
+    /// Staged since the last checkpoint began.
+    recent_bytes: Cell<u64>,
+    /// Of the pointers in the tail.
     pub stagings: RefCell<Stagings>,
     /// Staged objects, with a pointer or abandoned, that are to be freed once a checkpoint allows.
-    pub spent: RefCell<Vec<ObjectId>>,
+    spent: RefCell<Vec<Spent>>,
 }
 
-/// A staged object that is on three hosts. While this lives, no checkpoint can declare it dead.
+pub(super) struct Spent {
+    pub object: ObjectId,
+    pub stand_ins: Vec<NodeId>,
+}
+
+/// An object that is being staged. While this lives, no checkpoint can declare it dead.
 pub(super) struct Staged<'a> {
     stager: &'a Stager,
-    object: ObjectId,
-    staging: Option<Staging>,
+    staging: Rc<Staging>,
 }
 
 impl Drop for Staged<'_> {
     fn drop(&mut self) {
-        self.stager.open.borrow_mut().remove(&self.object.birth);
-        self.stager.spent.borrow_mut().push(self.object);
+        let (object, stand_ins) = (self.staging.object, self.staging.stand_ins());
+        self.stager.open.borrow_mut().remove(&object.birth);
+        self.stager.spent.borrow_mut().push(Spent { object, stand_ins });
     }
 }
 
@@ -85,9 +95,44 @@ impl Stager {
             open: RefCell::default(),
             next_birth: Cell::default(),
             load: Pacer::new(rt.clone(), BUSY_BURST),
-            bulk_writes: Cell::new(0),
+            recent_bytes: Cell::new(0),
             stagings: RefCell::default(),
             spent: RefCell::default(),
+        }
+    }
+
+    /// Whether enough has been staged for another checkpoint.
+    pub fn is_due(&self) -> bool {
+        self.recent_bytes.get() >= BYTES_PER_CHECKPOINT
+    }
+
+    pub fn begin_checkpoint(&self) {
+        self.recent_bytes.set(0);
+    }
+
+    /// The staged objects that die when a checkpoint with this horizon commits.
+    pub fn take_spent(&self, horizon: Position) -> Vec<Spent> {
+        self.spent.borrow_mut().extract_if(.., |spent| spent.object.birth < horizon).collect()
+    }
+
+    /// Replaces the references to blocks that this session staged by the blocks.
+    pub async fn fill_in(&self, changes: &mut [Rc<Change>]) {
+        let mut work = 0;
+        for change in changes {
+            let Change { object, blocks, .. } = Rc::make_mut(change);
+            for run in blocks.chunk_by_mut(|one, next| one.position == next.position) {
+                let Some(staging) = self.stagings.borrow().get(&run[0].position).cloned() else { continue };
+                for block in run.iter_mut().filter(|block| matches!(block.content, Content::Staged { .. })) {
+                    if let Some(data) = staging.block_for(*object, block.index) {
+                        block.content = Content::Data(data);
+                    }
+                }
+            }
+            work += blocks.len();
+            if work >= BLOCKS_PER_YIELD {
+                work = 0;
+                yield_now().await;
+            }
         }
     }
 
@@ -121,12 +166,13 @@ impl Stager {
 impl Session {
     /// Whether a write of this many whole blocks' bytes should be staged.
     pub(super) fn should_stage(&self, bytes: usize, writes: &Writes) -> bool {
-        // A mere burst stays on the log, which needn't wait for a slow host as staging must.
+        // A mere burst stays on the log, which answers sooner.
         let is_deep =
             writes.under_way.get() >= DEEP_QUEUE && self.rt.now() - writes.since.get() >= BUSY_BURST;
         let weight = if is_deep { DEEP_QUEUE } else { 1 };
-        bytes as u64 >= self.stager.policy.bytes_min.max(1)
-            && (self.stager.is_busy(weight * bytes, self.rt.now()) || bytes >= STAGED_BYTES_MAX)
+        let bytes_min = self.stager.policy.bytes_min.max(1);
+        bytes as u64 >= bytes_min
+            && (self.stager.is_busy(weight * bytes, self.rt.now()) || bytes as u64 / ALWAYS_FROM >= bytes_min)
             && !self.out_of_space.get()
     }
 
@@ -163,28 +209,26 @@ impl Session {
             return Piece { block, bytes, staged: None };
         };
         let object = ObjectId { disk, slot, birth };
-        let mut staged = Staged { stager: &self.stager, object, staging: None };
-        staged.staging = gateway.objects.stage(stored::born_with(object, first, &bytes)).await;
-        if staged.staging.is_some() {
-            gateway.staged_bytes.update(|total| total + length);
-        }
-        Piece { block, bytes, staged: Some(staged) }
+        let staging = Staging::new(stored::born_with(object, first, &bytes));
+        let staged = Staged { stager: &self.stager, staging };
+        let is_stored = gateway.objects.stage(&staged.staging).await;
+        gateway.staged_bytes.update(|total| total + if is_stored { length } else { 0 });
+        Piece { block, bytes, staged: is_stored.then_some(staged) }
     }
 
     /// Appends a pointer for each piece that is staged, and the bytes of the others.
     pub(super) fn append_pieces(&self, pieces: Vec<Piece<'_>>, serial: impl Fn() -> u64) -> Position {
-        let append = |Piece { block, bytes, mut staged }: Piece<'_>| {
-            let Some(staging) = staged.as_mut().and_then(|staged| staged.staging.take()) else {
+        let append = |Piece { block, bytes, staged }: Piece<'_>| {
+            let Some(Staged { staging, .. }) = &staged else {
                 return self.append_blocks(block, bytes, &serial, Answer::OnCommit);
             };
             let count = (bytes.len() / BLOCK_SIZE) as u16;
-            self.stager.bulk_writes.update(|writes| writes + u32::from(bytes.len() == STAGED_BYTES_MAX));
-            let pointer = Op::Staged { serial: serial(), block, count, birth: staging.birth };
+            self.stager.recent_bytes.update(|total| total + bytes.len() as u64);
+            let pointer = Op::Staged { serial: serial(), block, count, birth: staging.object.birth };
             let position = self.append(pointer, bytes, Answer::OnCommit);
-            self.stager.stagings.borrow_mut().insert(position, staging);
-            if self.stager.bulk_writes.get() == BULK_WRITES_PER_CHECKPOINT {
-                self.stager.bulk_writes.set(0);
-                self.ask_for_checkpoint(position);
+            self.stager.stagings.borrow_mut().insert(position, staging.clone());
+            if self.stager.is_due() {
+                self.schedule.due.notify();
             }
             position
         };

@@ -158,7 +158,7 @@ impl Client {
                 && (answer == Answer::OnCommit
                     || session.writer.was_recently_confirmed()
                     // Every write that was let in meanwhile has waited too, and they mustn't all pass the bound together.
-|| (session.writer.confirm().await.is_ok() && session.share.fullness() < 1.0))
+|| (session.writer.confirm().await.is_ok() && session.has_room()))
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
             {

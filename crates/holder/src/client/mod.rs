@@ -1,6 +1,8 @@
 //! Using the cluster's objects from any node.
 
+mod inherited;
 mod inspect;
+mod lateness;
 mod read;
 mod stage;
 mod write_back;
@@ -14,11 +16,12 @@ use futures::{StreamExt, stream};
 pub use inspect::{Fault, Inspection, Remains};
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
-use kelpie_types::{NodeId, codec};
+use kelpie_types::{NodeId, ObjectId, Position, codec};
+use lateness::{Lateness, Typical};
 pub use read::ReadError;
 pub use stage::{Staging, Stagings};
 use tokio::sync::Semaphore;
-pub use write_back::{StoreError, Terms};
+pub use write_back::{StoreError, Terms, Urgency};
 
 use crate::messages::{Free, Garbage};
 
@@ -33,12 +36,33 @@ pub struct Objects {
     peers: Peers,
     /// Bounds, in KiB, the write-back that this node has on the network.
     outflow: Rc<Semaphore>,
+    lateness: Rc<Lateness>,
+    /// How long after the second copy of a staged object the third is stored.
+    last_copy_lag: Rc<Typical>,
     hedged_reads: Rc<Cell<u64>>,
+    hedged_stagings: Rc<Cell<u64>>,
 }
 
 impl Objects {
     pub fn new(peers: Peers) -> Self {
-        Self { peers, outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)), hedged_reads: Rc::default() }
+        Self {
+            lateness: Lateness::new(peers.clone()),
+            peers,
+            outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)),
+            last_copy_lag: Rc::default(),
+            hedged_reads: Rc::default(),
+            hedged_stagings: Rc::default(),
+        }
+    }
+
+    /// Whether a holder has been late with this node's writes, and has yet to show that it is prompt again.
+    pub fn is_late(&self, node: NodeId) -> bool {
+        self.lateness.is_suspect(node)
+    }
+
+    /// How often a holder was late with a staged write, and a stand-in was asked.
+    pub fn hedged_stagings(&self) -> u64 {
+        self.hedged_stagings.get()
     }
 
     /// How often a holder was late with a read, and another was asked.
@@ -59,14 +83,28 @@ impl Objects {
             };
             nodes.into_iter().for_each(|node| by_node.entry(node).or_default().push(garbage));
         }
-        let sends = stream::iter(by_node).map(async |(node, garbage)| {
-            for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
-                let free = Free(garbage.iter().copied().cloned().collect());
-                if self.peers.call_while_alive(node, free, PATIENCE, SILENCE).await.is_err() {
-                    break;
-                }
+        stream::iter(by_node).for_each_concurrent(NODES_AT_ONCE, |(node, it)| self.free_on(node, it)).await;
+    }
+
+    /// Has stand-ins drop the staged objects that the committed checkpoint at `as_of` has declared dead.
+    pub fn free_on_stand_ins(&self, dead: impl Iterator<Item = (NodeId, ObjectId)>, as_of: Position) {
+        let mut by_node: BTreeMap<NodeId, Vec<Garbage>> = BTreeMap::new();
+        for (node, object) in dead {
+            let whole = Garbage::Blocks { object, after: Position::ZERO, as_of, pins: Vec::new() };
+            by_node.entry(node).or_default().push(whole);
+        }
+        for (node, garbage) in by_node {
+            let this = self.clone();
+            self.peers.rt().spawn(async move { this.free_on(node, garbage.iter().collect()).await });
+        }
+    }
+
+    async fn free_on(&self, node: NodeId, garbage: Vec<&Garbage>) {
+        for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
+            let free = Free(garbage.iter().copied().cloned().collect());
+            if self.peers.call_while_alive(node, free, PATIENCE, SILENCE).await.is_err() {
+                break;
             }
-        });
-        sends.buffer_unordered(NODES_AT_ONCE).count().await;
+        }
     }
 }

@@ -1,156 +1,177 @@
 //! Large writes that go to their holders once, and not through the log as well.
+//!
+//! Any three of an object's holders and their first stand-ins will do, so a late one costs a few milliseconds.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kelpie_env::race;
+use kelpie_env::Instant;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::{Nodes, State};
-use kelpie_peers::Kind;
-use kelpie_types::{BlockData, BlockMask, COPIES, Change, Content, Map, NodeId, ObjectId, Position};
+use kelpie_epoch::{Nodes, View};
+use kelpie_types::{Block, BlockData, COPIES, Change, Content, Map, NodeId, ObjectId, Position, readdress};
 
-use super::{Objects, PATIENCE, SILENCE};
-use crate::NEAR_NODES;
-use crate::messages::{Inspect, RESEND_BLOCKS, Resend, Stage};
+use super::Objects;
+use crate::STAGING_NODES;
+use crate::messages::Stage;
 
-/// A holder that answers nothing for this long is given up on, and the log is used instead.
-const STAGE_SILENCE: Duration = Duration::from_millis(60);
+/// The last copy is late after this many times its usual lag behind the second.
+const HEDGE_FACTOR: u32 = 4;
+const HEDGE_MIN: Duration = Duration::from_millis(2);
+/// A node that has answered nothing for this long isn't tried. With too few others, the log is used instead.
+const SILENCE_MAX: Duration = Duration::from_millis(60);
+/// The same goes for one that has been late for this long.
+const LATENESS_MAX: Duration = Duration::from_millis(250);
+/// How long the nodes that were asked are waited for, once there is nobody else to ask.
+const LAST_WAIT: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The same goes for one whose drive lags this far behind the others'. The margin is wide, because
-/// saturated drives differ a lot, and giving up on one doubles the work just then.
-fn lag_limit(others: Duration) -> Duration {
-    others * 8 + Duration::from_millis(150)
-}
-
-/// Where a write's blocks were staged.
-#[derive(Clone, Debug)]
+/// One staged object, and where it is.
 pub struct Staging {
-    pub birth: Position,
-    pub nodes: Nodes,
+    pub object: ObjectId,
+    /// Empty if an earlier writer staged it.
+    change: Rc<Change>,
+    /// It can still grow after the third, when a late holder answers.
+    stored_on: RefCell<Nodes>,
+    stand_ins: RefCell<Vec<NodeId>>,
 }
 
 /// The staged writes of one checkpoint, by the position of the record that points to each.
-pub type Stagings = Map<Position, Staging>;
+pub type Stagings = Map<Position, Rc<Staging>>;
+
+impl Staging {
+    pub fn new(change: Change) -> Rc<Self> {
+        let (object, change) = (change.object, Rc::new(change));
+        Rc::new(Self { object, change, stored_on: RefCell::default(), stand_ins: RefCell::default() })
+    }
+
+    /// What an earlier writer staged. That it is on its holders is only a guess.
+    pub fn inherited(object: ObjectId, view: &View) -> Rc<Self> {
+        let staging = Self::new(Change { object, coverage: Default::default(), blocks: Vec::new() });
+        staging.stored_on.replace(view.holders(object.partition()));
+        staging
+    }
+
+    /// The nodes besides its holders that it was sent to, whether or not they answered.
+    pub fn stand_ins(&self) -> Vec<NodeId> {
+        self.stand_ins.borrow().clone()
+    }
+
+    /// One of its blocks as a block of `object`, without going over the bytes again.
+    pub fn block_for(&self, object: ObjectId, index: u16) -> Option<BlockData> {
+        let blocks = &self.change.blocks;
+        let block = blocks.get(usize::from(index.checked_sub(blocks.first()?.index)?))?;
+        assert_eq!(block.index, index, "{} isn't one run of blocks", self.object);
+        let Content::Data(data) = &block.content else { return None };
+        let checksum = readdress(data.checksum, index, self.object, object);
+        Some(BlockData { bytes: data.bytes.clone(), checksum })
+    }
+
+    fn is_on(&self, node: NodeId) -> bool {
+        self.stored_on.borrow().contains(&node)
+    }
+
+    fn copies(&self) -> usize {
+        self.stored_on.borrow().len()
+    }
+}
 
 impl Objects {
-    /// Stores a staged object on its three holders, unless one of them is late.
-    pub async fn stage(&self, change: Change) -> Option<Staging> {
-        let (view, rt, birth) = (self.peers.view(), self.peers.rt(), change.object.birth);
-        let nodes = view.holders(change.object.partition());
-        let mut expected: Vec<_> = nodes.iter().map(|&node| self.peers.expected(node, Kind::Stage)).collect();
-        expected.sort();
-        let is_silent = |&node: &NodeId| self.peers.silence(node) >= STAGE_SILENCE;
-        if nodes.len() < COPIES || nodes.iter().any(is_silent) || expected[2] > lag_limit(expected[1]) {
-            return None;
-        }
-        let (change, began) = (Rc::new(change), rt.now());
-        let stage = |&node| {
-            let call =
-                self.peers.call(node, Stage { epoch: view.number, change: change.clone() }, 4 * SILENCE);
-            race(call, self.peers.until_silent(node, STAGE_SILENCE).map(Err))
-        };
+    /// Stores a staged object on three hosts, and says whether that worked.
+    pub async fn stage(&self, staging: &Rc<Staging>) -> bool {
+        let (view, rt) = (self.peers.view(), self.peers.rt());
+        let nodes = view.first_up(staging.object.partition(), STAGING_NODES);
+        let mut untried = self.prompt_first(&nodes).into_iter();
         let needed = if broken(Rule::StageOnOneCopy) { 1 } else { COPIES };
-        let mut calls: FuturesUnordered<_> = nodes.iter().take(needed).map(stage).collect();
-        for stored in 0..needed {
-            let patience = if stored == COPIES - 1 { lag_limit(rt.now() - began) } else { PATIENCE };
-            rt.timeout(patience, calls.next()).await.ok()??.ok()?.ok()?;
-        }
-        drop(calls);
-        Some(Staging { birth, nodes })
-    }
-
-    /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
-    /// Says no if some can't be had just now. Those that are gone for good become damaged.
-    pub async fn load_staged(&self, change: &mut Change) -> bool {
-        let object = change.object;
-        let staged_in =
-            |content: &Content| if let &Content::Staged { birth, .. } = content { Some(birth) } else { None };
-        while let Some(birth) = change.blocks.iter().find_map(|block| staged_in(&block.content)) {
-            let mut blocks: Vec<_> = change
-                .blocks
-                .iter_mut()
-                .filter(|block| staged_in(&block.content) == Some(birth))
-                .take(RESEND_BLOCKS)
-                .collect();
-            let mut mask = BlockMask::default();
-            blocks.iter().for_each(|block| mask.insert(block.index..block.index + 1));
-            let wanted: Vec<_> = blocks.iter().map(|block| (block.index, block.position)).collect();
-            // The bytes come back in index order, and are matched to the blocks by that alone.
-            assert!(wanted.is_sorted_by(|one, next| one.0 < next.0), "a change to {object} is out of order");
-            let staged = ObjectId { birth, ..object };
-            let contents: Vec<_> = match self.read(staged, birth, &mask).await {
-                Ok(data) => mask
-                    .iter()
-                    .zip(data)
-                    .map(|(index, data)| Content::Data(BlockData::new(object, index, data.bytes)))
-                    .collect(),
-                Err(_) => {
-                    // In this order, so that blocks which are being moved into their object are seen.
-                    let is_lost = self.is_gone_for_good(staged).await;
-                    let found = self.promoted(object, &wanted).await;
-                    if found.contains(&None) && !is_lost {
-                        return false;
-                    }
-                    found.into_iter().map(|content| content.unwrap_or(Content::Damaged)).collect()
-                }
+        let mut calls = FuturesUnordered::new();
+        // The calls that aren't overdue yet, and when each was made.
+        let mut awaited: Vec<(NodeId, Instant)> = Vec::new();
+        let (began, mut second_copy_at) = (rt.now(), None);
+        while staging.copies() < needed && staging.copies() + calls.len() + untried.len() >= needed {
+            for node in untried.by_ref().take(needed.saturating_sub(staging.copies() + awaited.len())) {
+                let is_stand_in = nodes.iter().skip(COPIES).any(|&other| other == node);
+                staging.stand_ins.borrow_mut().extend(is_stand_in.then_some(node));
+                awaited.push((node, rt.now()));
+                calls.push(self.stage_on(node, view.number, staging));
+            }
+            let has_stand_in = untried.len() > 0;
+            let deadline = |&(node, sent_at): &(NodeId, Instant)| match second_copy_at {
+                Some(at) if has_stand_in => sent_at.max(at) + self.hedge_delay(at - began),
+                _ => self.lateness.deadline(node, sent_at),
             };
-            blocks.iter_mut().zip(contents).for_each(|(block, content)| block.content = content);
-        }
-        true
-    }
-
-    /// Whether an operator has given up the nodes that are out, and all the others say that they
-    /// have no copy.
-    async fn is_gone_for_good(&self, object: ObjectId) -> bool {
-        let view = self.peers.view();
-        if !view.losses.accepted {
-            return false;
-        }
-        let lacks = async |node| {
-            let reply = self.peers.call(node, Inspect::look_up(object), SILENCE).await;
-            reply.is_ok_and(|reply| reply.copies.iter().all(Option::is_none))
-        };
-        // Twice, since recovery may hand a copy from a node that is asked late to one that was asked early.
-        for _ in 0..2 {
-            let members = view.members.iter().filter(|member| member.state != State::Out);
-            if join_all(members.map(|member| lacks(member.id))).await.contains(&false) {
-                return false;
-            }
-        }
-        self.peers.view().number == view.number
-    }
-
-    /// An earlier writer's write-back may have moved the blocks into their object already.
-    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> Vec<Option<Content>> {
-        let mut found: Vec<Option<Content>> = vec![None; wanted.len()];
-        for node in self.peers.view().first_up(object.partition(), NEAR_NODES) {
-            let resend = Resend { object, blocks: wanted.to_vec() };
-            for block in
-                self.peers.call_while_alive(node, resend, PATIENCE, SILENCE).await.unwrap_or_default()
-            {
-                let Ok(at) = wanted.binary_search_by_key(&block.index, |&(index, _)| index) else { continue };
-                match block.content {
-                    // A later committed write has replaced it, so no inode needs it.
-                    _ if block.position != wanted[at].1 => found[at] = Some(Content::Discarded),
-                    Content::Data(ref data) if !data.is_intact(object, block.index) => {}
-                    content => found[at] = Some(content),
+            let last_wait = || rt.now() + self.lateness.overdue_after() + LAST_WAIT;
+            let next_look = awaited.iter().map(deadline).min().unwrap_or_else(last_wait);
+            match rt.deadline(next_look, calls.select_next_some()).await {
+                Ok(node) => {
+                    awaited.retain(|&(other, _)| other != node);
+                    second_copy_at = second_copy_at.or((staging.copies() == COPIES - 1).then(|| rt.now()));
+                }
+                Err(_) if awaited.is_empty() => break,
+                Err(_) => {
+                    for (node, _) in awaited.extract_if(.., |call| deadline(call) <= rt.now()) {
+                        self.lateness.suspect(node);
+                        self.hedged_stagings.update(|count| count + u64::from(has_stand_in));
+                    }
                 }
             }
-            if found.iter().all(Option::is_some) {
-                break;
-            }
         }
-        found
+        if let Some(at) = second_copy_at {
+            self.last_copy_lag.record(rt.now() - at);
+        }
+        // A holder that was merely a little late still gets its copy, so write-back needn't send the bytes again.
+        if !calls.is_empty() {
+            rt.spawn(calls.count().map(drop));
+        }
+        staging.copies() >= needed
+    }
+
+    /// The nodes that are worth asking, in placement order but for the late ones.
+    fn prompt_first(&self, nodes: &Nodes) -> Nodes {
+        let mut nodes = nodes.clone();
+        nodes.retain(|&mut node| {
+            self.peers.silence(node) < SILENCE_MAX && self.lateness.late_for(node) < LATENESS_MAX
+        });
+        nodes.sort_by_key(|&node| self.is_late(node));
+        nodes
+    }
+
+    /// How long the last copy is waited for, when the second `took` this long. Queues that made two
+    /// holders slow have likely made the third slow too, and more copies would only lengthen them.
+    fn hedge_delay(&self, took: Duration) -> Duration {
+        let usual_lag = self.last_copy_lag.get().unwrap_or_default();
+        (usual_lag * HEDGE_FACTOR).max(took).max(HEDGE_MIN)
+    }
+
+    /// Sends one copy now. Ends with the node, whether or not it stored it.
+    fn stage_on(
+        &self,
+        node: NodeId,
+        epoch: u64,
+        staging: &Rc<Staging>,
+    ) -> impl Future<Output = NodeId> + use<> {
+        let (staging, lateness, sent_at) = (staging.clone(), self.lateness.clone(), self.peers.rt().now());
+        let stage = Stage { epoch, changes: vec![staging.change.clone()] };
+        self.peers.call(node, stage, CALL_TIMEOUT).map(move |reply| {
+            match reply {
+                Ok(Ok(())) => {
+                    assert!(!staging.is_on(node), "{node} would count as two copies of {}", staging.object);
+                    staging.stored_on.borrow_mut().push(node);
+                    lateness.note_stored(node, sent_at);
+                }
+                Ok(Err(_)) => {}
+                Err(_) => lateness.suspect(node),
+            }
+            node
+        })
     }
 }
 
 /// The change as `node` needs it: blocks that are staged there go by reference.
 pub(super) fn by_reference(change: &Rc<Change>, stagings: &Stagings, node: NodeId) -> Rc<Change> {
     let birth_of = |position| {
-        stagings.get(&position).filter(|staging| staging.nodes.contains(&node)).map(|staging| staging.birth)
+        stagings.get(&position).filter(|staging| staging.is_on(node)).map(|staging| staging.object.birth)
     };
     // An inode page has the position of the last write that changed it, but none of its bytes.
     if stagings.is_empty()
@@ -162,7 +183,7 @@ pub(super) fn by_reference(change: &Rc<Change>, stagings: &Stagings, node: NodeI
     let blocks = change.blocks.iter().map(|block| match (&block.content, birth_of(block.position)) {
         (Content::Data(data), Some(birth)) => {
             let content = Content::Staged { birth, checksum: data.checksum };
-            kelpie_types::Block { content, ..*block }
+            Block { content, ..*block }
         }
         _ => block.clone(),
     });

@@ -1,6 +1,6 @@
-//! Getting changes onto three hosts, without waiting for one that is dead, full or out of reach.
+//! Getting changes onto three hosts, without waiting for one that is dead, slow, full or out of reach.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,13 +10,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Pacer, race};
 use kelpie_epoch::{Nodes, View};
-use kelpie_peers::CallError;
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
 use tokio::sync::Mutex;
 
 use super::stage::by_reference;
 use super::{Objects, Stagings};
+use crate::NEAR_NODES;
 use crate::messages::{Doubt, Merge, NotStored};
 
 pub(super) const OUTFLOW_KIB: usize = 24 << 10;
@@ -30,6 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
 const PACE_MIN: u64 = 32 << 20;
 const PACE_STEP: Duration = Duration::from_millis(2);
+/// How often an overdue message is reconsidered, since the urgency may have changed.
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,24 +40,53 @@ pub enum StoreError {
     Full,
 }
 
+/// Who is waiting for a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Nobody,
+    /// A command is, or the next checkpoint.
+    Somebody,
+    /// Guests soon will be, for the memory that it frees.
+    Guests,
+}
+
+impl Urgency {
+    /// A stand-in's patch makes work for recovery, so a late holder is waited for as long as guests can't tell.
+    fn lateness_max(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Nobody => 2000,
+            Self::Somebody => 250,
+            Self::Guests => 40,
+        })
+    }
+}
+
 /// How one checkpoint's changes are to be sent.
 pub struct Terms<'a> {
     pub stagings: &'a Stagings,
     pub space: Space,
-    /// They are spread over this long, until `is_urgent` says that somebody is or soon will be waiting.
+    /// They are spread over this long, unless somebody is waiting.
     pub leisure: Duration,
-    pub is_urgent: &'a dyn Fn() -> bool,
+    pub urgency: &'a dyn Fn() -> Urgency,
+    /// Is told what share of the changes is on three hosts.
+    pub on_progress: &'a dyn Fn(f64),
 }
 
 impl Terms<'_> {
+    fn is_urgent(&self) -> bool {
+        (self.urgency)() != Urgency::Nobody
+    }
+
     fn silence_max(&self) -> Duration {
-        if (self.is_urgent)() { SILENCE } else { SILENCE_AT_LEISURE }
+        if self.is_urgent() { SILENCE } else { SILENCE_AT_LEISURE }
     }
 }
 
 /// One change, and the nodes that have it durably.
 struct Progress {
     change: Rc<Change>,
+    /// Its part in the whole checkpoint.
+    share: f64,
     stored: RefCell<Nodes>,
 }
 
@@ -73,11 +104,31 @@ struct Pace {
     rate: u64,
 }
 
+/// The nodes that one checkpoint goes round.
+#[derive(Default)]
+struct Detour {
+    /// They have failed or are silent, so they aren't asked until everybody else has been.
+    avoided: Vec<NodeId>,
+    /// They are late, so they are asked only if nobody else can take a change, and are then waited for.
+    passed_over: Vec<NodeId>,
+}
+
+/// Why a node didn't store all that it was sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Failure {
+    Refused(NotStored),
+    Unanswered,
+    Late,
+}
+
 /// One try at sending what is still missing.
 struct Round<'a> {
     objects: &'a Objects,
     terms: &'a Terms<'a>,
     pace: &'a Pace,
+    detour: &'a Detour,
+    /// The share of the checkpoint that is on three hosts.
+    done: &'a Cell<f64>,
     /// The epoch by which its targets were chosen.
     epoch: u64,
     patience: Duration,
@@ -91,46 +142,63 @@ impl Objects {
             let is_covered = change.blocks.iter().all(|block| change.coverage.contains(block.position));
             assert!(is_covered, "a change to {} has a block that it doesn't cover", change.object);
         }
-        let weight = changes.iter().map(|change| change.weight() as u64).sum::<u64>() * COPIES as u64;
-        let rate = ((weight as f64 / terms.leisure.as_secs_f64()) as u64).max(PACE_MIN);
+        let weight = changes.iter().map(|change| change.weight()).sum::<usize>() as f64;
+        let rate = ((weight * COPIES as f64 / terms.leisure.as_secs_f64()) as u64).max(PACE_MIN);
         let pace = Pace { pacer: Mutex::new(Pacer::new(self.peers.rt().clone(), PACE_STEP)), rate };
-        let all: Vec<_> = changes
-            .iter()
-            .map(|change| Progress { change: change.clone(), stored: RefCell::default() })
-            .collect();
+        let progress = |change: &Rc<Change>| Progress {
+            change: change.clone(),
+            share: change.weight() as f64 / weight,
+            stored: RefCell::default(),
+        };
+        let all: Vec<_> = changes.iter().map(progress).collect();
         let needed = if broken(Rule::CheckpointOnOneCopy) { 1 } else { COPIES };
-        let is_silent = |&node: &NodeId| self.peers.silence(node) >= terms.silence_max();
-        let view = self.peers.view();
-        let mut avoided: Vec<_> = view.members.iter().map(|member| member.id).filter(is_silent).collect();
-        let (mut full, mut patience, mut irregular) = (false, PATIENCE, false);
+        let mut detour = Detour::default();
+        for node in self.peers.view().members.iter().map(|member| member.id) {
+            if self.peers.silence(node) >= terms.silence_max() {
+                detour.avoided.push(node);
+            } else if self.is_too_late(node, terms) {
+                detour.passed_over.push(node);
+            }
+        }
+        let (mut full, mut patience, mut irregular, done) = (false, PATIENCE, false, Cell::new(0.0));
         loop {
             let view = self.peers.view();
-            irregular |= avoided.iter().any(|&node| view.is_up(node));
+            irregular |= detour.avoided.iter().chain(&detour.passed_over).any(|&node| view.is_up(node));
             if all.iter().all(|progress| progress.stored.borrow().len() >= needed) {
                 break;
             }
-            let by_node = assign(&view, &all, needed, &avoided);
+            let by_node = assign(&view, &all, needed, &detour);
             // Every node that could help has been tried.
             if by_node.is_empty() {
                 if full {
                     return Err(StoreError::Full);
                 }
                 self.peers.rt().sleep(PAUSE).await;
-                avoided.clear();
+                detour.avoided.clear();
                 patience = (patience * 2).min(PATIENCE_MAX);
                 continue;
             }
-            let round = Round { objects: self, terms, pace: &pace, epoch: view.number, patience };
-            let sends = by_node.iter().map(|(&node, batch)| round.send(node, batch));
-            for (&node, outcome) in by_node.keys().zip(join_all(sends).await) {
-                full |= outcome == Err(NotStored::Full);
-                avoided.extend(outcome.is_err().then_some(node));
+            let epoch = view.number;
+            let round =
+                Round { objects: self, terms, pace: &pace, detour: &detour, done: &done, epoch, patience };
+            let outcomes = join_all(by_node.iter().map(|(&node, batch)| round.send(node, batch))).await;
+            for (&node, outcome) in by_node.keys().zip(outcomes) {
+                full |= outcome == Err(Failure::Refused(NotStored::Full));
+                match outcome {
+                    Ok(()) => {}
+                    Err(Failure::Late) => detour.passed_over.push(node),
+                    Err(Failure::Refused(_) | Failure::Unanswered) => detour.avoided.push(node),
+                }
             }
         }
         if irregular {
             self.warn_of_gaps(&all);
         }
         Ok(())
+    }
+
+    fn is_too_late(&self, node: NodeId, terms: &Terms) -> bool {
+        self.lateness.late_for(node) >= (terms.urgency)().lateness_max()
     }
 
     /// A node that stood in for a holder will pass its patch on. In case it dies first, the others
@@ -153,46 +221,87 @@ impl Objects {
 
 impl Round<'_> {
     /// Sends a node its changes, and notes each that it stores. Stops at the first failure.
-    async fn send(&self, node: NodeId, batch: &[&Progress]) -> Result<(), NotStored> {
+    async fn send(&self, node: NodeId, batch: &[&Progress]) -> Result<(), Failure> {
         let as_needed = |progress: &Progress| by_reference(&progress.change, self.terms.stagings, node);
         let batch: Vec<_> = batch.iter().map(|&progress| (progress, as_needed(progress))).collect();
         let messages = self.objects.peers.batches(&batch, |(_, change)| change.weight());
         let sends = stream::iter(messages).map(async |message| {
             match self.merge(node, message.iter().map(|(_, change)| change.clone()).collect()).await {
-                Err(NotStored::Unstaged) => {
+                Err(Failure::Refused(NotStored::Unstaged)) => {
                     for (progress, _) in message {
                         self.merge(node, vec![progress.change.clone()]).await?;
                     }
                 }
                 outcome => outcome?,
             }
-            message.iter().for_each(|(progress, _)| progress.note_stored(node));
+            for (progress, _) in message {
+                progress.note_stored(node);
+                if progress.stored.borrow().len() == COPIES {
+                    self.done.update(|done| done + progress.share);
+                }
+            }
+            (self.terms.on_progress)(self.done.get());
             Ok(())
         });
         sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await
     }
 
-    /// Sends one message, and waits for as long as the node is neither slow nor silent.
-    async fn merge(&self, node: NodeId, changes: Vec<Rc<Change>>) -> Result<(), NotStored> {
-        let (Objects { peers, outflow, .. }, terms) = (self.objects, self.terms);
+    /// Sends one message, and waits for as long as the node is neither late, slow nor silent.
+    async fn merge(&self, node: NodeId, changes: Vec<Rc<Change>>) -> Result<(), Failure> {
+        let (Objects { peers, outflow, lateness, .. }, terms) = (self.objects, self.terms);
         let weight: usize = changes.iter().map(|change| change.weight()).sum();
+        let partition = changes[0].object.partition();
         self.keep_pace(weight as u64).await;
         let room = outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
         let (rt, began, leisurely) = (peers.rt(), peers.rt().now(), 3 * self.patience);
-        let give_up = async {
-            let mut room = Some(room);
-            let is_slow = || rt.now() - began >= if (terms.is_urgent)() { self.patience } else { leisurely };
-            while !is_slow() && peers.silence(node) < terms.silence_max() {
-                if rt.timeout(2 * SILENCE, peers.until_silent(node, SILENCE)).await.is_ok() {
-                    // Other disks' write-back, to other nodes, mustn't wait for this one.
-                    drop(room.take());
-                }
-            }
-            Err(CallError::TimedOut)
-        };
         let merge = Merge { epoch: self.epoch, changes, space: terms.space };
-        let call = peers.call_untimed(node, merge, leisurely);
-        race(call, give_up).await.unwrap_or(Err(NotStored::TryAgain))
+        let stored = peers.call_untimed(node, merge, leisurely).map(|reply| {
+            reply.map_err(|_| Failure::Unanswered)?.map_err(Failure::Refused)?;
+            lateness.note_stored(node, began);
+            Ok(())
+        });
+        let give_up = async {
+            rt.sleep_until(lateness.deadline(node, began)).await;
+            let mut room = Some(room);
+            let watch = async {
+                loop {
+                    let waited = rt.now() - began;
+                    let is_slow = waited >= if terms.is_urgent() { self.patience } else { leisurely };
+                    if is_slow || peers.silence(node) >= terms.silence_max() {
+                        return Err(Failure::Unanswered);
+                    }
+                    if rt.now() >= lateness.deadline(node, began) {
+                        lateness.suspect(node);
+                    }
+                    if !lateness.late_for(node).is_zero() && self.has_stand_in(node, partition) {
+                        // Other disks' write-back, to other nodes, mustn't wait for this one.
+                        drop(room.take());
+                        if self.objects.is_too_late(node, terms) {
+                            return Err(Failure::Late);
+                        }
+                    } else if peers.silence(node) >= SILENCE {
+                        drop(room.take());
+                    }
+                    rt.sleep(LOOK_INTERVAL).await;
+                }
+            };
+            // Only pings show whether it is silent.
+            let ping = async {
+                loop {
+                    peers.until_silent(node, SILENCE).await;
+                }
+            };
+            race(watch, ping).await
+        };
+        race(stored, give_up).await
+    }
+
+    /// Whether three hosts that aren't late could take the changes that a late `node` was sent.
+    fn has_stand_in(&self, node: NodeId, partition: Partition) -> bool {
+        let is_usable =
+            |&other: &NodeId| !self.detour.avoided.contains(&other) && !self.objects.is_late(other);
+        let near = self.objects.peers.view().first_up(partition, NEAR_NODES);
+        !self.detour.passed_over.contains(&node) && near.into_iter().filter(is_usable).count() >= COPIES
     }
 
     /// Sent in one burst, write-back would keep guests' appends waiting in the same drives and threads.
@@ -200,7 +309,7 @@ impl Round<'_> {
         let (rt, pacer) = (self.objects.peers.rt(), self.pace.pacer.lock().await);
         let due = pacer.charge(0, self.pace.rate);
         pacer.charge(bytes, self.pace.rate);
-        while due > rt.now() && !(self.terms.is_urgent)() {
+        while due > rt.now() && !self.terms.is_urgent() {
             rt.sleep_until(due.min(rt.now() + 4 * PACE_STEP)).await;
         }
     }
@@ -211,13 +320,13 @@ fn assign<'a>(
     view: &View,
     all: &'a [Progress],
     needed: usize,
-    avoided: &[NodeId],
+    detour: &Detour,
 ) -> BTreeMap<NodeId, Vec<&'a Progress>> {
     let mut by_node: BTreeMap<NodeId, Vec<&Progress>> = BTreeMap::new();
     for progress in all {
         let stored = progress.stored.borrow();
         if let missing @ 1.. = needed.saturating_sub(stored.len()) {
-            for node in targets(view, progress.change.object.partition(), &stored, avoided, missing) {
+            for node in targets(view, progress.change.object.partition(), &stored, detour, missing) {
                 by_node.entry(node).or_default().push(progress);
             }
         }
@@ -226,16 +335,12 @@ fn assign<'a>(
 }
 
 /// The next `missing` nodes in placement order that are worth trying, on hosts that lack the change.
-fn targets(
-    view: &View,
-    partition: Partition,
-    stored: &[NodeId],
-    avoided: &[NodeId],
-    missing: usize,
-) -> Nodes {
-    let mut candidates = view.first_up(partition, COPIES + avoided.len());
+fn targets(view: &View, partition: Partition, stored: &[NodeId], detour: &Detour, missing: usize) -> Nodes {
+    let Detour { avoided, passed_over } = detour;
+    let mut candidates = view.first_up(partition, COPIES + avoided.len() + passed_over.len());
     candidates
         .retain(|&mut node| !avoided.contains(&node) && !stored.iter().any(|&has| view.same_host(has, node)));
+    candidates.sort_by_key(|node| passed_over.contains(node));
     candidates.truncate(missing);
     candidates
 }

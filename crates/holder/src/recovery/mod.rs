@@ -23,7 +23,7 @@ use kelpie_types::{COPIES, Life, NodeId, Partition};
 pub(crate) use pace::BURST;
 pub(crate) use summary::{Cause, Summary};
 
-use crate::Holder;
+use crate::{Holder, STAGING_NODES};
 
 const PARTITIONS_PER_TURN: usize = 256;
 
@@ -58,8 +58,10 @@ impl Duty {
 /// Everything about an epoch that matters to one partition.
 fn circumstances(view: &View, partition: Partition) -> impl PartialEq + use<> {
     let (homes, holders) = (view.homes(partition), view.holders(partition));
-    let lives: Vec<Option<Life>> =
-        holders.iter().map(|&node| view.member(node).map(|member| member.life)).collect();
+    // Any of these may have the third copy of a staged object, without the other two knowing.
+    let near = view.first_up(partition, STAGING_NODES);
+    let lives: Vec<(NodeId, Option<Life>)> =
+        near.iter().map(|&node| (node, view.member(node).map(|member| member.life))).collect();
     let suspended = view.mass_failure && homes != holders;
     (homes, holders, lives, suspended)
 }

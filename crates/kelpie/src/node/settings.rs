@@ -85,7 +85,8 @@ pub struct Flags {
     /// The gateway's memory for data, clean and dirty [default: 256M]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<Parsed<Size>>,
-    /// Writes this large go straight to their holders when a disk is busy [default: 64K] [env: KELPIE_STAGE_FROM]
+    /// Writes this large go straight to their holders when a disk is busy, and those twice as large always
+    /// do [default: 32K] [env: KELPIE_STAGE_FROM]
     #[arg(long, value_name = "SIZE")]
     stage_from: Option<Parsed<Size>>,
     /// A disk is busy when such writes come at more than this much a second, or an eighth of it in a deep

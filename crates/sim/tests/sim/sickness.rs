@@ -185,6 +185,12 @@ fn a_node_that_is_only_overloaded_stays_up() {
         let attach =
             async |node| create(&cluster, &format!("disk{node}"), CacheMode::Writethrough, node).await;
         let guests = join_all((0..6).map(attach)).await;
+        // Writers go round it, so it is its own guest's reads that keep its link full.
+        let reader = create(&cluster, "read", CacheMode::Writethrough, 5).await;
+        for slot in 0..SLOTS {
+            reader.write(slot * SLOT, block(1).repeat(256)).await.unwrap();
+        }
+        cluster.sleep(QUIET).await;
         let epoch = cluster.until_healthy(RECOVERY).await.epoch;
         let (busy, before) = (cluster.machine(5), cluster.machine(5).received().total_bytes());
         busy.set_bandwidth(Some(1 << 20));
@@ -205,7 +211,12 @@ fn a_node_that_is_only_overloaded_stays_up() {
             }
             Vec::new()
         };
-        race(starve, flood).await;
+        let reads = join_all((0..4).map(async |first| {
+            for slot in (first..SLOTS).step_by(4).cycle() {
+                drop(reader.read(slot * SLOT, 256 * BLOCK).await);
+            }
+        }));
+        race(starve, race(flood, reads)).await;
         assert!(busy.received().total_bytes() - before > 50 << 20, "the link wasn't full");
         assert_eq!(status(&cluster, 0).await.epoch, epoch);
     });

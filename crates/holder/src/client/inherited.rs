@@ -1,0 +1,95 @@
+//! Finding the bytes of staged writes, for a writer that has only their pointers.
+
+use futures::future::join_all;
+use kelpie_epoch::State;
+use kelpie_types::{BlockData, BlockMask, Change, Content, ObjectId, Position};
+
+use super::{Objects, PATIENCE, SILENCE};
+use crate::NEAR_NODES;
+use crate::messages::{Inspect, RESEND_BLOCKS, Resend};
+
+impl Objects {
+    /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
+    /// Says no if some can't be had just now. Those that are gone for good become damaged.
+    pub async fn load_staged(&self, change: &mut Change) -> bool {
+        let object = change.object;
+        let staged_in =
+            |content: &Content| if let &Content::Staged { birth, .. } = content { Some(birth) } else { None };
+        while let Some(birth) = change.blocks.iter().find_map(|block| staged_in(&block.content)) {
+            let mut blocks: Vec<_> = change
+                .blocks
+                .iter_mut()
+                .filter(|block| staged_in(&block.content) == Some(birth))
+                .take(RESEND_BLOCKS)
+                .collect();
+            let mut mask = BlockMask::default();
+            blocks.iter().for_each(|block| mask.insert(block.index..block.index + 1));
+            let wanted: Vec<_> = blocks.iter().map(|block| (block.index, block.position)).collect();
+            // The bytes come back in index order, and are matched to the blocks by that alone.
+            assert!(wanted.is_sorted_by(|one, next| one.0 < next.0), "a change to {object} is out of order");
+            let staged = ObjectId { birth, ..object };
+            let contents: Vec<_> = match self.read(staged, birth, &mask).await {
+                Ok(data) => mask
+                    .iter()
+                    .zip(data)
+                    .map(|(index, data)| Content::Data(BlockData::new(object, index, data.bytes)))
+                    .collect(),
+                Err(_) => {
+                    // In this order, so that blocks which are being moved into their object are seen.
+                    let is_lost = self.is_gone_for_good(staged).await;
+                    let found = self.promoted(object, &wanted).await;
+                    if found.contains(&None) && !is_lost {
+                        return false;
+                    }
+                    found.into_iter().map(|content| content.unwrap_or(Content::Damaged)).collect()
+                }
+            };
+            blocks.iter_mut().zip(contents).for_each(|(block, content)| block.content = content);
+        }
+        true
+    }
+
+    /// Whether an operator has given up the nodes that are out, and all the others say that they
+    /// have no copy.
+    async fn is_gone_for_good(&self, object: ObjectId) -> bool {
+        let view = self.peers.view();
+        if !view.losses.accepted {
+            return false;
+        }
+        let lacks = async |node| {
+            let reply = self.peers.call(node, Inspect::look_up(object), SILENCE).await;
+            reply.is_ok_and(|reply| reply.copies.iter().all(Option::is_none))
+        };
+        // Twice, since recovery may hand a copy from a node that is asked late to one that was asked early.
+        for _ in 0..2 {
+            let members = view.members.iter().filter(|member| member.state != State::Out);
+            if join_all(members.map(|member| lacks(member.id))).await.contains(&false) {
+                return false;
+            }
+        }
+        self.peers.view().number == view.number
+    }
+
+    /// An earlier writer's write-back may have moved the blocks into their object already.
+    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> Vec<Option<Content>> {
+        let mut found: Vec<Option<Content>> = vec![None; wanted.len()];
+        for node in self.peers.view().first_up(object.partition(), NEAR_NODES) {
+            let resend = Resend { object, blocks: wanted.to_vec() };
+            for block in
+                self.peers.call_while_alive(node, resend, PATIENCE, SILENCE).await.unwrap_or_default()
+            {
+                let Ok(at) = wanted.binary_search_by_key(&block.index, |&(index, _)| index) else { continue };
+                match block.content {
+                    // A later committed write has replaced it, so no inode needs it.
+                    _ if block.position != wanted[at].1 => found[at] = Some(Content::Discarded),
+                    Content::Data(ref data) if !data.is_intact(object, block.index) => {}
+                    content => found[at] = Some(content),
+                }
+            }
+            if found.iter().all(Option::is_some) {
+                break;
+            }
+        }
+        found
+    }
+}

@@ -1,0 +1,135 @@
+//! Which holders are late with writes, as far as this node can tell. All its disks share what one has found out.
+//!
+//! One overdue call makes a holder *suspect*, which is enough for staging to prefer others. It is then sent probes,
+//! until they have been prompt for a while. Only probes that go unanswered make it *late*, which write-back asks
+//! for, since the call may merely have been lost. All this chooses where copies go, and never how many.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_peers::Peers;
+use kelpie_types::{Map, NodeId};
+
+use crate::messages::Stage;
+
+/// A holder is overdue when it has stored nothing for this many times what a write usually takes.
+const OVERDUE_FACTOR: u32 = 8;
+const OVERDUE_MIN: Duration = Duration::from_millis(20);
+const OVERDUE_MAX: Duration = Duration::from_secs(1);
+/// A holder must be prompt for this many times as long as it has been failing probes, up to the maximum.
+/// A slow drive is quick while it is idle.
+const PROBATION_FACTOR: u32 = 8;
+const PROBATION_MAX: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(2);
+const PROBE_INTERVAL_MAX: Duration = Duration::from_millis(100);
+
+/// A moving average that a few long waits can't drag far.
+#[derive(Default)]
+pub(super) struct Typical(Cell<Option<Duration>>);
+
+impl Typical {
+    const SMOOTHING: u32 = 32;
+
+    pub fn get(&self) -> Option<Duration> {
+        self.0.get()
+    }
+
+    pub fn record(&self, sample: Duration) {
+        let old = self.get().unwrap_or(sample);
+        let sample = sample.min(4 * old + Duration::from_millis(1));
+        self.0.set(Some((old * (Self::SMOOTHING - 1) + sample) / Self::SMOOTHING));
+    }
+}
+
+pub(super) struct Lateness {
+    peers: Peers,
+    /// For each, the time from the first to the last of the probes that have failed since one was prompt.
+    suspects: RefCell<Map<NodeId, Duration>>,
+    last_stored: RefCell<Map<NodeId, Instant>>,
+    write_time: Typical,
+}
+
+impl Lateness {
+    pub fn new(peers: Peers) -> Rc<Self> {
+        Rc::new(Self {
+            peers,
+            suspects: RefCell::default(),
+            last_stored: RefCell::default(),
+            write_time: Typical::default(),
+        })
+    }
+
+    fn now(&self) -> Instant {
+        self.peers.rt().now()
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.suspects.borrow().contains_key(&node)
+    }
+
+    pub fn late_for(&self, node: NodeId) -> Duration {
+        self.suspects.borrow().get(&node).copied().unwrap_or_default()
+    }
+
+    /// Notes that a holder has stored what it was sent at `sent_at`.
+    pub fn note_stored(&self, node: NodeId, sent_at: Instant) {
+        let now = self.now();
+        self.last_stored.borrow_mut().insert(node, now);
+        self.write_time.record(now - sent_at);
+    }
+
+    /// When a call that was made at `sent_at` becomes overdue. A holder that is working through a queue isn't late.
+    pub fn deadline(&self, node: NodeId, sent_at: Instant) -> Instant {
+        let last_stored = self.last_stored.borrow().get(&node).copied().unwrap_or_default();
+        sent_at.max(last_stored) + self.overdue_after()
+    }
+
+    pub fn overdue_after(&self) -> Duration {
+        self.write_time
+            .get()
+            .map_or(OVERDUE_MAX / 4, |time| (time * OVERDUE_FACTOR).clamp(OVERDUE_MIN, OVERDUE_MAX))
+    }
+
+    /// Notes that a call to the holder is overdue.
+    pub fn suspect(self: &Rc<Self>, node: NodeId) {
+        self.suspects.borrow_mut().entry(node).or_insert_with(|| {
+            self.peers.rt().spawn(self.clone().probe_until_prompt(node));
+            Duration::ZERO
+        });
+    }
+
+    /// Times run from when a probe failed, not from when it was sent: this node may itself have been paused.
+    async fn probe_until_prompt(self: Rc<Self>, node: NodeId) {
+        let (mut first_failure, mut failing_since, mut probation_end) = (None, None, self.now());
+        // Nothing is placed on a node that is down, so it starts afresh when it returns.
+        while self.peers.view().is_up(node) {
+            let is_prompt = self.probe(node).await;
+            let now = self.now();
+            if is_prompt && now >= probation_end {
+                break;
+            }
+            let mut late_for = Duration::ZERO;
+            if is_prompt {
+                failing_since = None;
+            } else {
+                late_for = now - *failing_since.get_or_insert(now);
+                let troubled_for = now - *first_failure.get_or_insert(now);
+                probation_end = now + (troubled_for * PROBATION_FACTOR).min(PROBATION_MAX);
+            }
+            self.suspects.borrow_mut().insert(node, late_for);
+            let interval = if is_prompt { probation_end - now } else { late_for / 4 };
+            self.peers.rt().sleep(interval.clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX)).await;
+        }
+        self.suspects.borrow_mut().remove(&node);
+    }
+
+    /// Stages nothing, which waits for whatever the holder's drive is busy with but adds no work to it.
+    async fn probe(&self, node: NodeId) -> bool {
+        let probe = Stage { epoch: self.peers.view().number, changes: Vec::new() };
+        // The call's own limit is longer, since reaching that would have the link taken for broken.
+        let call = self.peers.call(node, probe, 2 * OVERDUE_MAX);
+        matches!(self.peers.rt().timeout(self.overdue_after(), call).await, Ok(Ok(_)))
+    }
+}
