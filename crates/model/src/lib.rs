@@ -8,6 +8,7 @@ mod check;
 pub mod epochs;
 pub mod log;
 pub mod objects;
+pub mod pointers;
 pub mod reads;
 pub mod staging;
 pub mod suite;

@@ -1,7 +1,7 @@
 //! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
 
 use crate::check::{Report, Search};
-use crate::{epochs, log, objects, reads, staging};
+use crate::{epochs, log, objects, pointers, reads, staging};
 
 pub struct Suite<S: 'static, R: 'static> {
     /// Checked by the tests.
@@ -47,6 +47,16 @@ pub const READS: Suite<reads::scenarios::Scenario, reads::Rule> = Suite {
     hunt: Search::BreadthFirst,
     name: |scenario| scenario.name,
     explore: reads::explore,
+};
+
+pub const POINTERS: Suite<pointers::scenarios::Scenario, pointers::Rule> = Suite {
+    quick: pointers::scenarios::QUICK,
+    deep: pointers::scenarios::DEEP,
+    needed: pointers::scenarios::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |scenario| scenario.name,
+    explore: pointers::explore,
 };
 
 pub const STAGING: Suite<staging::scenarios::Scenario, staging::Rule> = Suite {

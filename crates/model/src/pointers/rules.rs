@@ -1,0 +1,19 @@
+//! The rules of forwarding pointers that can be switched off. Each comment says what happens instead.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A log counts as healthy whether or not its homes point to it.
+    HealthNeedsPointers,
+    /// A weak takeover hears only the keepers of the configuration that it has found.
+    WeakTakeoverHearsHomes,
+    /// A node that knows nothing of the log is taken for a keeper that merely has no news.
+    UnknownIsLost,
+    /// A home drops its pointer like any other node.
+    HomesKeepPointers,
+    /// A pointer is dropped whatever the homes know.
+    DropAfterHomesKnow,
+    /// A pointer is dropped although a former peer may still think that it keeps the log.
+    DropAfterPeersRetired,
+    /// A pointer is dropped by a node that sat in a set of fewer than five.
+    SmallSetsKeepPointers,
+}

@@ -1,0 +1,66 @@
+//! The bounds within which pointers are explored.
+//!
+//! Long routes are explored at a smaller scale: sets of three, quorums of two, and one loss. The rules
+//! depend only on a full set's being twice the losses and one more.
+
+use super::{Nodes, Rule};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    /// How many nodes may be emptied, rolled back or silent at once.
+    pub losses: u8,
+    /// The sets that keep the log, one after another.
+    pub route: &'static [Nodes],
+    /// The log's hashed placement, in one epoch after another.
+    pub homes: &'static [Nodes],
+    /// While the log is healthy, nodes that have no part in it may be emptied, and that counts as no loss.
+    pub years_pass: bool,
+}
+
+const TOUR: Scenario = Scenario {
+    name: "pointers_tour",
+    losses: 1,
+    route: &[0o007, 0o070, 0o700],
+    homes: &[0o007],
+    years_pass: false,
+};
+const YEARS: Scenario = Scenario { name: "pointers_years", route: &[0o070, 0o700], years_pass: true, ..TOUR };
+const OVERLAP: Scenario =
+    Scenario { name: "pointers_overlap", route: &[0b000111, 0b011100, 0b111000, 0b000111], ..TOUR };
+const NEW_HOMES: Scenario =
+    Scenario { name: "pointers_new_homes", route: &[0o0070, 0o0700], homes: &[0o0007, 0o7000], ..TOUR };
+const SMALL_SET: Scenario = Scenario { name: "pointers_small_set", route: &[0o0030, 0o0700], ..NEW_HOMES };
+
+const FIVE: Nodes = 0b11111;
+const FIVE_LEAVE: Scenario =
+    Scenario { name: "pointers_five_leave", losses: 2, route: &[FIVE, FIVE << 5], homes: &[FIVE], ..TOUR };
+const FIVE_RETURN: Scenario =
+    Scenario { name: "pointers_five_return", route: &[FIVE << 5, FIVE], years_pass: true, ..FIVE_LEAVE };
+const FIVE_ONWARD: Scenario =
+    Scenario { name: "pointers_five_onward", route: &[FIVE << 5, FIVE << 10], ..FIVE_RETURN };
+
+/// Checked by the tests.
+pub const QUICK: &[Scenario] = &[TOUR, YEARS, OVERLAP, NEW_HOMES, SMALL_SET, FIVE_LEAVE, FIVE_RETURN];
+
+/// Too big for the tests.
+pub const DEEP: &[Scenario] = &[
+    FIVE_ONWARD,
+    Scenario {
+        name: "pointers_five_new_homes",
+        homes: &[FIVE, FIVE << 15],
+        years_pass: false,
+        ..FIVE_ONWARD
+    },
+];
+
+/// Each rule, with a scenario that is safe with it and unsafe without.
+pub const NEEDED: &[(Rule, Scenario)] = &[
+    (Rule::HealthNeedsPointers, YEARS),
+    (Rule::WeakTakeoverHearsHomes, YEARS),
+    (Rule::UnknownIsLost, NEW_HOMES),
+    (Rule::HomesKeepPointers, TOUR),
+    (Rule::DropAfterHomesKnow, TOUR),
+    (Rule::DropAfterPeersRetired, NEW_HOMES),
+    (Rule::SmallSetsKeepPointers, SMALL_SET),
+];
