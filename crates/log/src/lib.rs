@@ -4,6 +4,7 @@
 //! takeover yields the one [`Writer`].
 
 mod answers;
+mod appender;
 mod confirmer;
 mod create;
 mod hints;
@@ -24,6 +25,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use appender::Appender;
 use confirmer::Confirmer;
 use hints::Hints;
 use incumbent::Writers;
@@ -64,6 +66,7 @@ struct Inner {
     abandoned: Hints<Abandonment>,
     writers: Writers,
     stopped: stopped::StoppedLogs,
+    appender: Rc<Appender>,
     confirmer: Rc<Confirmer>,
     hedges: Cell<u64>,
     rounds: Cell<u64>,
@@ -72,6 +75,7 @@ struct Inner {
 impl Logs {
     pub fn new(peers: Peers, life: Life) -> Self {
         let inner = Rc::new(Inner {
+            appender: Appender::start(peers.clone()),
             confirmer: Confirmer::start(peers.clone()),
             writers: Writers::default(),
             stopped: Default::default(),

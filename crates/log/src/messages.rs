@@ -131,14 +131,26 @@ impl Call for Brief {
     }
 }
 
+/// Records for any number of logs. They share one sync, and each log is answered for by itself.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Append {
-    pub authority: Authority,
-    pub records: Vec<Record>,
+    pub logs: Vec<LogRecords>,
     pub errand: Errand,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LogRecords {
+    pub authority: Authority,
+    pub records: Vec<Record>,
+}
+
+impl LogRecords {
+    pub fn weight(&self) -> usize {
+        self.records.iter().map(Record::weight).sum()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Errand {
     /// Somebody is waiting for the records.
     Commit,
@@ -148,11 +160,11 @@ pub(crate) enum Errand {
 
 impl Call for Append {
     const KIND: Kind = Kind::Append;
-    type Reply = Result<(), Refusal>;
+    type Reply = Vec<Result<(), Refusal>>;
 
     fn lane(&self) -> Lane {
         match self.errand {
-            Errand::Commit => Lane::for_guest(self.records.iter().map(Record::weight).sum()),
+            Errand::Commit => Lane::for_guest(self.logs.iter().map(LogRecords::weight).sum()),
             Errand::Copy => Lane::Bulk,
         }
     }
@@ -160,7 +172,7 @@ impl Call for Append {
     fn is_well_formed(&self) -> bool {
         let fits =
             |record: &Record| record.payload.head.len() <= HEAD_SIZE_MAX && record.position.0 < COUNT_MAX;
-        is_in_range(self.authority.generation) && self.records.iter().all(fits)
+        self.logs.iter().all(|log| is_in_range(log.authority.generation) && log.records.iter().all(fits))
     }
 }
 

@@ -12,7 +12,7 @@ use kelpie_wal::Room;
 use super::Keeper;
 use super::kept::Kept;
 use crate::messages::{
-    Append, Ask, Authority, Brief, Confirm, Dismiss, Held, Holdings, Install, Refusal, Standing,
+    Append, Ask, Authority, Brief, Confirm, Dismiss, Held, Holdings, Install, LogRecords, Refusal, Standing,
 };
 use crate::record::{Generation, Record};
 use crate::roster::{Roster, Seat};
@@ -122,8 +122,15 @@ impl Keeper {
         Ok(())
     }
 
-    pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Result<(), Refusal> {
-        let Append { authority, records, .. } = append;
+    pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Vec<Result<(), Refusal>> {
+        let replies: Vec<_> = append.logs.into_iter().map(|log| self.accept(from, log)).collect();
+        if replies.iter().any(Result::is_ok) {
+            self.wal.sync().await;
+        }
+        replies
+    }
+
+    fn accept(&self, from: NodeId, LogRecords { authority, records }: LogRecords) -> Result<(), Refusal> {
         if !self.has_room_for(authority, &records) {
             return Err(Refusal::NoRoom);
         }
@@ -136,7 +143,6 @@ impl Keeper {
         if was_empty {
             self.touch(authority.log);
         }
-        self.wal.sync().await;
         Ok(())
     }
 

@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use kelpie_epoch::View;
 use kelpie_peers::Kind;
 use kelpie_types::{COPIES, Position};
@@ -14,18 +13,17 @@ use super::confirming::Question;
 use super::members::{Bits, Member, Members, Quorum};
 use super::tail::Entry;
 use super::{Shared, State};
-use crate::messages::{Append, Errand, Refusal};
+use crate::appender::{APPEND_TIMEOUT, MESSAGE_BYTES, Submission};
+use crate::messages::{Errand, LogRecords, Refusal};
 use crate::record::Record;
 use crate::roster::Seat;
 
 /// The most that one log has sent and not yet committed.
 const WINDOW: usize = 8 << 20;
-const MESSAGE_BYTES: usize = 512 << 10;
 /// A record is late after this many times what the slowest of its quorum usually takes.
 const HEDGE_FACTOR: u32 = 3;
 const HEDGE_MIN: Duration = Duration::from_millis(2);
 const HEDGE_MAX: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a member is left alone after an append to it has failed.
 const SHUNNED_FOR: Duration = Duration::from_millis(50);
 /// When nothing has committed for this long, the keepers are asked whether they are there at all.
@@ -116,7 +114,7 @@ impl Shared {
             .map(|(bit, member)| {
                 let expected = self.logs.peers().expected(member.seat.node, kind);
                 Candidate {
-                    expected: if member.down { expected + PATIENCE } else { expected },
+                    expected: if member.down { expected + APPEND_TIMEOUT } else { expected },
                     bit,
                     seat: member.seat,
                 }
@@ -215,42 +213,38 @@ impl Shared {
         }
         messages.extend(ranking.0.iter().zip(batches).map(|(to, batch)| (to.seat, batch.records)));
         for (seat, records) in messages.into_iter().filter(|(_, records)| !records.is_empty()) {
-            self.send_append(
-                Append { authority: self.authority(seat), records, errand },
-                state.question(now),
-                ranking.0.len() > COPIES,
-            );
+            let submission = Submission {
+                writer: Rc::downgrade(self),
+                records: LogRecords { authority: self.authority(seat), records },
+                question: state.question(now),
+                must_arrive: ranking.0.len() <= COPIES,
+            };
+            self.logs.0.appender.submit(submission, errand);
         }
     }
 
-    fn send_append(self: &Rc<Self>, append: Append, question: Question, has_spare_member: bool) {
-        let seat = append.authority.seat;
-        let positions: SmallVec<[Position; 8]> =
-            append.records.iter().map(|record| record.position).collect();
-        let (peers, this) = (self.logs.peers(), Rc::downgrade(self));
-        // With no member to hedge to, a lost message would hold the log up for the whole timeout.
-        let call = match has_spare_member {
-            true => peers.call(seat.node, append, PATIENCE).left_future(),
-            false => peers.call_reliably(seat.node, append, PATIENCE).right_future(),
-        };
-        self.rt().spawn(async move {
-            let reply = call.await;
-            let Some(this) = this.upgrade() else { return };
-            // Whoever restores copies waits for every answer about a committed record, whichever lane it took.
-            let was_committed = positions.first() <= Some(&this.state.borrow().tail.committed());
-            if reply == Ok(Ok(())) {
-                this.confirmed_by(seat, question);
-            }
-            this.answered(seat, &positions, reply == Ok(Ok(())));
-            match (reply, positions.last()) {
-                (Ok(Err(Refusal::NoRoom)), Some(&last)) => this.state.borrow_mut().refused_for_room = last,
-                (Ok(Err(refusal)), _) => this.refused(seat, refusal),
-                _ => {}
-            }
-            if was_committed {
-                this.seating.notify();
-            }
-        });
+    /// Takes in a keeper's answer about these records, or that there was none.
+    pub(crate) fn end_append(
+        self: &Rc<Self>,
+        seat: Seat,
+        positions: &[Position],
+        question: Question,
+        reply: Option<Result<(), Refusal>>,
+    ) {
+        // Whoever restores copies waits for every answer about a committed record, whichever lane it took.
+        let was_committed = positions.first() <= Some(&self.state.borrow().tail.committed());
+        if reply == Some(Ok(())) {
+            self.confirmed_by(seat, question);
+        }
+        self.answered(seat, positions, reply == Some(Ok(())));
+        match (reply, positions.last()) {
+            (Some(Err(Refusal::NoRoom)), Some(&last)) => self.state.borrow_mut().refused_for_room = last,
+            (Some(Err(refusal)), _) => self.refused(seat, refusal),
+            _ => {}
+        }
+        if was_committed {
+            self.seating.notify();
+        }
     }
 
     fn answered(&self, seat: Seat, positions: &[Position], stored: bool) {
