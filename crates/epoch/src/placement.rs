@@ -5,6 +5,11 @@
 //!
 //! The winners are nearly always among the few highest hashes, so a look-up first tries a shortlist of
 //! those, and ranks everybody only if that can't prove its answer.
+//!
+//! The keepers near a gateway are picked in the same way, but in the order of a hash ring that starts at it.
+//! There are only as many such sets as nodes, and random ones would give some nodes three times their share.
+
+use std::cell::RefCell;
 
 use kelpie_types::{COPIES, KEEPERS, Map, NodeId, Partition};
 use smallvec::SmallVec;
@@ -49,6 +54,8 @@ pub(crate) struct Table {
     racks: usize,
     equal_weights: bool,
     all_up: bool,
+    /// The answers of [`View::keepers_near`] so far, since each takes a look at every node.
+    near: RefCell<Map<NodeId, Nodes>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,7 +105,7 @@ impl Table {
             .collect();
         let equal_weights = candidates.windows(2).all(|pair| pair[0].weight == pair[1].weight);
         let all_up = candidates.iter().all(|candidate| candidate.up);
-        Self { candidates, tickets, racks: racks.len(), equal_weights, all_up }
+        Self { candidates, tickets, racks: racks.len(), equal_weights, all_up, near: RefCell::default() }
     }
 
     /// Higher is better.
@@ -127,13 +134,26 @@ impl Table {
                 scored.push((self.score(candidate, hash), candidate));
             }
         }
+        self.spread(&scored, count)
+    }
+
+    /// The first nodes round the ring from `origin`. Weights are for capacity, which logs hardly need.
+    fn pick_from_ring(&self, origin: u64, count: usize, among: Among) -> Nodes {
+        let scored: Vec<_> = (self.tickets.iter().zip(&self.candidates))
+            .filter(|(_, candidate)| candidate.up || among == Among::All)
+            .map(|(ticket, candidate)| (-(ticket.seed.wrapping_sub(origin) as f64), candidate))
+            .collect();
+        self.spread(&scored, count).0.iter().map(|candidate| candidate.id).collect()
+    }
+
+    fn spread<'a>(&self, scored: &[(f64, &'a Candidate)], count: usize) -> (Picked<'a>, bool) {
         let (mut picked, mut certain) = (Picked::new(), true);
         while picked.len() < count {
             // The emptiest rack has no more than this, and has exactly this if no pick has done worse.
             let least_possible = picked.len() / self.racks.max(1);
             // The least crowded rack wins, and then the highest score.
             let mut best: Option<(usize, f64, &Candidate)> = None;
-            for &(score, candidate) in &scored {
+            for &(score, candidate) in scored {
                 if best.is_some_and(|(crowd, top, _)| crowd == 0 && score <= top)
                     || picked.iter().any(|taken| taken.host == candidate.host)
                 {
@@ -168,15 +188,27 @@ impl View {
         self.table.pick(partition, count, Among::Up)
     }
 
-    /// Who should keep a log. One keeper that is down keeps its seat; two or more give theirs up,
-    /// as far as there are other hosts to take them.
+    /// A log's homes: who should keep it, unless it follows a gateway.
     pub fn keepers(&self, partition: Partition) -> Nodes {
-        let usual = self.table.pick(partition, KEEPERS, Among::All);
+        self.keepers_by(|among| self.table.pick(partition, KEEPERS, among))
+    }
+
+    /// Who should keep the logs that follow a gateway, if that is a member: itself first, unless it is leaving.
+    pub fn keepers_near(&self, gateway: NodeId) -> Option<Nodes> {
+        let name = &self.member(gateway)?.name;
+        let pick = |among| self.table.pick_from_ring(xxh3_64(name.as_bytes()), KEEPERS, among);
+        Some(self.table.near.borrow_mut().entry(gateway).or_insert_with(|| self.keepers_by(pick)).clone())
+    }
+
+    /// One keeper that is down keeps its seat; two or more give theirs up, as far as there are other hosts
+    /// to take them.
+    fn keepers_by(&self, pick: impl Fn(Among) -> Nodes) -> Nodes {
+        let usual = pick(Among::All);
         let down: Nodes = usual.iter().copied().filter(|&node| !self.is_up(node)).collect();
         if down.len() < 2 {
             return usual;
         }
-        let mut keepers = self.first_up(partition, KEEPERS);
+        let mut keepers = pick(Among::Up);
         for node in down {
             if keepers.len() < usual.len() && !keepers.iter().any(|&other| self.same_host(node, other)) {
                 keepers.push(node);

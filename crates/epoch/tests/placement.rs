@@ -3,6 +3,7 @@
 mod common;
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use common::{epoch, fullest, loads, movement};
 use kelpie_epoch::{Epoch, Nodes, State, View};
@@ -28,6 +29,18 @@ fn six_hundred_hosts_fill_evenly_across_racks_and_move_little() {
     assert!(before.iter().all(|homes| distinct(homes, |node| node % 30) == 3));
     assert!(movement(&before, &layout(epoch(601, 30)), NodeId(600)) <= 1.1);
     assert!(movement(&before, &layout(epoch(599, 30)), NodeId(599)) <= 1.1);
+}
+
+#[test]
+fn the_keepers_near_gateways_include_them_span_racks_and_share_the_work() {
+    let near =
+        |view: Rc<View>| (0..600).map(|node| view.keepers_near(NodeId(node)).unwrap()).collect::<Vec<_>>();
+    let (before, after) = (near(View::new(epoch(600, 30))), near(View::new(epoch(601, 30))));
+    assert!(before.iter().zip(0..).all(|(keepers, gateway)| keepers[0] == NodeId(gateway)));
+    assert!(before.iter().all(|keepers| distinct(keepers, |node| node % 30) == 5));
+    let busiest = loads(&before, 600).into_iter().max().unwrap();
+    assert!(busiest <= 8, "a node keeps the logs of {busiest} gateways, where 5 is its share");
+    assert!(before.iter().zip(&after).filter(|(before, after)| before != after).count() <= 7);
 }
 
 #[test]

@@ -117,6 +117,11 @@ impl Answers {
         self.verdict() == Verdict::Weak && self.roster.iter().flat_map(Roster::all_seats).any(has_dropped_it)
     }
 
+    /// Whether some node that the highest roster names may still have the log.
+    pub fn leads_somewhere(&self) -> bool {
+        self.roster.iter().flat_map(Roster::all_seats).any(|seat| self.trust(seat) != Trust::Lost)
+    }
+
     /// How many hosts have answered, whether or not they know the log.
     fn hosts(&self) -> usize {
         let members = self.by_node.keys().filter_map(|&node| self.view.member(node));
@@ -179,7 +184,7 @@ mod tests {
             };
             answers.by_node.insert(seat.node, standing);
         }
-        answers.roster = Some(Roster { stamp: Stamp::default(), seats, next: None, provisional: false });
+        answers.roster = Some(Roster::new(Stamp::default(), seats));
         answers
     }
 

@@ -40,12 +40,15 @@ pub use record::{Mark, Payload};
 pub use stopped::{Stopped, Unreplayable};
 use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};
+use tokio::sync::Semaphore;
 pub use writer::{Deposed, Writer};
 
 /// For this long after its last confirmation, a writer may give answers that are allowed to be undone.
 pub const RECENT: Duration = Duration::from_millis(500);
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How many of a node's logs move to its own keepers at once. Each such move copies a tail.
+const FOLLOWS_AT_ONCE: usize = 2;
 
 /// Too few keepers answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,6 +71,7 @@ struct Inner {
     stopped: stopped::StoppedLogs,
     appender: Rc<Appender>,
     confirmer: Rc<Confirmer>,
+    follow_permits: Semaphore,
     hedges: Cell<u64>,
     rounds: Cell<u64>,
 }
@@ -85,6 +89,7 @@ impl Logs {
             keeper_hints: Hints::new(),
             owner_hints: Hints::new(),
             abandoned: Hints::new(),
+            follow_permits: Semaphore::new(FOLLOWS_AT_ONCE),
             hedges: Cell::new(0),
             rounds: Cell::new(0),
         });

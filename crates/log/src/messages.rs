@@ -238,6 +238,23 @@ impl Call for ReadMark {
     type Reply = Option<Mark>;
 }
 
+/// Tells one of a log's homes where the log is. The roster stands, and leaves that node out.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Point {
+    pub log: LogId,
+    pub roster: Roster,
+}
+
+impl Call for Point {
+    const KIND: Kind = Kind::Point;
+    /// Whether it has stored that roster or a later one.
+    type Reply = bool;
+
+    fn is_well_formed(&self) -> bool {
+        is_storable(&self.roster)
+    }
+}
+
 /// Lets a keeper off some part of its duty.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Dismiss {

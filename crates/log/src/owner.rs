@@ -8,7 +8,7 @@ use kelpie_peers::{Call, CallError};
 use kelpie_types::{LogId, NodeId};
 
 use crate::answers::Trust;
-use crate::messages::ReadMark;
+use crate::messages::{Ask, ReadMark};
 use crate::poll::Purpose;
 use crate::record::Mark;
 use crate::{Logs, PATIENCE, Unavailable};
@@ -18,6 +18,8 @@ const OWNER_SILENCE: Duration = Duration::from_millis(500);
 /// Between looks for an owner. It doubles each time.
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
+/// A home's pointer is seldom more than one move behind.
+const POINTERS_FOLLOWED_MAX: usize = 2;
 
 /// No owner gave an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,14 +101,31 @@ impl Logs {
     /// Some committed checkpoint of the log, most likely the newest.
     pub async fn read_mark(&self, log: LogId) -> Result<Mark, Unavailable> {
         let mut nodes = self.peers().view().keepers(log.partition());
+        for _ in 0..=POINTERS_FOLLOWED_MAX {
+            // The first answer counts, or one keeper that missed a deletion would speak for them all.
+            let node = match self.read_mark_from_any(nodes, log).await? {
+                (_, Some(mark)) => return Ok(mark),
+                (node, None) => node,
+            };
+            let standing = self.peers().call(node, Ask { log, fence: None, durable: false }, PATIENCE).await;
+            nodes = standing.ok().and_then(|standing| standing.roster).ok_or(Unavailable)?.nodes();
+        }
+        Err(Unavailable)
+    }
+
+    /// The first node to answer, and its answer.
+    async fn read_mark_from_any(
+        &self,
+        mut nodes: Nodes,
+        log: LogId,
+    ) -> Result<(NodeId, Option<Mark>), Unavailable> {
         nodes.retain(|node| self.peers().silence(*node) < PATIENCE);
         // From a random one, so that a keeper with an old mark can't hold things up for ever.
         let start = self.rt().random() as usize % nodes.len().max(1);
         nodes.rotate_left(start);
         for node in nodes {
-            // The first answer counts, or one keeper that missed a deletion would speak for them all.
             if let Ok(mark) = self.peers().call(node, ReadMark(log), PATIENCE).await {
-                return mark.ok_or(Unavailable);
+                return Ok((node, mark));
             }
         }
         Err(Unavailable)

@@ -24,7 +24,7 @@ pub(crate) enum Purpose {
     Fence(Generation),
 }
 
-/// Whom to ask when none of those asked so far knows the log.
+/// Whom to ask when none of those asked so far leads to the log.
 enum Widening {
     RunnersUp,
     Everybody,
@@ -42,6 +42,8 @@ impl Logs {
         let mut calls = FuturesUnordered::new();
         let mut to_ask = self.0.keeper_hints.get(log).unwrap_or_default().into_vec();
         to_ask.extend(view.keepers(log.partition()));
+        // It costs no message, and this node may be a keeper that the homes haven't heard of.
+        to_ask.push(self.peers().me());
         let mut wider = [Widening::RunnersUp, Widening::Everybody].into_iter();
         let mut broadcast = None;
         loop {
@@ -57,7 +59,7 @@ impl Logs {
                         continue;
                     }
                 }
-                match wider.next().filter(|_| answers.roster.is_none()) {
+                match wider.next().filter(|_| !answers.leads_somewhere()) {
                     Some(Widening::RunnersUp) => to_ask.extend(view.first_up(log.partition(), RUNNERS_UP)),
                     Some(Widening::Everybody) => {
                         broadcast = self.peers().broadcast(answers.by_node.len(), asked.len());

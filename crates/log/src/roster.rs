@@ -54,9 +54,34 @@ pub(crate) struct Roster {
     /// A weak takeover relabelled its seats and hasn't committed START yet. One of them may have been
     /// rolled back and still lack records, so the next takeover must be weak as well.
     pub provisional: bool,
+    /// The gateway whose keepers the log belongs on. With none, it belongs on its homes.
+    pub follows: Option<NodeId>,
+}
+
+/// Where a log belongs in some epoch.
+pub(crate) struct Placement {
+    pub nodes: Nodes,
+    /// None if those are its homes.
+    pub follows: Option<NodeId>,
+}
+
+impl Placement {
+    pub fn of(log: LogId, to_follow: Option<NodeId>, view: &View) -> Self {
+        let homes = view.keepers(log.partition());
+        let near = to_follow.and_then(|gateway| view.keepers_near(gateway));
+        match near.filter(|near| !near.iter().all(|node| homes.contains(node))) {
+            Some(nodes) => Self { nodes, follows: to_follow },
+            None => Self { nodes: homes, follows: None },
+        }
+    }
 }
 
 impl Roster {
+    /// A log's first.
+    pub fn new(stamp: Stamp, seats: Vec<Seat>) -> Self {
+        Self { stamp, seats, next: None, provisional: false, follows: None }
+    }
+
     pub fn sets(&self) -> impl Iterator<Item = &[Seat]> {
         [Some(&self.seats[..]), self.next.as_deref()].into_iter().flatten()
     }
@@ -107,7 +132,8 @@ impl Roster {
 
     /// Whether it is one set, of the right nodes, in the incarnations that the epoch knows.
     pub fn fits(&self, log: LogId, view: &View) -> bool {
-        let wanted = view.keepers(log.partition());
+        let near = self.follows.and_then(|gateway| view.keepers_near(gateway));
+        let wanted = near.unwrap_or_else(|| view.keepers(log.partition()));
         self.next.is_none()
             && !self.provisional
             && wanted.len() == self.seats.len()

@@ -90,6 +90,7 @@ impl Node {
             {
                 previous = log;
                 if self.catalog.fate(disk, self.rt().now() + PATIENCE).await != Ok(Fate::Dead) {
+                    self.keeper.drop_needless_pointer(log).await;
                     break;
                 }
                 self.keeper.destroy(log);

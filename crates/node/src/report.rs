@@ -72,7 +72,7 @@ impl Node {
         NodeReport {
             epoch: self.holder.epoch(),
             holder: self.holder.report(),
-            keeper: self.keeper.report(&request.absent),
+            keeper: self.keeper_report(&request.absent),
             shards: self.catalog.served(),
             stopped: self.logs.list_stopped(STOPPED_MAX),
             problems,
@@ -87,6 +87,13 @@ impl Node {
             traffic: metrics.traffic,
             busiest: self.gateway.busiest(BUSIEST),
         }
+    }
+
+    /// Only its writer knows when a log's homes lack their pointers.
+    fn keeper_report(&self, absent: &[NodeId]) -> KeeperReport {
+        let mut report = self.keeper.report(absent);
+        report.unsettled += self.logs.lacking_pointers();
+        report
     }
 
     pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
@@ -109,7 +116,7 @@ impl Node {
     }
 
     pub(crate) fn own_metrics(&self) -> NodeMetrics {
-        let (view, holder, keeper) = (self.peers.view(), self.holder.report(), self.keeper.report(&[]));
+        let (view, holder, keeper) = (self.peers.view(), self.holder.report(), self.keeper_report(&[]));
         let count = |state| view.members.iter().filter(|member| member.state == state).count() as u64;
         let mut metrics = NodeMetrics {
             epoch: view.number,

@@ -25,6 +25,7 @@ pub enum Kind {
     Recall = 15,
     Dismiss = 16,
     ReadMark = 17,
+    Point = 18,
     IsWriting = 19,
 
     Read = 30,

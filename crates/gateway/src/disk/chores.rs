@@ -91,6 +91,10 @@ impl Disk {
             if is_unused() {
                 session.detach(&self.gateway);
                 let _ = session.tidy().await;
+                // Only now, when there are no records to copy.
+                if is_unused() && session.writer.go_home() {
+                    let _ = session.tidy().await;
+                }
                 let is_done = !session.head.borrow().has_chores() && session.sweeper.is_idle();
                 if is_unused() && is_done && session.writer.is_trimmed() {
                     return;

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
@@ -26,6 +27,8 @@ use crate::dirty::{DirtyMap, Run};
 
 /// What a record costs in memory beyond its body, here and in the log's writer.
 const RECORD_OVERHEAD: u64 = 384;
+/// A guest that still writes after this long is likely to stay, so that moving its log here will pay.
+const FOLLOW_AFTER: Duration = Duration::from_secs(3);
 
 /// When the guest is told that a change is done.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -131,6 +134,9 @@ impl Session {
             .append(Payload { head: garbled(Rule::GarbleDiskRecords, codec::encode(&op)), body: logged });
         if answer == Answer::AtOnce {
             self.last_acknowledged.set(position);
+        }
+        if op.serial() != 0 && self.rt.now() - self.began >= FOLLOW_AFTER {
+            self.writer.follow_this_node();
         }
         self.take_in(Step { position, op, body }, answer);
         position

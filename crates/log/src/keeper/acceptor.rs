@@ -112,10 +112,7 @@ impl Keeper {
             if let Some(mark) = mark {
                 kept.set_mark(&self.wal, mark);
             }
-            if kept.duty.roster.as_ref().is_none_or(|mine| mine.stamp < roster.stamp) {
-                kept.duty.roster = Some(roster);
-                kept.save_duty(&self.wal);
-            }
+            kept.store_roster(&self.wal, roster);
         })?;
         self.touch(authority.log);
         self.wal.sync().await;

@@ -8,6 +8,7 @@ use kelpie_types::{LogId, NodeId, Position, codec};
 use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
+use super::pointers::FormerPeers;
 use super::stranded::Finding;
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp};
@@ -30,6 +31,7 @@ pub(super) struct Duty {
     pub roster: Option<Roster>,
     /// It was invited under this roster, so only a later one can send it away.
     pub invited: Option<Stamp>,
+    pub former_peers: FormerPeers,
     /// Stretches whose records were accepted again, and under what. Noting that here spares writing
     /// them a second time, for which a full drive has no room.
     reaccepted: Vec<Stretch>,
@@ -95,6 +97,18 @@ impl Kept {
     pub fn promise(&mut self, wal: &Wal, generation: Generation, writer: NodeId) {
         if generation > self.duty.promised {
             (self.duty.promised, self.duty.writer) = (generation, Some(writer));
+            self.save_duty(wal);
+        }
+    }
+
+    /// Keeps the higher of this roster and its own.
+    pub fn store_roster(&mut self, wal: &Wal, roster: Roster) {
+        let has_new_peers = self.duty.former_peers.add(&roster);
+        let is_higher = self.duty.roster.as_ref().is_none_or(|mine| mine.stamp < roster.stamp);
+        if is_higher {
+            self.duty.roster = Some(roster);
+        }
+        if is_higher || has_new_peers {
             self.save_duty(wal);
         }
     }

@@ -5,6 +5,7 @@ mod contents;
 mod kept;
 mod loading;
 mod orphans;
+mod pointers;
 mod recall;
 mod report;
 mod stranded;
@@ -64,6 +65,7 @@ impl Keeper {
         peers.serve(&keeper, Self::confirm);
         peers.serve(&keeper, Self::recall);
         peers.serve(&keeper, Self::read_mark);
+        peers.serve(&keeper, Self::point);
         peers.serve(&keeper, Self::dismiss);
         keeper
     }
@@ -74,9 +76,7 @@ impl Keeper {
         for (log, state) in logs {
             let mut kept = Kept::new(log);
             let seat = self.seat(kept.begin_tenure(self.peers.rt().random()));
-            kept.duty.roster =
-                Some(Roster { stamp: Stamp::default(), seats: vec![seat], next: None, provisional: false });
-            kept.save_duty(&self.wal);
+            kept.store_roster(&self.wal, Roster::new(Stamp::default(), vec![seat]));
             kept.set_mark(&self.wal, Mark { head: MarkHead { chores: true, ..MarkHead::default() }, state });
             self.logs.borrow_mut().insert(log, kept);
             self.touch(log);
@@ -84,7 +84,7 @@ impl Keeper {
         self.wal.sync().await;
     }
 
-    /// Drops every trace of a log. The caller has seen the catalog's tombstone for it.
+    /// Drops every trace of a log. The catalog has a tombstone for it, or all that is left is a needless pointer.
     pub fn destroy(&self, log: LogId) {
         if self.logs.borrow_mut().remove(&log).is_some() {
             self.wal.remove(log, Position::ZERO..=Position(u64::MAX));

@@ -19,6 +19,8 @@ use crate::poll::Purpose;
 const GRACE: Duration = Duration::from_secs(3);
 /// A process that is alive may have given a log up unheard, and the epoch may be unable to change.
 const ASK_WRITER_AFTER: Duration = Duration::from_secs(8);
+/// The same, for a log with nothing in it to write back. Its writer may stay idle for months.
+const ASK_IDLE_WRITER_AFTER: Duration = Duration::from_secs(120);
 /// Each keeper waits this much longer than the one before it, so that they don't all step in.
 const STAGGER: Duration = Duration::from_millis(1500);
 
@@ -27,6 +29,8 @@ pub(super) enum Need {
     None,
     /// In order, as long as it has a writer.
     Writer,
+    /// It has no records, but it follows a gateway. Only a writer keeps its homes pointing to it.
+    Pointers,
     /// Safe, but its state calls for work.
     Chores,
     /// Its keepers aren't the right ones, or this one isn't properly seated.
@@ -43,10 +47,11 @@ impl Keeper {
             (Some(roster), Some(mark))
                 if roster.seats.contains(&self.seat(tenure)) && roster.fits(kept.log, view) =>
             {
-                match (kept.records.is_empty(), mark.chores) {
-                    (false, _) => Need::Writer,
-                    (true, true) => Need::Chores,
-                    (true, false) => Need::None,
+                match (kept.records.is_empty(), mark.chores, roster.follows) {
+                    (false, _, _) | (true, true, Some(_)) => Need::Writer,
+                    (true, true, None) => Need::Chores,
+                    (true, false, Some(_)) => Need::Pointers,
+                    (true, false, None) => Need::None,
                 }
             }
             _ => Need::Move,
@@ -91,8 +96,28 @@ impl Keeper {
 
     /// Whether the need can be left to the log's writer for now.
     fn is_attended(&self, kept: &Kept, need: &Need, view: &View) -> bool {
-        let may_be_idle = *need != Need::Move && self.epoch_vouches_for_writer(kept, view);
-        self.heard_writer_within(kept, if may_be_idle { ASK_WRITER_AFTER } else { GRACE })
+        let period = match need {
+            _ if !self.epoch_vouches_for_writer(kept, view) => GRACE,
+            Need::Move => GRACE,
+            Need::Pointers => ASK_IDLE_WRITER_AFTER,
+            Need::None | Need::Writer | Need::Chores => ASK_WRITER_AFTER,
+        };
+        self.heard_writer_within(kept, period)
+    }
+
+    /// How many other keepers get to adopt the log first. `None` if too few hosts are up for anybody to.
+    fn adoption_rank(&self, kept: &Kept, view: &View) -> Option<usize> {
+        let mut order = view.first_up(kept.log.partition(), COPIES);
+        if order.len() < COPIES {
+            return None;
+        }
+        if let Some(roster) = kept.duty.roster.as_ref().filter(|roster| roster.follows.is_some()) {
+            order = roster.nodes().into_iter().filter(|&node| view.is_up(node)).collect();
+            // All of a dead gateway's logs have these keepers, which share the work.
+            let first = kept.log.partition().0 as usize % order.len().max(1);
+            order.rotate_left(first);
+        }
+        Some(order.iter().take(COPIES).position(|&node| node == self.peers.me()).unwrap_or(COPIES))
     }
 
     /// The logs whose turn it is for this node to adopt.
@@ -105,11 +130,10 @@ impl Keeper {
                 return;
             }
             let since = *kept.orphaned_since.get_or_insert(now);
-            let up = view.first_up(kept.log.partition(), COPIES);
-            let rank = up.iter().position(|&node| node == self.peers.me()).unwrap_or(COPIES);
+            let Some(rank) = self.adoption_rank(kept, &view) else { return };
             // A writer that is alive sees the same epochs, and puts its log in order by itself.
             let head_start = if self.epoch_vouches_for_writer(kept, &view) { GRACE } else { Duration::ZERO };
-            if up.len() == COPIES && now - since >= head_start + STAGGER * rank as u32 {
+            if now - since >= head_start + STAGGER * rank as u32 {
                 orphans.push(kept.log);
             }
         });

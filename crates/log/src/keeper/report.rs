@@ -14,7 +14,7 @@ const STRANDED_LISTED_MAX: usize = 1000;
 pub struct KeeperReport {
     pub logs: u64,
     pub bytes: u64,
-    /// Logs whose keepers aren't the right ones or aren't all trusted, or whose tail has no writer.
+    /// Logs whose keepers aren't the right ones or aren't all trusted, or that need a writer and have none.
     pub unsettled: u64,
     /// Some of the logs that no takeover can have.
     pub stranded: Vec<LogId>,
@@ -33,7 +33,8 @@ impl Keeper {
         let mut report = KeeperReport { bytes: self.wal.live_bytes(), ..KeeperReport::default() };
         self.examine(&view, |kept, need| {
             let has_writer = self.has_writer(kept, &view);
-            report.unsettled += u64::from(need == Need::Move || (need == Need::Writer && !has_writer));
+            let needs_writer = matches!(need, Need::Writer | Need::Pointers);
+            report.unsettled += u64::from(need == Need::Move || (needs_writer && !has_writer));
         });
         let logs = self.logs.borrow();
         let seated = logs.values().filter(|kept| kept.duty.tenure.is_some()).map(|kept| kept.log);

@@ -56,6 +56,7 @@ impl Writer {
             rt.task(shared.clone().hedge_late_rounds()),
             rt.task(shared.clone().notice_restarts()),
             rt.task(shared.clone().keep_placed()),
+            rt.task(shared.clone().keep_homes_pointing()),
         ]);
         self.commit_steadily(self.last()).await?;
         let start = shared.append(RecordKind::Start, Payload::default());

@@ -9,6 +9,7 @@
 //! | `marks`      | turns committed checkpoints into marks, which trim the tail      |
 //! | `briefing`   | tells the members of new rosters and marks                       |
 //! | `moving`     | replaces members; `copying` gives the tail to those that lack it |
+//! | `following`  | takes the log to this node's keepers, and tells its homes        |
 //! | `confirming` | proves to reads that there is no later writer                    |
 //! | `checking`   | finds out whether the members are in reach, and still seated     |
 
@@ -17,6 +18,7 @@ mod checking;
 mod confirming;
 mod copying;
 mod dispatch;
+mod following;
 mod inherit;
 mod marks;
 mod members;
@@ -48,13 +50,15 @@ pub struct Deposed;
 pub struct Writer {
     shared: Rc<Shared>,
     tasks: RefCell<Vec<Task>>,
+    /// Present once the log has been asked to follow this node.
+    following: RefCell<Option<Task>>,
 }
 
 impl Writer {
     pub(crate) fn new(logs: &Logs, log: LogId, generation: Generation, roster: Roster) -> Self {
         let shared = Shared::new(logs.clone(), log, generation, State::new(roster, &logs.peers().view()));
         logs.0.writers.add(log, &shared);
-        Self { shared, tasks: RefCell::default() }
+        Self { shared, tasks: RefCell::default(), following: RefCell::default() }
     }
 
     /// For the node's own log of events.
@@ -107,14 +111,15 @@ impl Writer {
         let _ = self.shared.until(&self.shared.seating, |_| false).await;
     }
 
-    /// Whether the writer has nothing left to tell any keeper that is up.
+    /// Whether the writer has nothing left to tell any keeper or home that is up.
     pub fn is_settled(&self) -> bool {
-        self.shared.state.borrow().is_settled()
+        self.shared.state.borrow().is_settled() && !self.shared.lacks_pointers()
     }
 
     /// Ends the turn, and waits briefly until the keepers know, so that another writer can start at once.
     pub async fn close(&self) {
         self.tasks.take();
+        self.following.take();
         self.shared.release().await;
     }
 }

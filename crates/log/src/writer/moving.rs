@@ -13,7 +13,7 @@ use kelpie_types::{COPIES, NodeId};
 use super::{Deposed, Shared, State};
 use crate::PATIENCE;
 use crate::messages::{Dismiss, Install, Refusal};
-use crate::roster::{Roster, Seat, Stamp};
+use crate::roster::{Placement, Roster, Seat, Stamp};
 
 const RETRY: Duration = Duration::from_millis(500);
 const RETRY_MAX: Duration = Duration::from_secs(2);
@@ -32,6 +32,7 @@ enum Outcome {
 /// The best set of keepers to be had.
 struct Recruits {
     seats: Vec<Seat>,
+    follows: Option<NodeId>,
     /// Nothing better can be hoped for in this epoch.
     is_ideal: bool,
 }
@@ -48,19 +49,21 @@ impl Shared {
                 state.placed = false;
             }
             self.resign_without_quorum();
-            let gone = |state: &State| state.members.those(|member| member.gone);
-            let gone_before = gone(&self.state.borrow());
+            let premises = |state: &State| (state.members.those(|member| member.gone), state.to_follow);
+            let premises_before = premises(&self.state.borrow());
             let Ok(outcome) = self.place().await else { return };
             if outcome == Outcome::Moved {
                 continue;
             }
             let Ok(restored) = self.restore_copies().await else { return };
-            let done = outcome == Outcome::InPlace && gone(&self.state.borrow()) == gone_before;
+            let done = outcome == Outcome::InPlace && premises(&self.state.borrow()) == premises_before;
             self.state.borrow_mut().placed = done;
+            self.seating.notify();
             let wait = if done && restored { LOOK_AGAIN } else { pause };
             pause = if done && restored { RETRY } else { (pause * 2).min(RETRY_MAX) };
-            let lost_another = self.until(&self.seating, |state| gone(state) != gone_before);
-            let news = race(lost_another.map(drop), views.changed().map(drop));
+            let changed = self
+                .until(&self.seating, |state| premises(state) != premises_before || (done && !state.placed));
+            let news = race(changed.map(drop), views.changed().map(drop));
             let _ = self.rt().timeout(wait, news).await;
             if self.state.borrow().deposed {
                 return;
@@ -84,7 +87,8 @@ impl Shared {
     /// Step 1.
     async fn recruit(&self) -> Recruits {
         let view = self.logs.peers().view();
-        let wanted = view.keepers(self.log.partition());
+        let Placement { nodes: wanted, follows } =
+            Placement::of(self.log, self.state.borrow().to_follow, &view);
         let (stamp, [sitting, gone]) = {
             let state = self.state.borrow();
             (state.roster.stamp, [false, true].map(|gone| state.members.seats(|member| member.gone == gone)))
@@ -108,7 +112,7 @@ impl Shared {
             }
         }
         seats.sort();
-        Recruits { seats, is_ideal: offers.iter().all(|&(_, is_best)| is_best) }
+        Recruits { seats, follows, is_ideal: offers.iter().all(|&(_, is_best)| is_best) }
     }
 
     async fn install(&self, node: NodeId, stamp: Stamp) -> Option<Seat> {
@@ -124,11 +128,14 @@ impl Shared {
     }
 
     /// Adopts the joint roster of step 2, or else says why there is no move to make.
-    fn begin_move(&self, Recruits { seats, is_ideal }: &Recruits) -> Option<Outcome> {
+    fn begin_move(&self, Recruits { seats, follows, is_ideal }: &Recruits) -> Option<Outcome> {
         let (state, view) = (&mut *self.state.borrow_mut(), self.logs.peers().view());
         let gone = state.members.seats(|member| member.gone);
         let works =
             seats.iter().filter(|seat| !gone.contains(seat) && view.is_up(seat.node)).count() >= COPIES;
+        if works && std::mem::replace(&mut state.roster.follows, *follows) != *follows {
+            self.restamp(state);
+        }
         if !works || (state.roster.next.is_none() && *seats == state.roster.seats) {
             // A node that was invited in vain retires only for a later roster than it was invited under.
             let seated = state.roster.nodes();
@@ -180,7 +187,8 @@ impl Shared {
             leavers.map(|seat| format!("{} ({})", view.name_of(seat.node), cause(seat))).collect();
         let keepers: Vec<_> = to.iter().map(|seat| view.name_of(seat.node)).collect();
         let (log, disk) = (self.log, self.name.get());
-        tracing::info!(%log, disk, keepers = keepers.join(" "), left = left.join(", "), "moved a log");
+        let follows = self.state.borrow().roster.follows.map(|gateway| view.name_of(gateway));
+        tracing::info!(%log, disk, follows, keepers = keepers.join(" "), left = left.join(", "), "moved a log");
     }
 
     /// Step 3. Says whether `seats` now have all that they need to keep the log by themselves.

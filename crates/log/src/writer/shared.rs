@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use kelpie_env::{Rt, Signal};
 use kelpie_epoch::{Nodes, View};
-use kelpie_types::{LogId, Position};
+use kelpie_types::{LogId, NodeId, Position};
 
 use super::Deposed;
 use super::confirming::Confirmations;
+use super::following::Pointer;
 use super::members::{Member, Members, Quorum};
 use super::tail::Tail;
 use crate::Logs;
@@ -48,6 +49,9 @@ pub(super) struct State {
     pub confirmations: Confirmations,
     /// The keepers are the right ones, or as near as the nodes that are up allow.
     pub placed: bool,
+    /// The gateway that the log is to follow. A new writer leaves the log where it finds it.
+    pub to_follow: Option<NodeId>,
+    pub pointers: Vec<Pointer>,
     /// Nodes that were sent the log, and may be waiting to hear whether they have a seat.
     pub invited: Nodes,
     /// The newest record that a keeper had no room for.
@@ -160,6 +164,8 @@ impl State {
         members.seat_all(&roster, view);
         Self {
             quorum: members.quorum_of(&roster),
+            to_follow: roster.follows,
+            pointers: Vec::new(),
             roster,
             members,
             mark: Mark::default(),
