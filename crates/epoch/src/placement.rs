@@ -7,7 +7,7 @@
 //! those, and ranks everybody only if that can't prove its answer.
 //!
 //! The keepers near a gateway are picked in the same way, but in the order of a hash ring that starts at it.
-//! There are only as many such sets as nodes, and random ones would give some nodes three times their share.
+//! There are only as many such sets as nodes, and random ones would give some nodes twice their share.
 
 use std::cell::RefCell;
 

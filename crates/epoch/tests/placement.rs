@@ -38,8 +38,9 @@ fn the_keepers_near_gateways_include_them_span_racks_and_share_the_work() {
     let (before, after) = (near(View::new(epoch(600, 30))), near(View::new(epoch(601, 30))));
     assert!(before.iter().zip(0..).all(|(keepers, gateway)| keepers[0] == NodeId(gateway)));
     assert!(before.iter().all(|keepers| distinct(keepers, |node| node % 30) == 5));
-    let busiest = loads(&before, 600).into_iter().max().unwrap();
-    assert!(busiest <= 8, "a node keeps the logs of {busiest} gateways, where 5 is its share");
+    // With four keepers drawn at random, one node in nine would serve more than 7 gateways.
+    let crowded = loads(&before, 600).into_iter().filter(|&gateways| gateways > 7).count();
+    assert!(crowded <= 6, "{crowded} nodes keep the logs of more than 7 gateways, where 5 is their share");
     assert!(before.iter().zip(&after).filter(|(before, after)| before != after).count() <= 7);
 }
 

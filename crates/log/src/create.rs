@@ -26,7 +26,11 @@ impl Logs {
         let (peers, generation) = (self.peers(), self.next_generation());
         let nodes = peers.view().keepers(log.partition());
         let installs = nodes.iter().map(|&node| {
-            peers.call(node, Install { log, stamp: Stamp { generation, serial: 0 } }, CREATE_PATIENCE)
+            peers.call(
+                node,
+                Install { log, stamp: Stamp { generation, serial: 0 }, optional_move: None },
+                CREATE_PATIENCE,
+            )
         });
         // A set of three stops with the first silent keeper, so a fourth that is up is worth waiting for.
         let up = nodes.iter().filter(|&&node| peers.view().is_up(node)).count();
@@ -38,7 +42,7 @@ impl Logs {
             let authority = Authority { log, generation, seat };
             peers.call(
                 seat.node,
-                Brief { authority, roster: roster.clone(), mark: Some(mark.clone()) },
+                Brief { authority, roster: roster.clone(), mark: Some(mark.clone()), optional_move: None },
                 CREATE_PATIENCE,
             )
         });

@@ -79,7 +79,8 @@ impl Logs {
     /// How many of the logs that this node writes have a home that may not know where they are.
     pub fn lacking_pointers(&self) -> u64 {
         let writers = self.0.writers.by_log.borrow();
-        writers.values().filter_map(Weak::upgrade).filter(|writer| writer.lacks_pointers()).count() as u64
+        writers.values().filter_map(Weak::upgrade).filter(|writer| writer.has_overdue_pointers()).count()
+            as u64
     }
 
     /// Step 1 of a takeover. It fails if the log has a writer that is alive and reaches its keepers.

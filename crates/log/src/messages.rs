@@ -81,11 +81,18 @@ impl Call for Ask {
     }
 }
 
+/// The log is moving by choice, from keepers that were in order in this epoch. That is no fault to report.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct OptionalMove {
+    pub epoch: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Install {
     pub log: LogId,
     /// Of the writer's present roster.
     pub stamp: Stamp,
+    pub optional_move: Option<OptionalMove>,
 }
 
 impl Call for Install {
@@ -113,6 +120,7 @@ pub(crate) struct Brief {
     pub authority: Authority,
     pub roster: Roster,
     pub mark: Option<Mark>,
+    pub optional_move: Option<OptionalMove>,
 }
 
 impl Call for Brief {

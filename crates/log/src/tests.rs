@@ -1,4 +1,4 @@
-//! Five keepers and nothing else, for races that a whole cluster seldom runs into.
+//! Keepers and nothing else, for races that a whole cluster seldom runs into.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -69,9 +69,13 @@ struct Rig {
 }
 
 impl Rig {
-    /// Node 0 is the writer.
     fn new(seed: u64) -> (Self, Writer) {
-        let members: Vec<_> = (0..5).map(member).collect();
+        Self::of(5, seed)
+    }
+
+    /// Node 0 is the writer.
+    fn of(nodes: u64, seed: u64) -> (Self, Writer) {
+        let members: Vec<_> = (0..nodes).map(member).collect();
         let views = watch::Sender::new(View::new(Epoch { members: members.clone(), ..Epoch::default() }));
         let mut rig = Self { world: World::new(seed), views, nodes: Vec::new() };
         for member in members {
@@ -153,4 +157,34 @@ fn a_keeper_retires_only_for_a_roster_that_a_power_cut_would_leave() {
     let logs = rig.nodes[0].logs.clone();
     let roster = rig.on(0, async move { logs.poll(LOG, Purpose::Look).await.roster }).unwrap();
     assert!(!roster.nodes().contains(&NodeId(4)), "the retired keeper is needed again");
+}
+
+#[test]
+fn a_pointer_is_dropped_only_once_no_former_peer_is_left_behind_and_never_by_a_home() {
+    let (rig, writer) = Rig::of(30, 0);
+    let view = rig.views.borrow().clone();
+    let (homes, near) = (view.keepers(LOG.partition()), view.keepers_near(NodeId(0)).unwrap());
+    let node = |id: NodeId| &rig.nodes[id.0 as usize];
+    let keeps_pointer = |id: NodeId| {
+        let keeper = node(id).keeper.clone();
+        rig.on(id.0 as usize, async move { keeper.drop_needless_pointer(LOG).await });
+        node(id).keeper.disk_log_below(LogId(0)).is_some()
+    };
+    writer.follow_this_node();
+    rig.world.run_for(Duration::from_secs(1));
+    assert!(homes.iter().chain(&near).all(|&id| keeps_pointer(id)));
+
+    let leavers: Vec<_> = near[1..].iter().copied().filter(|id| !homes.contains(id)).collect();
+    let (straggler, retired) = (leavers[0], leavers[1]);
+    node(straggler).machine.set_isolated(true);
+    assert!(writer.go_home());
+    rig.world.run_for(Duration::from_secs(10));
+    assert!(writer.is_settled() && keeps_pointer(retired), "it did without the straggler's answer");
+    node(straggler).machine.set_isolated(false);
+    rig.world.run_for(Duration::from_secs(10));
+    assert!(keeps_pointer(retired), "the straggler still takes it for a keeper");
+
+    let (keeper, logs) = (node(straggler).keeper.clone(), node(straggler).logs.clone());
+    assert!(rig.on(straggler.0 as usize, async move { keeper.retire_if_left_out(&logs, LOG).await }));
+    assert!(leavers.iter().all(|&id| !keeps_pointer(id)));
 }

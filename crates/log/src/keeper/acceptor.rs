@@ -66,6 +66,7 @@ impl Keeper {
             let tenure = kept.duty.tenure.unwrap_or_else(|| kept.begin_tenure(self.peers.rt().random()));
             (kept.duty.promised, kept.duty.writer) = (install.stamp.generation, Some(from));
             kept.heard_at = self.peers.rt().now();
+            kept.note_move(install.optional_move);
             kept.duty.invited = kept.duty.invited.max(Some(install.stamp));
             kept.save_duty(&self.wal);
             tenure
@@ -102,12 +103,13 @@ impl Keeper {
     }
 
     pub(super) async fn brief(self: Rc<Self>, from: NodeId, brief: Brief) -> Result<(), Refusal> {
-        let Brief { authority, roster, mark } = brief;
+        let Brief { authority, roster, mark, optional_move } = brief;
         if self.wal.room(mark.as_ref().map_or(0, |mark| mark.state.len())) == Room::None {
             return Err(Refusal::NoRoom);
         }
         self.obey(authority, |kept| {
             kept.promise(&self.wal, authority.generation, from);
+            kept.note_move(optional_move);
             // The mark goes first: a keeper that a crash leaves with a roster must have a mark too.
             if let Some(mark) = mark {
                 kept.set_mark(&self.wal, mark);

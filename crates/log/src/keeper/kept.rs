@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pointers::FormerPeers;
 use super::stranded::Finding;
+use crate::messages::OptionalMove;
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp};
 
@@ -63,6 +64,8 @@ pub(super) struct Kept {
     pub records: BTreeMap<Position, Stub>,
     /// When its writer was last heard of.
     pub heard_at: Instant,
+    /// What its writer last said of a move, and when.
+    pub optional_move: Option<(OptionalMove, Instant)>,
     /// Since when it has needed a writer and had none.
     pub orphaned_since: Option<Instant>,
     /// What the last look at the other keepers found in the way of a takeover.
@@ -77,6 +80,7 @@ impl Kept {
             mark: None,
             records: BTreeMap::new(),
             heard_at: Instant::default(),
+            optional_move: None,
             orphaned_since: None,
             finding: None,
         }
@@ -86,7 +90,13 @@ impl Kept {
         Key { log: self.log, position }
     }
 
+    /// For a message that has just been heard.
+    pub fn note_move(&mut self, optional_move: Option<OptionalMove>) {
+        self.optional_move = optional_move.map(|it| (it, self.heard_at));
+    }
+
     pub fn begin_tenure(&mut self, tenure: u64) -> u64 {
+        self.optional_move = None;
         *self.duty.tenure.insert(tenure)
     }
 

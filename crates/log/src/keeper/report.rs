@@ -1,6 +1,7 @@
 //! A keeper's part of the health report.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,8 @@ use super::Keeper;
 use super::orphans::Need;
 
 const STRANDED_LISTED_MAX: usize = 1000;
+/// A move by choice that has been heard no more of for this long is stuck, and reported like any other.
+const OPTIONAL_MOVE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct KeeperReport {
@@ -33,8 +36,14 @@ impl Keeper {
         let mut report = KeeperReport { bytes: self.wal.live_bytes(), ..KeeperReport::default() };
         self.examine(&view, |kept, need| {
             let has_writer = self.has_writer(kept, &view);
-            let needs_writer = matches!(need, Need::Writer | Need::Pointers);
-            report.unsettled += u64::from(need == Need::Move || (needs_writer && !has_writer));
+            let moves_by_choice = kept.optional_move.is_some_and(|(it, heard_at)| {
+                it.epoch == view.number && self.peers.rt().now() - heard_at < OPTIONAL_MOVE_TIMEOUT
+            });
+            report.unsettled += u64::from(match need {
+                Need::Move => !(moves_by_choice && has_writer),
+                Need::Writer | Need::Pointers => !has_writer,
+                Need::None | Need::Chores => false,
+            });
         });
         let logs = self.logs.borrow();
         let seated = logs.values().filter(|kept| kept.duty.tenure.is_some()).map(|kept| kept.log);

@@ -35,7 +35,12 @@ impl Shared {
         member.being_briefed = true;
         let (stamp, through) = (state.roster.stamp, state.mark.through());
         let mark = (member.mark < Some(through)).then(|| state.mark.clone());
-        let brief = Brief { authority: self.authority(seat), roster: state.roster.clone(), mark };
+        let brief = Brief {
+            authority: self.authority(seat),
+            roster: state.roster.clone(),
+            mark,
+            optional_move: state.optional_move,
+        };
         let (call, rt, this) = (
             self.logs.peers().call_reliably(seat.node, brief, PATIENCE),
             self.rt().clone(),

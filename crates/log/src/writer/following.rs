@@ -8,11 +8,11 @@ use futures::FutureExt;
 use futures::future::join_all;
 use kelpie_env::race;
 use kelpie_epoch::{Nodes, View};
-use kelpie_types::{Incarnation, LogId, NodeId};
+use kelpie_types::{Incarnation, NodeId};
 
 use super::{Shared, State, Writer};
 use crate::PATIENCE;
-use crate::messages::Point;
+use crate::messages::{OptionalMove, Point};
 use crate::roster::Stamp;
 
 /// A move that takes longer no longer keeps this node's other logs from beginning theirs.
@@ -55,6 +55,11 @@ impl Shared {
         let state = &mut *self.state.borrow_mut();
         let is_change = std::mem::replace(&mut state.to_follow, gateway) != gateway;
         if is_change {
+            let view = self.logs.peers().view();
+            if state.roster.fits(self.log, &view) && state.members.those(|member| member.gone) == 0 {
+                state.optional_move = Some(OptionalMove { epoch: view.number });
+                state.pointers_excused_in = Some(view.number);
+            }
             state.placed = false;
             self.seating.notify();
         }
@@ -96,14 +101,22 @@ impl Shared {
             is_stored
         });
         if join_all(calls).await.contains(&false) {
+            self.state.borrow_mut().pointers_excused_in = None;
             self.rt().sleep(POINT_RETRY).await;
         }
     }
 
     /// Whether the log follows a gateway, and one of its homes that is up may not know where it is.
-    pub(crate) fn lacks_pointers(&self) -> bool {
-        let state = self.state.borrow();
-        !state.deposed && state.lacks_pointers(self.log, &self.logs.peers().view())
+    pub(super) fn lacks_pointers(&self) -> bool {
+        let (state, view) = (self.state.borrow(), self.logs.peers().view());
+        let homes = || view.keepers(self.log.partition());
+        state.roster.follows.is_some() && !state.missing_pointers(&homes(), &view).is_empty()
+    }
+
+    /// The same, for a reason that an operator should hear of: a change to the epoch, or a home's failure.
+    pub(crate) fn has_overdue_pointers(&self) -> bool {
+        let is_excused = self.state.borrow().pointers_excused_in == Some(self.logs.peers().view().number);
+        !is_excused && !self.is_deposed() && self.lacks_pointers()
     }
 }
 
@@ -128,10 +141,5 @@ impl State {
             })
         });
         wanted.filter(|pointer| !self.pointers.contains(pointer)).collect()
-    }
-
-    pub(super) fn lacks_pointers(&self, log: LogId, view: &View) -> bool {
-        self.roster.follows.is_some()
-            && !self.missing_pointers(&view.keepers(log.partition()), view).is_empty()
     }
 }

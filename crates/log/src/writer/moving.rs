@@ -55,6 +55,7 @@ impl Shared {
             if outcome == Outcome::Moved {
                 continue;
             }
+            self.state.borrow_mut().optional_move = None;
             let Ok(restored) = self.restore_copies().await else { return };
             let done = outcome == Outcome::InPlace && premises(&self.state.borrow()) == premises_before;
             self.state.borrow_mut().placed = done;
@@ -119,7 +120,8 @@ impl Shared {
         if !self.state.borrow().invited.contains(&node) {
             self.state.borrow_mut().invited.push(node);
         }
-        let reply = self.logs.peers().call(node, Install { log: self.log, stamp }, PATIENCE).await.ok()?;
+        let install = Install { log: self.log, stamp, optional_move: self.state.borrow().optional_move };
+        let reply = self.logs.peers().call(node, install, PATIENCE).await.ok()?;
         if let Err(Refusal::Fenced(by)) = reply {
             self.logs.saw(by);
             self.depose("a newcomer has promised a later generation");

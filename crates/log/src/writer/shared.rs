@@ -13,7 +13,7 @@ use super::following::Pointer;
 use super::members::{Member, Members, Quorum};
 use super::tail::Tail;
 use crate::Logs;
-use crate::messages::{Authority, Dismiss, Refusal};
+use crate::messages::{Authority, Dismiss, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
 use crate::roster::{Roster, Seat, quorum_size};
 
@@ -51,7 +51,10 @@ pub(super) struct State {
     pub placed: bool,
     /// The gateway that the log is to follow. A new writer leaves the log where it finds it.
     pub to_follow: Option<NodeId>,
+    pub optional_move: Option<OptionalMove>,
     pub pointers: Vec<Pointer>,
+    /// The epoch in which pointers are missing only because this writer has yet to send them.
+    pub pointers_excused_in: Option<u64>,
     /// Nodes that were sent the log, and may be waiting to hear whether they have a seat.
     pub invited: Nodes,
     /// The newest record that a keeper had no room for.
@@ -165,7 +168,9 @@ impl State {
         Self {
             quorum: members.quorum_of(&roster),
             to_follow: roster.follows,
+            optional_move: None,
             pointers: Vec::new(),
+            pointers_excused_in: Some(view.number),
             roster,
             members,
             mark: Mark::default(),
@@ -194,7 +199,7 @@ impl State {
         if let Some((bit, member)) = self.members.find(seat).filter(|(_, member)| !member.gone) {
             member.gone = true;
             self.tail.forget(bit);
-            self.placed = false;
+            (self.placed, self.optional_move) = (false, None);
         }
     }
 }

@@ -6,6 +6,7 @@ mod confirming;
 mod drives;
 mod failover;
 mod fleet;
+mod following;
 mod late_holders;
 mod lineage;
 mod links;
