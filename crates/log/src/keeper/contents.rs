@@ -5,6 +5,7 @@ use kelpie_types::{LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
+use crate::record::RecordKind;
 use crate::roster::Seat;
 
 /// A keeper in any incarnation. One that has lost some of a log has another from then on.
@@ -46,9 +47,10 @@ impl Keeper {
         seated.map(describe).collect()
     }
 
-    /// The heads of the log's records that are kept here, committed or not.
+    /// The heads of the user's records that are kept here, committed or not.
     pub fn record_heads(&self, log: LogId) -> Vec<Bytes> {
         let logs = self.logs.borrow();
-        logs.get(&log).into_iter().flat_map(|kept| kept.records.values()).map(|it| it.head.clone()).collect()
+        let stubs = logs.get(&log).into_iter().flat_map(|kept| kept.records.values());
+        stubs.filter(|stub| stub.kind == RecordKind::Data).map(|stub| stub.head.clone()).collect()
     }
 }
