@@ -25,9 +25,12 @@ mod members;
 mod moving;
 mod shared;
 mod tail;
+mod waiters;
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
 
 pub(crate) use confirming::{CONFIRM_TIMEOUT, Question};
 pub(crate) use inherit::Inheritance;
@@ -82,9 +85,18 @@ impl Writer {
 
     /// Waits until `position` is committed.
     pub async fn commit(&self, position: Position) -> Result<(), Deposed> {
-        Wait::Commit
-            .during(self.shared.until(&self.shared.progress, |state| state.tail.committed() >= position))
-            .await
+        let committed = poll_fn(|context| {
+            let mut state = self.shared.state.borrow_mut();
+            if state.tail.committed() >= position {
+                return Poll::Ready(Ok(()));
+            }
+            if state.deposed {
+                return Poll::Ready(Err(Deposed));
+            }
+            state.waiters.add(position, context.waker());
+            Poll::Pending
+        });
+        Wait::Commit.during(committed).await
     }
 
     /// Whether records are waiting, and a keeper has lately refused one for lack of space.

@@ -12,6 +12,7 @@ use super::confirming::Confirmations;
 use super::following::Pointer;
 use super::members::{Member, Members, Quorum};
 use super::tail::Tail;
+use super::waiters::Waiters;
 use crate::Logs;
 use crate::messages::{Authority, Dismiss, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
@@ -44,6 +45,7 @@ pub(super) struct State {
     pub quorum: Quorum,
     pub mark: Mark,
     pub tail: Tail,
+    pub waiters: Waiters,
     /// Where this generation's START is, once there is one.
     pub start: Option<Position>,
     pub confirmations: Confirmations,
@@ -149,6 +151,7 @@ impl Shared {
 
     fn end(&self) {
         self.state.borrow_mut().deposed = true;
+        self.state.borrow_mut().waiters.wake_through(Position(u64::MAX));
         self.progress.notify();
         self.confirmation.notify();
         self.seating.notify();
@@ -175,6 +178,7 @@ impl State {
             members,
             mark: Mark::default(),
             tail: Tail::default(),
+            waiters: Waiters::default(),
             start: None,
             confirmations: Confirmations::default(),
             placed: false,
