@@ -17,6 +17,8 @@ use crate::{Cluster, Layout};
 
 const REPAIR_AFTER: Duration = Duration::from_secs(5);
 /// Long enough for each disk to make a checkpoint.
+/// The logs move to their gateways meanwhile.
+const WARM_UP: Duration = Duration::from_secs(5);
 const HEALTHY_TIME: Duration = Duration::from_secs(20);
 const REPAIR_TIME_MAX: Duration = Duration::from_secs(400);
 const GLANCE: Duration = Duration::from_millis(50);
@@ -109,6 +111,8 @@ impl Run {
             cluster.rt().spawn(disk.work(cluster.clone(), interval, self.tally.clone()));
         }
         cluster.rt().spawn(self.clone().watch_epochs());
+        cluster.sleep(WARM_UP).await;
+        self.take_writes();
         cluster.sleep(HEALTHY_TIME).await;
         let healthy_writes = self.take_writes();
         let host = self.lose(&[LONE_VICTIM], Meddling::Never).await;

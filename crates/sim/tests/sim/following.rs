@@ -11,8 +11,6 @@ use kelpie_sim::{Cluster, Guest, Layout};
 use crate::rig::*;
 
 const NODES: usize = 20;
-/// A guest that still writes after this long has the log moved.
-const STAY: Duration = secs(3);
 
 async fn keepers(cluster: &Cluster) -> BTreeSet<usize> {
     locate(cluster, "disk").await.0.into_iter().collect()

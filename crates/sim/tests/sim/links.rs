@@ -105,9 +105,10 @@ fn a_gateway_that_is_cut_off_from_most_keepers_cannot_keep_its_disk_by_relays() 
         Cluster::simulate(seed, Layout::of(15), async |cluster| {
             execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
                 .await;
-            let (keepers, _) = locate(&cluster, "disk").await;
-            let gateway = (0..cluster.size()).find(|node| !keepers.contains(node)).unwrap();
+            let gateway = seed as usize;
             let old = cluster.server(gateway).open("disk").await.unwrap();
+            let mut keepers = draw_log(&cluster, "disk", &old, 0).await;
+            keepers.retain(|&keeper| keeper != gateway);
             let cut =
                 |&keeper: &usize| cluster.world.cut(&cluster.machine(gateway), &cluster.machine(keeper));
             keepers[..cut_earlier].iter().for_each(cut);

@@ -233,12 +233,11 @@ fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         guest.write(0, block(1)).await.unwrap();
+        let mut keepers = draw_log(&cluster, "disk", &guest, 2 * BLOCK as u64).await;
         snapshot(&cluster, "disk", "old").await;
-        drop(guest);
-        let (mut keepers, holders) = locate(&cluster, "disk").await;
-        keepers.sort_by_key(|keeper| holders.contains(keeper));
+        let (_, holders) = locate(&cluster, "disk").await;
+        keepers.sort_by_key(|&keeper| (keeper != 0, holders.contains(&keeper)));
         let (doomed, unaware) = keepers.split_at(3);
-        let guest = cluster.server(doomed[0]).open("disk").await.unwrap();
         cluster.sleep(QUIET).await;
         write_apart(&cluster, &guest, doomed[0], &doomed[1..], BLOCK as u64).await;
         cluster.world.heal();

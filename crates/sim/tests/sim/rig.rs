@@ -10,6 +10,8 @@ pub const SLOT: u64 = 4 << 20;
 pub const SIZE: u64 = 1 << 30;
 /// Long enough after the last write for a checkpoint to have been made.
 pub const QUIET: Duration = secs(4);
+/// A guest that still writes after this long has its log follow its gateway.
+pub const STAY: Duration = secs(3);
 pub const RECOVERY: Duration = secs(120);
 
 pub const fn secs(seconds: u64) -> Duration {
@@ -71,6 +73,14 @@ pub async fn locate(cluster: &Cluster, disk: &'static str) -> (Vec<usize>, Vec<u
     let found = found.unwrap().unwrap();
     let indices = |names: &[String]| names.iter().map(|name| cluster.index_of(name)).collect();
     (indices(&found.log_keepers), indices(&found.holders))
+}
+
+/// Has the disk's log follow the guest's gateway, by zeroing a block. Gives the keepers that it then has.
+pub async fn draw_log(cluster: &Cluster, disk: &'static str, guest: &Guest, offset: u64) -> Vec<usize> {
+    cluster.sleep(STAY).await;
+    guest.zero(offset, BLOCK as u64).await.unwrap();
+    cluster.sleep(QUIET).await;
+    locate(cluster, disk).await.0
 }
 
 pub async fn expect_three_copies(cluster: &Cluster, disk: &'static str) {
