@@ -58,6 +58,35 @@ fn a_flushed_block_survives_two_of_its_keepers_and_its_gateway() {
     lose_two_and_the_gateway(|cluster| cluster.keepers("vm"), false);
 }
 
+/// Waits until the busy disk's log is with its gateway, and gives the other four keepers.
+fn await_following(cluster: &Cluster, gateway: usize) -> Vec<usize> {
+    let has_moved = |keepers: &Vec<usize>| keepers.len() == 5 && keepers.contains(&gateway);
+    let mut keepers = until("the log to follow its gateway", || cluster.keepers("vm"), has_moved);
+    keepers.retain(|&keeper| keeper != gateway);
+    keepers
+}
+
+/// The gateway had one of the block's three copies, and the successor has only the homes to go by.
+#[test]
+fn a_log_that_followed_its_gateway_survives_that_and_another_keeper_and_goes_home() {
+    let mut cluster = Cluster::start(8);
+    let image = cluster.fill("vm", 16 * MIB);
+    let homes = cluster.keepers("vm");
+    let gateway = cluster.other_than(&homes);
+    let (load, other) =
+        (Load::start(cluster.connect(gateway, "vm"), image), await_following(&cluster, gateway)[0]);
+    let mut image = load.finish();
+    let mut client = cluster.connect(gateway, "vm");
+    image.scribble(&mut client, 0, BLOCK);
+    cluster.destroy(&[gateway, other]);
+
+    cluster.assert_holds(cluster.other_than(&[]), "vm", &image);
+    cluster.revive(&[gateway, other]);
+    cluster.assert_heals(&[("vm", &image)]);
+    let is_home = |keepers: &Vec<usize>| keepers.iter().all(|keeper| homes.contains(keeper));
+    until("the log to go home", || cluster.keepers("vm"), is_home);
+}
+
 #[test]
 fn a_flushed_block_survives_two_of_its_holders_and_its_gateway() {
     lose_two_and_the_gateway(|cluster| cluster.holders("vm", 0), false);
@@ -72,8 +101,9 @@ fn a_written_back_block_survives_two_of_its_holders_and_its_gateway() {
 fn a_guest_sees_no_error_when_a_node_freezes_or_dies() {
     let mut cluster = Cluster::start(7);
     let image = cluster.fill("vm", 32 * MIB);
-    let keepers = cluster.keepers("vm");
-    let load = Load::start(cluster.connect(cluster.other_than(&keepers), "vm"), image);
+    let gateway = cluster.other_than(&cluster.keepers("vm"));
+    let load = Load::start(cluster.connect(gateway, "vm"), image);
+    let keepers = await_following(&cluster, gateway);
     // Appends go to three of the five keepers, so at least one of these three is in use.
     for &victim in &keepers[..3] {
         cluster.freeze(&[victim]);

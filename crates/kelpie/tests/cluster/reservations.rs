@@ -210,7 +210,15 @@ fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
             cluster.thaw(&keepers);
         }
         client.receive().unwrap();
-        if is_answered { Ok(data) } else { Err("the gateway waited for its keepers") }
+        if is_answered {
+            return Ok(data);
+        }
+        // A guest that went on writing would have the log moved to this node, which would then save the write.
+        client.flush().unwrap();
+        cluster.kill(&[node]);
+        cluster.revive(&[node]);
+        client = cluster.connect(node, &export);
+        Err("the gateway waited for its keepers")
     });
     cluster.kill(&cluster.all());
     cluster.revive(&cluster.all());
