@@ -31,7 +31,8 @@ impl Shard {
             match change {
                 Change::Publish { disk, name, .. } => drop(published.insert(*disk, name.as_str())),
                 Change::Update(disk, listing)
-                    if listings.contains_key(disk) || self.fate(*disk) == Fate::Creating =>
+                    if listings.contains_key(disk)
+                        || matches!(self.fate(*disk), Fate::Creating | Fate::Unissued) =>
                 {
                     let known = listings.entry(*disk).or_insert(listing);
                     if known.as_of < listing.as_of {
