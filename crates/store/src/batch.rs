@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_types::{Block, Coverage, ObjectId, Set};
+use kelpie_types::{Block, Content, Coverage, ObjectId, Set};
+use tokio::sync::MutexGuard;
 
 use crate::breath::Breath;
 use crate::cache::BlockMap;
@@ -16,8 +17,8 @@ use crate::promote::Sources;
 use crate::record::{Record, State};
 use crate::rules::{self, Arrival, Difference, INCOMING};
 use crate::shared::{Amend, Amendment, Merge, Shared};
-use crate::space::{Allocator, PUNCHES_MAX};
-use crate::{CopyInfo, ReadError};
+use crate::space::{Allocator, PUNCHES_MAX, Promise};
+use crate::{CopyInfo, ReadError, Space, WriteError};
 
 /// How many maps are loaded side by side. It bounds the memory that they take beyond the cache.
 pub const WINDOW: usize = 16;
@@ -26,7 +27,11 @@ const LOG_BYTES_FOR_REMOVALS: usize = 128 << 10;
 
 pub struct Batch<'a> {
     pub shared: &'a Shared,
-    pub allocator: &'a mut Allocator,
+    pub allocator: &'a Allocator,
+    /// The pages that it may still take.
+    promise: Promise<'a>,
+    /// Whether it logs all the spare pages, as the last batch of a pass must.
+    pub restates_spare: bool,
     pub records: Vec<u8>,
     /// The copies that this batch has restated or removed.
     pub handled: Set<ObjectId>,
@@ -58,10 +63,12 @@ impl Plan {
 }
 
 impl<'a> Batch<'a> {
-    pub fn new(shared: &'a Shared, allocator: &'a mut Allocator) -> Self {
+    pub fn new(shared: &'a Shared, allocator: &'a Allocator) -> Self {
         Self {
             shared,
             allocator,
+            promise: Promise::none(allocator),
+            restates_spare: false,
             records: Vec::new(),
             handled: Set::default(),
             breath: Breath::default(),
@@ -72,9 +79,31 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// Makes sure that it can take `pages` more, if there is room.
+    pub async fn promise(&mut self, pages: u64, space: Space) -> bool {
+        self.allocator.promise(pages, space).await.map(|more| self.promise.add(more)).is_some()
+    }
+
+    /// Refuses the merges that there is no room for.
+    pub async fn admit(&mut self, merges: Vec<Merge>, log_has_room: bool) -> Vec<Merge> {
+        let mut admitted = Vec::new();
+        for merge in merges {
+            let blocks = merge.changes.iter().flat_map(|change| &change.blocks);
+            let pages = blocks.filter(|block| matches!(block.content, Content::Data(_))).count() as u64;
+            // Discards free more than they take.
+            let may_log = log_has_room || merge.space == Space::Reserve || pages == 0;
+            if may_log && (pages == 0 || self.promise(pages, merge.space).await) {
+                admitted.push(merge);
+            } else {
+                merge.reply.send(Err(WriteError::Full)).ok();
+            }
+        }
+        admitted
+    }
+
     /// Finds one of the promised pages for `bytes`.
     pub fn place(&mut self, bytes: Bytes) -> u64 {
-        let page = self.allocator.take();
+        let page = self.promise.take();
         self.writes.push((page, bytes));
         page
     }
@@ -112,7 +141,7 @@ impl<'a> Batch<'a> {
             let maps = self.load(window.iter().map(|(object, _)| *object)).await;
             for ((object, (coverage, blocks)), map) in window.iter_mut().zip(maps) {
                 let blocks = std::mem::take(blocks);
-                self.breath.spend(4_000 + 300 * blocks.len()).await;
+                self.breath.spend(4_000 + 400 * blocks.len()).await;
                 plans.extend(self.merge_one(*object, coverage, blocks, map, &sources, &mut arrivals));
             }
         }
@@ -171,8 +200,8 @@ impl<'a> Batch<'a> {
         new.coverage.merge(coverage);
         let map = map.as_ref().map_or(&[][..], |map| map);
         blocks.sort_by_key(|block| block.index);
-        let staged_page = |block: &Block| sources.page(object, block.index, &block.content);
-        Plan::new(old, new, map, rules::merge(map, &blocks, staged_page, arrivals))
+        let staged = |block: &Block| sources.entry(object, block.index, &block.content);
+        Plan::new(old, new, map, rules::merge(map, &blocks, staged, arrivals))
     }
 
     /// Plans amendments, each to a different copy, and returns their answers.
@@ -226,34 +255,83 @@ impl<'a> Batch<'a> {
         Record::Delta { info: new, edits: edits.into() }.append_to(&mut self.records);
     }
 
-    /// Makes the batch durable and then visible, or else changes nothing.
+    /// Makes the batch durable and then visible, or else changes nothing. The blocks go first.
     pub async fn commit(mut self) -> Result<(), Full> {
-        let mut taken = Vec::new();
-        self.writes.iter().for_each(|&(start, _)| Run { start, length: 1 }.append_to(&mut taken));
-        let about_copies = self.records.len();
-        let mut outcome = self.seal(&taken).await;
+        let (shared, taken, about_copies) = (self.shared, self.taken(), self.records.len());
+        let sync = !broken(Rule::SkipStoreSync);
+        // Holes too must be durable before the log forgets that their pages took room.
+        let punched = self.allocator.take_punched();
+        let mut outcome = shared.data.write(&self.writes).await;
+        if sync {
+            shared.data.sync().await;
+        }
+        let appending = shared.appending.lock().await;
         if outcome.is_ok() {
-            outcome = self.shared.data.write(&self.writes).await;
+            outcome = self.seal(&taken, &punched).await;
         }
         if outcome.is_err() {
-            self.allocator.abandoned(&taken);
+            self.allocator.abandoned(&taken, punched);
             return outcome;
         }
-        // Holes too must be durable before the log forgets that their pages took room.
-        let sync = !broken(Rule::SkipStoreSync);
-        if sync {
-            self.shared.data.sync().await;
-        }
-        let address = self.shared.log.append(&self.records, sync).await;
-        show(self.shared, address, &self.records[..about_copies]).await;
-        self.allocator.committed(&taken, self.freed);
+        let address = shared.log.append(&self.records, sync).await;
+        self.allocator.committed(&taken, &self.freed);
+        shared.is_unverified.set(false);
+        drop(appending);
+        show(shared, address, &self.records[..about_copies]).await;
+        self.allocator.release(self.freed);
         Ok(())
     }
 
-    async fn seal(&mut self, taken: &[Run]) -> Result<(), Full> {
+    /// Like [`commit`](Self::commit), with the blocks and the records on their way together. The batch must
+    /// begin with [`Record::Unverified`], and no other commit may follow until this has returned.
+    pub async fn commit_in_one_round(mut self, _appending: &MutexGuard<'_, ()>) -> Result<(), Full> {
+        let (shared, taken, about_copies) = (self.shared, self.taken(), self.records.len());
+        let sync = !broken(Rule::SkipStoreSync);
+        if let Err(full) = self.seal(&taken, &[]).await {
+            self.allocator.abandoned(&taken, Vec::new());
+            return Err(full);
+        }
+        let blocks = shared.data.write_durably(&self.writes);
+        let (address, written) = join(shared.log.append(&self.records, sync), blocks).await;
+        self.allocator.committed(&taken, &self.freed);
+        if written.is_err() {
+            self.undo(taken).await;
+            return written;
+        }
+        shared.is_unverified.set(true);
+        show(shared, address, &self.records[..about_copies]).await;
+        self.allocator.release(self.freed);
+        Ok(())
+    }
+
+    /// Cancels the commit just logged, which made new copies, because its blocks found the drive full. They can
+    /// where a crash has kept a hole from the log. It fits in the room that is kept for removals.
+    async fn undo(&self, taken: Vec<Run>) {
+        let mut records = Vec::new();
+        for (record, _) in Record::parse(0, &self.records).flatten() {
+            if let Record::State(state) = record {
+                Record::Removed(state.info.object).append_to(&mut records);
+            }
+        }
+        self.allocator.seal(&mut records, &[], &taken, &[]).await;
+        self.shared.log.append(&records, true).await;
+        self.allocator.committed(&[], &taken);
+        self.allocator.release(taken);
+    }
+
+    fn taken(&self) -> Vec<Run> {
+        let mut taken = Vec::new();
+        self.writes.iter().for_each(|&(start, _)| Run { start, length: 1 }.append_to(&mut taken));
+        taken
+    }
+
+    async fn seal(&mut self, taken: &[Run], punched: &[Run]) -> Result<(), Full> {
         let (length, kept_back) = (self.records.len(), if self.buries { 0 } else { LOG_BYTES_FOR_REMOVALS });
         loop {
-            self.allocator.seal(&mut self.records, taken, &self.freed).await;
+            if self.restates_spare {
+                self.allocator.restate(&mut self.records).await;
+            }
+            self.allocator.seal(&mut self.records, taken, &self.freed, punched).await;
             if self.shared.log.make_room(self.records.len() + kept_back).await.is_ok() {
                 return Ok(());
             }

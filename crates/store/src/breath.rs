@@ -7,7 +7,7 @@ use kelpie_env::yield_now;
 pub struct Breath(usize);
 
 impl Breath {
-    const NANOSECONDS_MAX: usize = 250_000;
+    const NANOSECONDS_MAX: usize = 150_000;
 
     pub async fn spend(&mut self, nanoseconds: usize) {
         self.0 += nanoseconds;

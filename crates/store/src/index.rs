@@ -106,7 +106,7 @@ impl Index {
                 self.damaged.remove(&object);
                 self.doomed.remove(&object);
             }
-            Record::Spare(_) | Record::Taken(_) | Record::Totals(_) => {}
+            Record::Spare(_) | Record::Taken(_) | Record::Totals(_) | Record::Unverified => {}
         }
     }
 

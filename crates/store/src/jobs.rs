@@ -2,17 +2,16 @@
 
 use std::collections::VecDeque;
 
-use kelpie_types::{Change, ObjectId, Set};
+use kelpie_types::{ObjectId, Set};
 
 use crate::pages::Full;
 use crate::shared::{Amend, Job, Merge, Shared};
 use crate::watch::Watch;
 use crate::{ReadError, WriteError};
 
-const BATCH_BYTES_MAX: usize = 32 << 20;
-/// Of those, the most that may be write-back or repair, since a guest's staged write waits for a whole batch.
-const BACKGROUND_BYTES_MAX: usize = 4 << 20;
-const BATCH_JOBS_MAX: usize = 512;
+/// A batch takes no more merges once it has this much. The drive does nothing else while it syncs them.
+pub const BATCH_BYTES_MAX: usize = 4 << 20;
+pub const BATCH_JOBS_MAX: usize = 512;
 
 #[derive(Default)]
 pub struct Jobs {
@@ -29,15 +28,9 @@ impl Jobs {
         let (mut jobs, mut waiting, mut bytes) = (Self::default(), VecDeque::new(), 0);
         // Every job is planned against the map from before the batch, so only merges can share a copy.
         let (mut merged, mut amended) = (Set::default(), Set::default());
-        let mut background_bytes = 0;
         for _ in 0..BATCH_JOBS_MAX {
             match queue.pop_front_if(|_| bytes < BATCH_BYTES_MAX) {
                 None => break,
-                Some(Job::Merge(merge))
-                    if !merge.is_staging() && background_bytes >= BACKGROUND_BYTES_MAX =>
-                {
-                    waiting.push_back(Job::Merge(merge));
-                }
                 Some(Job::Merge(merge)) => {
                     let objects = merge.watches.iter().filter(|w| !w.is_interrupted()).map(|w| w.object);
                     let before = jobs.in_the_way.len();
@@ -46,9 +39,7 @@ impl Jobs {
                         waiting.push_back(Job::Merge(merge));
                     } else {
                         merged.extend(objects);
-                        let weight = merge.changes.iter().map(Change::weight).sum::<usize>();
-                        bytes += weight;
-                        background_bytes += if merge.is_staging() { 0 } else { weight };
+                        bytes += merge.weight();
                         jobs.merges.push(merge);
                     }
                 }
@@ -62,6 +53,8 @@ impl Jobs {
             }
         }
         waiting.into_iter().rev().for_each(|job| queue.push_front(job));
+        merged.extend(amended);
+        shared.claimed.replace(merged);
         jobs
     }
 

@@ -5,8 +5,8 @@
 //! where: each copy has one *state* record, followed by *deltas*. Memory holds a row for each copy,
 //! the deltas since its state, and a cache of block maps.
 //!
-//! One task, the writer, makes every change, a batch at a time: data pages, fsync, log, fsync, and
-//! only then memory. Reads go on beside it. There is no separate checkpoint: the writer now and then
+//! One task, the writer, makes changes a batch at a time: data pages, fsync, log, fsync, and only then
+//! memory. Reads go on beside it, and so do staged writes, which have a task of their own. There is no separate checkpoint: the writer now and then
 //! restates every copy at the log's end, a few in each batch, and drops what lies before.
 //!
 //! `journal/store-layout.md` has the reasons and the figures.
@@ -30,6 +30,7 @@ mod rules;
 mod shared;
 mod space;
 mod spare;
+mod staging;
 mod store;
 mod table;
 mod upkeep;

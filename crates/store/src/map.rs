@@ -3,12 +3,13 @@
 //! A map is a slice of entries sorted by index and position. An edit is an entry too: it takes the place
 //! of any with the same index and position. Encoded lists of edits can be laid end to end.
 
-use kelpie_types::Position;
+use bytes::Bytes;
+use kelpie_types::{BlockData, ObjectId, Position};
 
 use crate::pages::PAGES_MAX;
 
 /// About what an entry takes when it is encoded.
-pub const ENTRY_BYTES: usize = 12;
+pub const ENTRY_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -41,9 +42,18 @@ pub struct Entry {
     pub position: Position,
     pub floor: Position,
     pub kind: Kind,
-    /// Zero unless the kind has a page, like the checksum.
+    /// Zero unless the kind has a page, like the checksums.
     pub page: u64,
+    /// The gateway's, which travels with the block.
     pub checksum: u32,
+    /// See [`local_checksum`].
+    pub local_checksum: u32,
+}
+
+/// Tells a block from what its page held before. CRC-32C alone can't: a guest's file system ends many of its
+/// blocks with their own CRC-32C, and all versions of such a block then have the same one.
+pub fn local_checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Autosar, bytes) as u32
 }
 
 impl Entry {
@@ -54,6 +64,7 @@ impl Entry {
         kind: Kind::Dropped,
         page: 0,
         checksum: 0,
+        local_checksum: 0,
     };
 
     pub fn key(&self) -> (u16, Position) {
@@ -62,7 +73,13 @@ impl Entry {
 
     /// The same write, without its bytes.
     pub fn emptied(self, kind: Kind) -> Self {
-        Self { kind, page: 0, checksum: 0, ..self }
+        Self { kind, page: 0, checksum: 0, local_checksum: 0, ..self }
+    }
+
+    /// The block, if `page` holds it.
+    pub fn verified(&self, object: ObjectId, page: &Bytes) -> Option<BlockData> {
+        let data = BlockData { bytes: page.clone(), checksum: self.checksum };
+        (data.is_intact(object, self.index) && local_checksum(page) == self.local_checksum).then_some(data)
     }
 }
 
@@ -115,7 +132,7 @@ pub fn apply(map: &mut Vec<Entry>, mut edits: Vec<Entry>) {
 }
 
 /// Appends a list of edits, sorted by index. Each number is stored as its difference from the one
-/// before, so that a block written in sequence takes 8 bytes.
+/// before, so that a block written in sequence takes 12 bytes.
 pub fn encode(edits: &[Entry], out: &mut Vec<u8>) {
     const INFALLIBLE: &str = "numbers have a size";
     let difference = |new: u64, old: &mut u64| new.wrapping_sub(std::mem::replace(old, new)) as i64;
@@ -129,6 +146,7 @@ pub fn encode(edits: &[Entry], out: &mut Vec<u8>) {
         if edit.kind.has_page() {
             postcard::to_io(&difference(edit.page, &mut last.page), &mut *out).expect(INFALLIBLE);
             out.extend(edit.checksum.to_le_bytes());
+            out.extend(edit.local_checksum.to_le_bytes());
         }
     }
 }
@@ -145,13 +163,17 @@ pub fn decode_list<'a>(mut bytes: &'a [u8], out: &mut Vec<Entry>) -> Option<&'a 
         position = add(position, varint(&mut bytes)?);
         floor = add(floor, varint(&mut bytes)?);
         let kind = *KINDS.get(usize::from(tag & 7))?;
-        let (mut page, mut checksum) = (0, 0);
+        let mut entry =
+            Entry { index, position: Position(position), floor: Position(floor), kind, ..Entry::ZERO };
         if kind.has_page() {
             last_page = Some(add(last_page, varint(&mut bytes)?)).filter(|&page| page < PAGES_MAX)?;
-            let (word, rest) = bytes.split_first_chunk()?;
-            (page, checksum, bytes) = (last_page, u32::from_le_bytes(*word), rest);
+            let (words, rest) = bytes.split_first_chunk()?;
+            let words = u64::from_le_bytes(*words);
+            (entry.page, entry.checksum, entry.local_checksum) =
+                (last_page, words as u32, (words >> 32) as u32);
+            bytes = rest;
         }
-        out.push(Entry { index, position: Position(position), floor: Position(floor), kind, page, checksum });
+        out.push(entry);
     }
     Some(bytes)
 }

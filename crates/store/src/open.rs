@@ -1,44 +1,50 @@
-//! Starting up: replaying the log, without reading a single map or block.
+//! Starting up: replaying the log. No map is read, and no block but those of its last commit.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kelpie_env::{Folder, Rt};
+use kelpie_env::{FileError, Folder, Rt};
 use kelpie_types::{ObjectId, codec};
 
 use crate::breath::Breath;
 use crate::gauge::Gauge;
 use crate::index::Index;
-use crate::log::{Location, Log};
+use crate::log::{Location, Log, Replay};
 use crate::pages::{MIB, Pages};
 use crate::record::{Record, State, Totals};
 use crate::shared::Shared;
 use crate::space::Allocator;
 use crate::spare::Spare;
-use crate::writer::Writer;
-use crate::{CopyInfo, OpenError, Space};
+use crate::{CopyInfo, OpenError, Space, staging};
 
 /// 4 TiB, well within what ext4 allows a file.
 const DATA_PAGES_PER_FILE: u64 = (4 << 20) * MIB;
 /// Sorting this much holds the event loop for tens of milliseconds, but only while a large store opens.
 const SORTED_BYTES_MAX: usize = 48 << 20;
 
-pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer), OpenError> {
+pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Rc<Allocator>), OpenError> {
     let log = Log::open(rt.clone(), folder.clone()).await?;
     let data = Pages::open(rt.clone(), folder.clone(), "store-data-", DATA_PAGES_PER_FILE).await?;
-    let Replayed { index, spare, totals } = replay(&log).await?;
+    // A process that was killed may have left blocks that read well, and that no fsync has covered.
+    data.sync().await;
+    let Replayed { index, spare, totals, is_unverified } = replay(&log, &data).await?;
     // Whatever lies beyond belongs to a batch that was never committed.
     data.drop_from(totals.frontier).await.ok();
 
     let shared = Rc::new(Shared {
+        last_commit: rt.now().into(),
         rt,
         data,
         log,
+        appending: Default::default(),
+        is_unverified: is_unverified.into(),
         gauge: Gauge::new(folder),
         index: RefCell::new(index),
         maps: Default::default(),
         watches: Default::default(),
         jobs: Default::default(),
+        claimed: Default::default(),
+        staging: Default::default(),
         flawed: Default::default(),
         unreadable: Default::default(),
         forgotten: Default::default(),
@@ -47,10 +53,10 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Writer)
         last_read: Default::default(),
         work: Default::default(),
     });
-    let mut allocator = Allocator::new(shared.clone(), spare, totals);
+    let allocator = Rc::new(Allocator::new(shared.clone(), spare, totals));
     // Takes the pages that are kept back now, before anything else can fill the drive.
     allocator.promise(0, Space::Normal).await;
-    Ok((shared.clone(), Writer::new(shared, allocator)))
+    Ok((shared, allocator))
 }
 
 /// The sum of the log's records.
@@ -59,45 +65,69 @@ struct Replayed {
     index: Index,
     spare: Spare,
     totals: Totals,
+    is_unverified: bool,
 }
 
-async fn replay(log: &Log) -> Result<Replayed, OpenError> {
-    let Replayed { mut index, mut spare, mut totals } = Replayed::default();
-    let (mut backlog, mut breath) = (Backlog::default(), Breath::default());
-    index.replaying = true;
-    log.replay(async |address, commit| {
+struct Replaying<'a> {
+    log: &'a Log,
+    data: &'a Pages,
+    sum: Replayed,
+    backlog: Backlog,
+    breath: Breath,
+}
+
+impl Replay for Replaying<'_> {
+    async fn apply(&mut self, address: u64, commit: &[u8], is_last: bool) -> Result<bool, FileError> {
         // All of a commit is parsed first, so that a malformed one changes nothing.
         let mut records = Vec::new();
         for parsed in Record::parse(address, commit) {
-            let Some(parsed) = parsed else { return false };
+            let Some(parsed) = parsed else { return Ok(false) };
             records.push(parsed);
-            breath.spend(200).await;
+            self.breath.spend(200).await;
         }
+        let is_unverified = matches!(records.first(), Some((Record::Unverified, _)));
+        if is_last && is_unverified {
+            for (record, _) in &records {
+                if !staging::has_landed(self.data, &self.log.witness, record).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        self.sum.is_unverified = is_unverified;
+        let (Replayed { index, spare, totals, .. }, backlog) = (&mut self.sum, &mut self.backlog);
         for (record, location) in records {
             let bytes = &commit[(location.address - address) as usize..][..location.length as usize];
             match record {
                 Record::Spare(runs) => runs.into_iter().for_each(|run| spare.insert(run)),
                 Record::Taken(runs) => runs.into_iter().for_each(|run| spare.remove(run)),
-                Record::Totals(newer) => totals = newer,
+                Record::Totals(newer) => *totals = newer,
                 Record::State(State { info, .. }) | Record::Delta { info, .. } => {
                     backlog.push(info.object, location, bytes)
                 }
                 Record::Removed(object) => backlog.push(object, location, bytes),
+                Record::Unverified => {}
             }
-            breath.spend(10 * bytes.len()).await;
+            self.breath.spend(10 * bytes.len()).await;
         }
         if backlog.is_full() {
-            backlog.apply(&mut index).await;
+            backlog.apply(index).await;
         }
-        true
-    })
-    .await?;
-    backlog.apply(&mut index).await;
+        Ok(true)
+    }
+}
+
+async fn replay(log: &Log, data: &Pages) -> Result<Replayed, OpenError> {
+    let (sum, backlog, breath) = Default::default();
+    let mut replaying = Replaying { log, data, sum, backlog, breath };
+    replaying.sum.index.replaying = true;
+    log.replay(&mut replaying).await?;
+    let Replaying { mut sum, mut backlog, .. } = replaying;
+    backlog.apply(&mut sum.index).await;
     // Its memory is needed for sorting again.
     drop(backlog);
-    index.replaying = false;
-    list_all(&mut index).await;
-    Ok(Replayed { index, spare, totals })
+    sum.index.replaying = false;
+    list_all(&mut sum.index).await;
+    Ok(sum)
 }
 
 /// Records about copies, held back to be applied in id order. In the log's order, each would miss the

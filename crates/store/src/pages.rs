@@ -148,6 +148,13 @@ impl Pages {
         witness.read_surely(&*file, self.offset(page), BLOCK_SIZE, is_good).await
     }
 
+    /// Whether a page keeps failing, on a drive that reads other things.
+    pub async fn is_on_bad_sector(&self, witness: &Witness, page: u64) -> bool {
+        let file = self.files.borrow().get(&(page / self.pages_per_file)).cloned();
+        let Some(file) = file else { return false };
+        witness.has_bad_sector(&*file, self.offset(page), BLOCK_SIZE).await
+    }
+
     async fn read_run(&self, run: Run) -> Bytes {
         let length = (run.length * PAGE) as usize;
         let file = self.files.borrow().get(&(run.start / self.pages_per_file)).cloned();
@@ -168,10 +175,36 @@ impl Pages {
 
     /// Writes pages, joining neighbours in the list that are neighbours on the drive.
     pub async fn write(&self, pages: &[(u64, Bytes)]) -> Result<(), Full> {
+        self.unsynced.borrow_mut().extend(self.files_of(pages));
+        self.transfer(pages, false).await
+    }
+
+    /// Writes pages and makes them durable, whatever else is being written or synced.
+    pub async fn write_durably(&self, pages: &[(u64, Bytes)]) -> Result<(), Full> {
+        if self.pieces(pages).nth(1).is_none() {
+            return self.transfer(pages, true).await;
+        }
+        self.transfer(pages, false).await?;
+        self.sync_files(self.files_of(pages)).await;
+        Ok(())
+    }
+
+    fn files_of(&self, pages: &[(u64, Bytes)]) -> BTreeSet<u64> {
+        let mut numbers = BTreeSet::new();
+        numbers.extend(self.pieces(pages).map(|piece| piece[0].0 / self.pages_per_file));
+        numbers
+    }
+
+    /// What goes into each operation.
+    fn pieces<'a>(&self, pages: &'a [(u64, Bytes)]) -> impl Iterator<Item = &'a [(u64, Bytes)]> {
+        let runs = pages.chunk_by(|a, b| a.0 + 1 == b.0 && b.0 % self.pages_per_file != 0);
+        runs.flat_map(|run| run.chunks(TRANSFER_MAX as usize))
+    }
+
+    async fn transfer(&self, pages: &[(u64, Bytes)], synced: bool) -> Result<(), Full> {
         let (mut in_flight, mut outcome, mut breath) = (VecDeque::new(), Ok(()), Breath::default());
         let mut writing = 0;
-        let runs = pages.chunk_by(|a, b| a.0 + 1 == b.0 && b.0 % self.pages_per_file != 0);
-        for piece in runs.flat_map(|run| run.chunks(TRANSFER_MAX as usize)) {
+        for piece in self.pieces(pages) {
             while (in_flight.len() == IN_FLIGHT_MAX || writing + piece.len() > WRITING_MAX)
                 && let Some((oldest, length)) = in_flight.pop_front()
             {
@@ -182,7 +215,10 @@ impl Pages {
             match self.file_to_change(piece[0].0).await {
                 Ok(file) => {
                     writing += piece.len();
-                    in_flight.push_back((file.write(self.offset(piece[0].0), parts), piece.len()));
+                    let offset = self.offset(piece[0].0);
+                    let write =
+                        if synced { file.write_synced(offset, parts) } else { file.write(offset, parts) };
+                    in_flight.push_back((write, piece.len()));
                 }
                 Err(full) => outcome = Err(full),
             }
@@ -196,9 +232,12 @@ impl Pages {
     }
 
     pub async fn sync(&self) {
-        let unsynced = self.unsynced.take();
+        self.sync_files(self.unsynced.take()).await
+    }
+
+    async fn sync_files(&self, numbers: BTreeSet<u64>) {
         let syncs: Vec<_> =
-            unsynced.iter().filter_map(|number| Some(self.files.borrow().get(number)?.sync())).collect();
+            numbers.iter().filter_map(|number| Some(self.files.borrow().get(number)?.sync())).collect();
         for result in join_all(syncs).await {
             // Even for want of room: the kernel may have dropped the pages, and would not say so again.
             if let Err(error) = result {
@@ -211,6 +250,7 @@ impl Pages {
         for piece in run.split(self.pages_per_file) {
             let file = self.file_to_change(piece.start).await?;
             self.check(file.reserve(self.offset(piece.start), piece.length * PAGE).await).await?;
+            self.unsynced.borrow_mut().insert(piece.start / self.pages_per_file);
         }
         Ok(())
     }
@@ -219,8 +259,8 @@ impl Pages {
         for piece in run.split(self.pages_per_file) {
             let number = piece.start / self.pages_per_file;
             let Some(file) = self.files.borrow().get(&number).cloned() else { continue };
-            self.unsynced.borrow_mut().insert(number);
             self.check(file.punch(self.offset(piece.start), piece.length * PAGE).await).await?;
+            self.unsynced.borrow_mut().insert(number);
         }
         Ok(())
     }
@@ -255,7 +295,6 @@ impl Pages {
 
     async fn file_to_change(&self, page: u64) -> Result<Rc<dyn File>, Full> {
         let number = page / self.pages_per_file;
-        self.unsynced.borrow_mut().insert(number);
         if let Some(file) = self.files.borrow().get(&number) {
             return Ok(file.clone());
         }

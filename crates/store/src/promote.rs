@@ -6,7 +6,7 @@ use kelpie_types::{Change, Content, ObjectId, Set, readdress};
 
 use crate::batch::Batch;
 use crate::cache::BlockMap;
-use crate::map::Kind;
+use crate::map::{Entry, Kind};
 use crate::rules::Difference;
 use crate::shared::Merge;
 use crate::watch::Watch;
@@ -39,13 +39,13 @@ impl Sources {
     }
 
     /// Where the staged bytes of a block of `object` are, if they are the very bytes meant.
-    pub fn page(&self, object: ObjectId, index: u16, content: &Content) -> Option<u64> {
+    pub fn entry(&self, object: ObjectId, index: u16, content: &Content) -> Option<Entry> {
         let &Content::Staged { birth, checksum } = content else { return None };
         let source = ObjectId { birth, ..object };
         let entry = crate::map::find(self.0.get(&source)?, (index, birth))?;
         let is_meant =
             entry.kind == Kind::Data && readdress(entry.checksum, index, source, object) == checksum;
-        is_meant.then_some(entry.page)
+        is_meant.then_some(*entry)
     }
 }
 
@@ -74,8 +74,8 @@ impl Batch<'_> {
                 let mut staged =
                     change.blocks.iter().filter(|block| matches!(block.content, Content::Staged { .. }));
                 found &= staged.all(|block| {
-                    own.page(change.object, block.index, &block.content)
-                        .is_some_and(|page| claimed.insert(page))
+                    own.entry(change.object, block.index, &block.content)
+                        .is_some_and(|entry| claimed.insert(entry.page))
                 });
                 self.breath.spend(100 * change.blocks.len()).await;
             }

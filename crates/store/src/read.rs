@@ -191,17 +191,16 @@ impl Store {
         drop(reading);
         let (mut blocks, mut news, mut breath) =
             (Vec::with_capacity(entries.len()), Vec::new(), Breath::default());
-        for &entry @ Entry { index, position, floor, checksum, .. } in entries {
+        for &entry @ Entry { index, position, floor, .. } in entries {
             let content = match entry.kind {
                 Kind::Data | Kind::Suspect => {
-                    let data = BlockData { bytes: contents.next().expect("one for each page"), checksum };
+                    let data = entry.verified(object, &contents.next().expect("one for each page"));
                     breath.spend(400).await;
-                    let is_intact = data.is_intact(object, index);
-                    let kind = if is_intact { Kind::Data } else { Kind::Suspect };
+                    let kind = if data.is_some() { Kind::Data } else { Kind::Suspect };
                     if kind != entry.kind {
                         news.push(Entry { kind, ..entry });
                     }
-                    if is_intact { Content::Data(data) } else { Content::Damaged }
+                    data.map_or(Content::Damaged, Content::Data)
                 }
                 Kind::Damaged => Content::Damaged,
                 Kind::Discarded | Kind::Dropped => Content::Discarded,

@@ -27,6 +27,8 @@ pub enum Record {
     Taken(Vec<Run>),
     /// Ends every commit.
     Totals(Totals),
+    /// This commit didn't wait for its blocks. If it is the last, it counts only if they are all there.
+    Unverified,
 }
 
 /// A whole copy. Its map is the base, if any, with the edits applied.
@@ -69,7 +71,7 @@ impl Record {
                 let pages = (base.length as u64).div_ceil(PAGE);
                 are_possible(runs) && runs.iter().map(|run| run.length).sum::<u64>() == pages
             }),
-            Self::State(_) | Self::Delta { .. } | Self::Removed(_) => true,
+            Self::State(_) | Self::Delta { .. } | Self::Removed(_) | Self::Unverified => true,
         }
     }
 

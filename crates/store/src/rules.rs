@@ -62,7 +62,7 @@ pub struct Arrival {
 pub fn merge(
     map: &[Entry],
     blocks: &[Block],
-    staged_page: impl Fn(&Block) -> Option<u64>,
+    staged: impl Fn(&Block) -> Option<Entry>,
     arrivals: &mut Vec<Arrival>,
 ) -> Difference {
     let mut previous = None;
@@ -71,7 +71,7 @@ pub fn merge(
         let before = &map[map::range_of(map, group[0].index)];
         versions.clear();
         versions.extend_from_slice(before);
-        versions.extend(group.iter().zip(0..).map(|(block, nth)| entry_for(block, nth, &staged_page)));
+        versions.extend(group.iter().zip(0..).map(|(block, nth)| entry_for(block, nth, &staged)));
         drop_replaced(&mut versions);
         for entry in versions.iter_mut().filter(|entry| entry.page & INCOMING != 0) {
             if let Content::Data(data) = &group[(entry.page & !INCOMING) as usize].content {
@@ -93,16 +93,18 @@ pub fn merge(
 }
 
 /// The entry for the `nth` of the blocks that have come for one index.
-fn entry_for(block: &Block, nth: u64, staged_page: impl Fn(&Block) -> Option<u64>) -> Entry {
-    let (kind, page, checksum) = match &block.content {
-        Content::Data(data) => (Kind::Data, INCOMING | nth, data.checksum),
-        Content::Discarded => (Kind::Discarded, 0, 0),
-        Content::Damaged => (Kind::Damaged, 0, 0),
+fn entry_for(block: &Block, nth: u64, staged: impl Fn(&Block) -> Option<Entry>) -> Entry {
+    let (kind, page, checksum, local_checksum) = match &block.content {
+        Content::Data(data) => (Kind::Data, INCOMING | nth, data.checksum, map::local_checksum(&data.bytes)),
+        Content::Discarded => (Kind::Discarded, 0, 0, 0),
+        Content::Damaged => (Kind::Damaged, 0, 0, 0),
         Content::Staged { checksum, .. } => {
-            (Kind::Data, staged_page(block).expect("its source was found"), *checksum)
+            let source = staged(block).expect("its source was found");
+            (Kind::Data, source.page, *checksum, source.local_checksum)
         }
     };
-    Entry { index: block.index, position: block.position, floor: block.floor, kind, page, checksum }
+    let Block { index, position, floor, .. } = *block;
+    Entry { index, position, floor, kind, page, checksum, local_checksum }
 }
 
 /// Leaves, in order, those of one index's entries that no other replaces.

@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kelpie_env::{Instant, Rt, Signal};
-use kelpie_types::{Change, ObjectId, Pin, Position};
-use tokio::sync::{Semaphore, oneshot};
+use kelpie_types::{Change, ObjectId, Pin, Position, Set};
+use tokio::sync::{Mutex, Semaphore, oneshot};
 
 use crate::cache::Maps;
 use crate::gauge::Gauge;
@@ -13,6 +13,7 @@ use crate::index::Index;
 use crate::log::Log;
 use crate::map::Entry;
 use crate::pages::Pages;
+use crate::staging::Staging;
 use crate::watch::{Watch, Watches};
 use crate::{ReadError, Space, WriteError};
 
@@ -20,11 +21,19 @@ pub struct Shared {
     pub rt: Rt,
     pub data: Pages,
     pub log: Log,
+    /// Held by whoever changes the log.
+    pub appending: Mutex<()>,
+    pub last_commit: Cell<Instant>,
+    /// Whether the log's last commit would have to be verified after a crash.
+    pub is_unverified: Cell<bool>,
     pub gauge: Gauge,
     pub index: RefCell<Index>,
     pub maps: Maps,
     pub watches: Watches,
     pub jobs: RefCell<VecDeque<Job>>,
+    /// The copies that the jobs of the writer's present batch are about.
+    pub claimed: RefCell<Set<ObjectId>>,
+    pub staging: Staging,
     /// Copies whose base has a bad mirror.
     pub flawed: RefCell<BTreeSet<ObjectId>>,
     /// Copies whose map the drive didn't give when last asked, and how often in a row it gave other things.
@@ -56,7 +65,12 @@ pub struct Merge {
 
 impl Merge {
     pub fn is_staging(&self) -> bool {
-        self.changes.iter().all(|change| change.object.is_staged())
+        self.source_watches().is_empty() && self.changes.iter().all(|change| change.object.is_staged())
+    }
+
+    /// Roughly its size in bytes.
+    pub fn weight(&self) -> usize {
+        self.changes.iter().map(Change::weight).sum()
     }
 
     pub fn source_watches(&self) -> &[Watch] {
@@ -90,13 +104,20 @@ pub enum Amendment {
 impl Shared {
     pub async fn submit<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> T {
         let (reply, answer) = oneshot::channel();
-        self.jobs.borrow_mut().push_back(job(reply));
-        self.work.notify();
+        match job(reply) {
+            Job::Merge(merge) if merge.is_staging() => self.staging.push(merge),
+            job => self.queue(job),
+        }
         match answer.await {
             Ok(answer) => answer,
             // The writer ends before the store's callers only when the whole node is ending.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    pub fn queue(&self, job: Job) {
+        self.jobs.borrow_mut().push_back(job);
+        self.work.notify();
     }
 
     pub async fn amend(&self, watch: Watch, amendment: Amendment) -> Result<u64, ReadError> {

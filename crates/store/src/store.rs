@@ -10,6 +10,7 @@ use crate::breath::Breath;
 use crate::pages::PAGE;
 use crate::shared::{Amendment, Job, Merge, Shared};
 use crate::watch::Watch;
+use crate::writer::Writer;
 use crate::{CopyInfo, OpenError, ReadError, Space, Usage, WriteError, rules};
 
 /// A holder's copies. Dropping the last clone stops it as a crash would.
@@ -18,7 +19,7 @@ use crate::{CopyInfo, OpenError, ReadError, Space, Usage, WriteError, rules};
 #[derive(Clone)]
 pub struct Store {
     pub(crate) shared: Rc<Shared>,
-    _writer: Rc<Task>,
+    _tasks: Rc<[Task; 2]>,
 }
 
 /// Guards a fetch of several steps, whose last claims coverage for the blocks of all.
@@ -41,8 +42,10 @@ impl Transfer {
 impl Store {
     /// Opens the files named `store*`, or makes them. What is damaged beyond repair is forgotten.
     pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<Store, OpenError> {
-        let (shared, writer) = crate::open::open(rt.clone(), folder).await?;
-        Ok(Self { shared, _writer: Rc::new(rt.task(writer.run())) })
+        let (shared, allocator) = crate::open::open(rt.clone(), folder).await?;
+        let writer = rt.task(Writer::new(shared.clone(), allocator.clone()).run());
+        let staging = rt.task(crate::staging::run(shared.clone(), allocator));
+        Ok(Self { shared, _tasks: Rc::new([writer, staging]) })
     }
 
     /// Merges each change atomically, and returns when all are durable.
@@ -183,7 +186,8 @@ impl Store {
 
     /// For how long the present batch of changes has been waiting for the drive.
     pub fn stall(&self) -> Duration {
-        self.shared.busy_since.get().map_or(Duration::ZERO, |since| self.shared.rt.now() - since)
+        let busy_since = [self.shared.busy_since.get(), self.shared.staging.busy_since.get()];
+        busy_since.into_iter().flatten().min().map_or(Duration::ZERO, |since| self.shared.rt.now() - since)
     }
 
     pub fn usage(&self) -> Usage {

@@ -32,14 +32,16 @@ pub struct Pass {
 
 impl Pass {
     /// Starts one if the log is flawed, or has enough dead weight to pay for it.
-    pub fn due(shared: &Shared) -> Option<Self> {
-        let (cutoff, live) = (shared.log.mark(), shared.index.borrow().state_bytes);
+    pub async fn due(shared: &Shared) -> Option<Self> {
+        let (end, live) = (shared.log.mark(), shared.index.borrow().state_bytes);
         let slack = (shared.gauge.used.get() * PAGE / 128).clamp(512 << 10, 128 << 20);
         // Dead records slow a restart down. Padding only takes room, so more of it is put up with.
-        let due = cutoff.record_bytes > live + live / 3 + slack.min(16 << 20)
+        let due = end.record_bytes > live + live / 3 + slack.min(16 << 20)
             || shared.log.extent().length * PAGE > 4 * live + slack
             || shared.log.is_flawed();
-        due.then_some(Self { cutoff, next: Some(ObjectId::default()) })
+        // Every copy that is logged before the cutoff must be in the index by now.
+        let _appending = if due { shared.appending.lock().await } else { return None };
+        Some(Self { cutoff: shared.log.mark(), next: Some(ObjectId::default()) })
     }
 }
 
@@ -139,9 +141,7 @@ impl Batch<'_> {
             self.restate(&old).await;
             self.breath.spend(20 * STRIDE).await;
         }
-        if pass.next.is_none() {
-            self.allocator.restate(&mut self.records).await;
-        }
+        self.restates_spare = pass.next.is_none();
     }
 
     /// Logs a new state record for each copy, as it was before this batch.
@@ -198,7 +198,7 @@ impl Batch<'_> {
             return Some((None, bytes.into()));
         }
         let (length, checksum, pages) = (bytes.len(), crc32c(&bytes), bytes.len().div_ceil(BLOCK_SIZE));
-        if !self.allocator.promise(2 * pages as u64, Space::Normal).await {
+        if !self.promise(2 * pages as u64, Space::Normal).await {
             return None;
         }
         bytes.resize(pages * BLOCK_SIZE, 0);

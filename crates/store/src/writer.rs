@@ -1,10 +1,10 @@
-//! The one task that changes the store: it gathers jobs into batches, and fills the gaps with chores.
+//! The task that makes all changes but staged writes: it gathers jobs into batches, and fills the gaps with chores.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, yield_now};
-use kelpie_types::{Content, ObjectId};
+use kelpie_types::ObjectId;
 
 use crate::batch::{Batch, WINDOW};
 use crate::jobs::{Jobs, refuse_those_behind};
@@ -12,7 +12,6 @@ use crate::pages::Full;
 use crate::shared::{Merge, Shared};
 use crate::space::Allocator;
 use crate::upkeep::{self, Pass};
-use crate::{Space, WriteError};
 
 /// How much of each chore, by [`Batch::weight`], a batch takes on.
 const CHORE_WEIGHT: usize = 64 << 10;
@@ -24,20 +23,19 @@ const TICK: Duration = Duration::from_millis(500);
 
 pub struct Writer {
     shared: Rc<Shared>,
-    allocator: Allocator,
+    allocator: Rc<Allocator>,
     pass: Option<Pass>,
     /// The copy whose deltas leave memory next.
     next_relieved: ObjectId,
-    last_commit: Instant,
     /// Chores that found the drive full wait until then.
     chores_resume: Instant,
 }
 
 impl Writer {
-    pub fn new(shared: Rc<Shared>, allocator: Allocator) -> Self {
+    pub fn new(shared: Rc<Shared>, allocator: Rc<Allocator>) -> Self {
         let now = shared.rt.now();
         let next_relieved = ObjectId::default();
-        Self { shared, allocator, pass: None, next_relieved, last_commit: now, chores_resume: now }
+        Self { shared, allocator, pass: None, next_relieved, chores_resume: now }
     }
 
     pub async fn run(mut self) {
@@ -47,14 +45,17 @@ impl Writer {
             shared.busy_since.set(Some(shared.rt.now()));
             self.allocator.settle().await;
             let shed = self.allocator.shed().await;
-            self.pass = self.pass.or_else(|| Pass::due(&shared));
-            let is_quiet = shared.rt.now() - self.last_commit >= TICK && !shed;
+            if self.pass.is_none() {
+                self.pass = Pass::due(&shared).await;
+            }
+            let is_quiet = shared.rt.now() - shared.last_commit.get() >= TICK && !shed;
             if !shared.jobs.borrow().is_empty() || self.has_chores(is_quiet) {
                 self.commit().await;
                 // Those just answered get the chance to join the next batch.
                 yield_now().await;
             } else if is_quiet && !shared.log.is_synced() {
                 shared.data.sync().await;
+                let _appending = shared.appending.lock().await;
                 shared.log.sync().await;
             } else if self.is_at_rest() {
                 shared.busy_since.set(None);
@@ -75,7 +76,12 @@ impl Writer {
             || !shared.flawed.borrow().is_empty()
             || upkeep::has_too_many_deltas(shared)
             || self.allocator.has_much_news();
-        shared.rt.now() >= self.chores_resume && (pressing || (is_quiet && self.allocator.has_news()))
+        shared.rt.now() >= self.chores_resume && (pressing || (is_quiet && self.has_news()))
+    }
+
+    /// Whether a commit without jobs would be of use. One that follows a staged write spares it being verified.
+    fn has_news(&self) -> bool {
+        self.allocator.has_news() || self.shared.is_unverified.get()
     }
 
     fn is_at_rest(&self) -> bool {
@@ -83,23 +89,6 @@ impl Writer {
             && self.shared.log.is_synced()
             && self.shared.rt.now() >= self.chores_resume
             && !self.has_chores(true)
-    }
-
-    /// Refuses the merges that there is no room for.
-    async fn admit(&mut self, merges: Vec<Merge>, log_has_room: bool) -> Vec<Merge> {
-        let mut admitted = Vec::new();
-        for merge in merges {
-            let blocks = merge.changes.iter().flat_map(|change| &change.blocks);
-            let pages = blocks.filter(|block| matches!(block.content, Content::Data(_))).count() as u64;
-            // Discards free more than they take.
-            let may_log = log_has_room || merge.space == Space::Reserve || pages == 0;
-            if may_log && (pages == 0 || self.allocator.promise(pages, merge.space).await) {
-                admitted.push(merge);
-            } else {
-                merge.reply.send(Err(WriteError::Full)).ok();
-            }
-        }
-        admitted
     }
 
     /// The removed copies that are next to be logged as such. Forgets those that the log never knew.
@@ -122,12 +111,16 @@ impl Writer {
 
     /// Makes one batch of chores and jobs, and answers the jobs.
     async fn commit(&mut self) {
-        let shared = self.shared.clone();
+        let (shared, allocator) = (self.shared.clone(), self.allocator.clone());
+        // With this held, no staged write is under way, and later ones will see what the jobs have claimed.
+        let appending = shared.appending.lock().await;
         let mut jobs = Jobs::gather(&shared);
         let in_the_way = std::mem::take(&mut jobs.in_the_way);
         let mut doomed = self.doomed(&in_the_way);
         let log_has_room = shared.log.top_up().await;
-        jobs.merges = self.admit(jobs.merges, log_has_room).await;
+        drop(appending);
+        let mut batch = Batch::new(&shared, &allocator);
+        jobs.merges = batch.admit(jobs.merges, log_has_room).await;
         let may_do_chores = shared.rt.now() >= self.chores_resume;
         if !may_do_chores || self.allocator.is_crowded() {
             doomed.clear();
@@ -136,7 +129,6 @@ impl Writer {
         let may_restate = may_do_chores && (log_has_room || self.is_small());
 
         // Chores first: they restate copies as they were before this batch.
-        let mut batch = Batch::new(&shared, &mut self.allocator);
         batch.bury(&in_the_way, usize::MAX).await;
         batch.bury(&doomed, if log_has_room { CHORE_WEIGHT } else { 0 }).await;
         let mut pass = self.pass.filter(|_| may_restate);
@@ -153,9 +145,10 @@ impl Writer {
         let jobs_wrote = batch.records.len() > before_jobs;
 
         let is_idle = jobs.merges.is_empty() && jobs.amends.is_empty();
-        let needed = !batch.records.is_empty() || pass.is_some() || (is_idle && batch.allocator.has_news());
+        let needed = !batch.records.is_empty() || pass.is_some() || (is_idle && self.has_news());
         let mut outcome = if needed { batch.commit().await } else { Ok(()) };
-        self.last_commit = shared.rt.now();
+        shared.last_commit.set(shared.rt.now());
+        shared.claimed.take();
         jobs.answer(answers, if jobs_wrote { outcome } else { Ok(()) });
         if outcome.is_ok() {
             emptied.into_iter().for_each(|object| shared.remove(object));
@@ -173,7 +166,11 @@ impl Writer {
     /// Notes how far a committed batch has carried the pass, and trims the log if that was to the end.
     async fn record_progress(&mut self, pass: Pass) -> Result<(), Full> {
         self.pass = pass.next.map(|_| pass);
-        if self.pass.is_some() { Ok(()) } else { self.shared.log.trim(pass.cutoff).await }
+        if self.pass.is_some() {
+            return Ok(());
+        }
+        let _appending = self.shared.appending.lock().await;
+        self.shared.log.trim(pass.cutoff).await
     }
 }
 

@@ -10,6 +10,7 @@ thread_local! {
 }
 
 pub enum CrcAlgorithm {
+    Crc32Autosar,
     Crc32Iscsi,
 }
 

@@ -15,6 +15,7 @@ use futures::future::join;
 use kelpie_env::{FileError, Folder, Rt, Witness};
 use page::PAYLOAD;
 use page::Page;
+pub use replay::Replay;
 
 use crate::OpenError;
 use crate::breath::Breath;

@@ -20,16 +20,39 @@ struct Cursor {
     previous: Option<u32>,
     /// What has been read of the commit that `next` is in.
     commit: Vec<u8>,
+    /// The newest whole commit, until it is known whether another follows.
+    newest: Option<Whole>,
     at_end: bool,
 }
 
+struct Whole {
+    commit: Vec<u8>,
+    end: u64,
+    last_checksum: u32,
+}
+
+/// What a replay is for.
+pub trait Replay {
+    /// Takes a whole commit, or refuses it, and the log then ends before it.
+    async fn apply(&mut self, address: u64, commit: &[u8], is_last: bool) -> Result<bool, FileError>;
+}
+
 impl Log {
-    /// Hands each whole commit and its address to `apply`, until that refuses one. Then mends each
+    /// Hands each whole commit and its address to `into`, until that refuses one. Then mends each
     /// mirror from the other, cuts off the rest, and makes it all durable.
-    pub async fn replay(&self, mut apply: impl AsyncFnMut(u64, &[u8]) -> bool) -> Result<(), OpenError> {
-        let mut cursor = Cursor { next: self.start.get(), previous: None, commit: Vec::new(), at_end: false };
+    pub async fn replay(&self, into: &mut impl Replay) -> Result<(), OpenError> {
+        let mut cursor = Cursor {
+            next: self.start.get(),
+            previous: None,
+            commit: Vec::new(),
+            newest: None,
+            at_end: false,
+        };
         while !cursor.at_end {
-            self.replay_stride(&mut cursor, &mut apply).await?;
+            self.replay_stride(&mut cursor, into).await?;
+        }
+        if let Some(last) = cursor.newest {
+            self.hand_over(last, true, into).await?;
         }
         for mirror in &self.mirrors {
             // Pages of a torn commit must not be taken for the sequel of a later one.
@@ -46,11 +69,7 @@ impl Log {
         Ok(())
     }
 
-    async fn replay_stride(
-        &self,
-        cursor: &mut Cursor,
-        apply: &mut impl AsyncFnMut(u64, &[u8]) -> bool,
-    ) -> Result<(), FileError> {
+    async fn replay_stride(&self, cursor: &mut Cursor, into: &mut impl Replay) -> Result<(), FileError> {
         let stride = (cursor.next - self.start.get()).clamp(STRIDE_MIN, STRIDE_MAX);
         let numbers: Vec<u64> = (cursor.next..cursor.next + stride).collect();
         let (first, second) = join(self.mirrors[0].read(&numbers), self.mirrors[1].read(&numbers)).await;
@@ -68,14 +87,14 @@ impl Log {
             cursor.commit.extend_from_slice(&page.payload);
             (cursor.next, cursor.previous) = (cursor.next + 1, Some(page.checksum));
             if page.last {
-                if !apply(self.end.get() * PAYLOAD, &cursor.commit).await {
+                if let Some(earlier) = cursor.newest.take()
+                    && !self.hand_over(earlier, false, into).await?
+                {
                     cursor.at_end = true;
                     break;
                 }
-                self.record_bytes.update(|bytes| bytes + cursor.commit.len() as u64);
-                cursor.commit.clear();
-                self.end.set(cursor.next);
-                self.last_checksum.set(page.checksum);
+                let commit = std::mem::take(&mut cursor.commit);
+                cursor.newest = Some(Whole { commit, end: cursor.next, last_checksum: page.checksum });
             }
         }
         for (mirror, mends) in self.mirrors.iter().zip(mends) {
@@ -84,6 +103,21 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    async fn hand_over(
+        &self,
+        whole: Whole,
+        is_last: bool,
+        into: &mut impl Replay,
+    ) -> Result<bool, FileError> {
+        let is_taken = into.apply(self.end.get() * PAYLOAD, &whole.commit, is_last).await?;
+        if is_taken {
+            self.record_bytes.update(|bytes| bytes + whole.commit.len() as u64);
+            self.end.set(whole.end);
+            self.last_checksum.set(whole.last_checksum);
+        }
+        Ok(is_taken)
     }
 
     /// The page at the cursor and its good bytes, given what each mirror gave. `None` is the log's end.

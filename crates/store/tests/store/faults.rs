@@ -11,10 +11,20 @@ use kelpie_store::{ReadError, Space, Store, WriteError};
 use kelpie_types::{BlockMask, Change, Content, Coverage, ObjectId, Pin, Position};
 
 use crate::model::{Copy, kind};
-use crate::rig::{MIB, Rig, START, block, data, object};
+use crate::rig::{MIB, Rig, START, block, data};
 
-const WORKERS: u32 = 4;
+const WORKERS: u32 = 5;
 const OBJECTS_EACH: u32 = 3;
+
+/// The last worker's are staged, so that those it makes anew go past the others' batches.
+fn object(slot: u32) -> ObjectId {
+    let object = crate::rig::object(slot);
+    if slot / OBJECTS_EACH == WORKERS - 1 {
+        ObjectId { birth: Position::FIRST_STAGED, ..object }
+    } else {
+        object
+    }
+}
 
 /// What the test knows of one object.
 #[derive(Default)]
@@ -42,6 +52,7 @@ impl Worker {
             let pick = || first_slot + self.random.below(OBJECTS_EACH.into()) as u32;
             match self.random.below(40) {
                 0 => self.remove(pick()),
+                1..10 if object(first_slot).is_staged() => self.remove(pick()),
                 1..5 => self.retain(pick()).await,
                 5..15 => self.read(pick()).await,
                 15 => self.rt.sleep(Duration::from_millis(self.random.below(20))).await,

@@ -94,13 +94,14 @@ fn a_drive_that_stays_unreadable_halts_the_node_and_keeps_its_contents() {
 #[test]
 fn opening_during_bad_reads_cuts_nothing_off() {
     let (mut rig, mut opened) = (filled(0), 0);
-    for round in 0..100 {
+    // About one start in a hundred gets through.
+    for round in 0..1000 {
         let env = rig.machine.boot().env();
         [Drive::fail_reads, Drive::garble_reads][round % 2](&rig.drive, 0.7);
         opened += rig.run(Store::open(env.rt, env.folder)).is_ok() as u32;
         rig.drive.mend_reads();
     }
-    assert!((1..100).contains(&opened), "{opened}");
+    assert!((1..1000).contains(&opened), "{opened}");
     rig.boot();
     assert_whole(&rig);
 }

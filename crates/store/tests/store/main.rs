@@ -9,3 +9,4 @@ mod promotion;
 mod rig;
 mod semantics;
 mod space;
+mod staging;
