@@ -36,6 +36,8 @@ const PUNCHED_PAGES_MAX: u64 = 8 * MIB;
 /// times as long.
 const PAUSE_PER_PUNCH: u32 = 15;
 const GUEST_MEMORY: Duration = Duration::from_secs(16);
+/// Growing the file stops every write to it: on tmpfs, for most of a millisecond a MiB.
+const GROWTH_STEP_MAX: u64 = 2 * MIB;
 const RUNS_PER_RECORD: usize = 512;
 const UNLOGGED_HOLES_MAX: usize = 4096;
 /// By then the drive's figure for its free space takes in all that we have done.
@@ -181,7 +183,7 @@ impl Allocator {
         }
         let allowed = self.budget().saturating_sub(state.spare_pages() - state.promised);
         let allowed = if state.spare.regions() < REGIONS_MAX && allowed >= MIB { allowed } else { 0 };
-        let step = (state.demand / 8).clamp(MIB, 32 * MIB);
+        let step = (state.demand / 8).clamp(MIB, GROWTH_STEP_MAX);
         scattered.max(step).min(allowed)
     }
 

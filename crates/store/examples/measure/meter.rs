@@ -1,35 +1,75 @@
 //! Counting what the store costs: file operations, CPU, memory, and how long it holds the event loop.
 
 use std::cell::Cell;
+use std::fs::DirEntry;
 use std::future::poll_fn;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use kelpie_env::{Bound, BoundCounts, Bounds, File, FileError, Folder, Instant, Local, Rt, Runtime};
 
 type Done<T = ()> = Local<'static, Result<T, FileError>>;
 
+const LONG_POLL: Duration = Duration::from_micros(200);
+
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
     pub reads: u64,
+    pub bytes_read: u64,
     pub writes: u64,
     pub bytes_written: u64,
     pub syncs: u64,
     /// Reservations and punches.
     pub others: u64,
+    pub polls: u64,
+    pub long_polls: u64,
     pub longest_poll: Duration,
-    pub polls_over_1ms: u64,
+}
+
+pub struct Meter {
+    pub counts: Cell<Counts>,
+    /// The longest chain of reads, each begun after the one before had ended.
+    pub waits: Cell<u64>,
+    folder: PathBuf,
+    pub capacity: u64,
+    /// What the files take, unless that has changed.
+    taken: Cell<Option<u64>>,
+}
+
+impl Meter {
+    pub fn new(folder: &Path, capacity: u64) -> Self {
+        let (counts, waits, taken) = Default::default();
+        Self { counts, waits, folder: folder.into(), capacity, taken }
+    }
+
+    /// The bytes that the folder takes on the drive.
+    pub fn taken(&self) -> u64 {
+        let size = |file: std::io::Result<DirEntry>| Some(file.ok()?.metadata().ok()?.blocks() * 512);
+        let measure = || std::fs::read_dir(&self.folder).unwrap().filter_map(size).sum();
+        let taken = self.taken.get().unwrap_or_else(measure);
+        self.taken.set(Some(taken));
+        taken
+    }
 }
 
 /// Wraps a runtime, folder or file.
-pub struct Metered<T>(pub T, pub Rc<Cell<Counts>>);
+pub struct Metered<T>(pub T, pub Rc<Meter>);
 
-fn count(counts: &Cell<Counts>, change: impl FnOnce(&mut Counts)) {
-    let mut value = counts.get();
+impl<T> Metered<T> {
+    fn resizing(&self, operation: Done) -> Done {
+        let meter = self.1.clone();
+        Box::pin(operation.inspect(move |_| meter.taken.set(None)))
+    }
+}
+
+fn count(meter: &Meter, change: impl FnOnce(&mut Counts)) {
+    let mut value = meter.counts.get();
     change(&mut value);
-    counts.set(value);
+    meter.counts.set(value);
 }
 
 impl Runtime for Metered<Rt> {
@@ -57,8 +97,10 @@ impl Runtime for Metered<Rt> {
             let start = std::time::Instant::now();
             let poll = task.as_mut().poll(context);
             count(&counts, |counts| {
-                counts.longest_poll = counts.longest_poll.max(start.elapsed());
-                counts.polls_over_1ms += u64::from(start.elapsed() > Duration::from_millis(1));
+                let took = start.elapsed();
+                counts.polls += 1;
+                counts.long_polls += u64::from(took > LONG_POLL);
+                counts.longest_poll = counts.longest_poll.max(took);
             });
             poll
         }));
@@ -80,7 +122,7 @@ impl Folder for Metered<Rc<dyn Folder>> {
         self.0.list()
     }
     fn remove(&self, name: &str) -> Done {
-        self.0.remove(name)
+        self.resizing(self.0.remove(name))
     }
     fn rename(&self, from: &str, to: &str) -> Done {
         self.0.rename(from, to)
@@ -93,7 +135,7 @@ impl Folder for Metered<Rc<dyn Folder>> {
     }
 
     fn free_space(&self) -> u64 {
-        self.0.free_space()
+        self.1.capacity.saturating_sub(self.1.taken())
     }
 }
 
@@ -111,8 +153,12 @@ impl File for Metered<Rc<dyn File>> {
         self.0.size()
     }
     fn read(&self, offset: u64, length: usize) -> Done<Bytes> {
-        count(&self.1, |counts| counts.reads += 1);
-        self.0.read(offset, length)
+        count(&self.1, |counts| {
+            counts.reads += 1;
+            counts.bytes_read += length as u64;
+        });
+        let (meter, waits) = (self.1.clone(), self.1.waits.get() + 1);
+        Box::pin(self.0.read(offset, length).inspect(move |_| meter.waits.update(|most| most.max(waits))))
     }
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Done {
         self.count_write(&parts);
@@ -129,14 +175,14 @@ impl File for Metered<Rc<dyn File>> {
     }
     fn reserve(&self, offset: u64, length: u64) -> Done {
         count(&self.1, |counts| counts.others += 1);
-        self.0.reserve(offset, length)
+        self.resizing(self.0.reserve(offset, length))
     }
     fn punch(&self, offset: u64, length: u64) -> Done {
         count(&self.1, |counts| counts.others += 1);
-        self.0.punch(offset, length)
+        self.resizing(self.0.punch(offset, length))
     }
     fn truncate(&self, size: u64) -> Done {
-        self.0.truncate(size)
+        self.resizing(self.0.truncate(size))
     }
 }
 
