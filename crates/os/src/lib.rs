@@ -10,6 +10,7 @@ mod peer;
 mod run_dir;
 mod runtime;
 mod secret;
+mod time_slice;
 mod tls;
 mod workers;
 
@@ -20,3 +21,4 @@ pub use peer::{PeerListener, PeerNetwork, frame};
 pub use run_dir::{RunDirectory, default_run_dir};
 pub use runtime::{raise_file_limit, run};
 pub use secret::{Secret, SecretError};
+pub use time_slice::shorten_time_slice;

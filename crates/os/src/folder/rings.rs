@@ -19,7 +19,8 @@ type Outcome<T> = Local<'static, Result<T, FileError>>;
 
 pub struct Rings {
     own: Rc<Ring>,
-    worker: Workers<Rc<Ring>>,
+    /// One for synced writes, which somebody is waiting for, and one for the rest.
+    workers: Workers<Rc<Ring>>,
 }
 
 impl Rings {
@@ -27,7 +28,7 @@ impl Rings {
         let make_ring = |rt| Ring::start(&rt, Polling::Off).expect("the kernel has given one ring already");
         Ok(Rc::new(Self {
             own: Ring::start(rt, polling)?,
-            worker: Workers::new("kelpie-write", 1, make_ring),
+            workers: Workers::new("kelpie-write", 2, make_ring),
         }))
     }
 
@@ -40,7 +41,10 @@ impl Rings {
             return self.own.write(file, offset, &parts, then_sync);
         }
         let file = file.clone();
-        Box::pin(self.worker.ask(0, move |ring| ring.write(&file, offset, &parts, then_sync)))
+        Box::pin(
+            self.workers
+                .ask(usize::from(then_sync), move |ring| ring.write(&file, offset, &parts, then_sync)),
+        )
     }
 
     pub fn sync(&self, file: &Arc<Stored>) -> Outcome<()> {
