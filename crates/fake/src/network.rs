@@ -66,7 +66,7 @@ impl Conditions {
 /// Totals for one machine in one direction. A reply counts on its request's lane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
-    lane_bytes: [u64; 5],
+    lane_bytes: [u64; Lane::Probe as usize + 1],
     pub datagram_bytes: u64,
     /// Requests, replies and datagrams.
     pub messages: u64,
