@@ -11,6 +11,7 @@ from .machine import Failure, wait_until
 
 REPAIR_PATIENCE_SECONDS = 300
 SLOW_DRIVE_OPERATIONS = 50
+SATURATED_DISK_MIB = 32
 
 
 def longest_wait(phase):
@@ -162,10 +163,29 @@ def takeover(trial):
     uris = [cluster.uri(name, gateway=1) for name in host_disks(trial.options)]
     # The load is planned for as long as the main number's, so that its snapshots come as often.
     with trial.host_load(6 * busy_for, mark=busy_for):
-        os.kill(cluster.node_pids()[0], signal.SIGSTOP)
-        frozen_at = time.time()
-    report = trial.batch(uris, ["--after-host", "--mix", "4k", "--skew", 0, "--requests", 32, "--depth", 8])
-    return {
-        "opened": report["started_unix"] - frozen_at,
-        "served": report["started_unix"] + report["before"]["seconds"] - frozen_at,
-    }
+        frozen_at = freeze_gateway(cluster)
+    return reopen(trial, uris, "--after-host", frozen_at)
+
+
+def saturated_takeover(trial):
+    """The same at its worst: every disk is writing small blocks flat out, so the logs are as long as they may be."""
+    cluster, names = trial.cluster, [f"busy{index}" for index in range(len(host_disks(trial.options)))]
+    old_uris = trial.disks(names, min(SATURATED_DISK_MIB, trial.options.span_mib))
+    uris = [cluster.uri(name, gateway=1) for name in names]
+    with trial.started([*old_uris, "--mix", "write", "--depth", 8, "--duration", "1h"], "report") as process:
+        time.sleep(trial.seconds(10))
+        if process.poll() is not None:
+            raise trial.complaint("report")
+        frozen_at = freeze_gateway(cluster)
+    return reopen(trial, uris, "--prefilled", frozen_at)
+
+
+def freeze_gateway(cluster):
+    os.kill(cluster.node_pids()[0], signal.SIGSTOP)
+    return time.time()
+
+
+def reopen(trial, uris, contents, frozen_at):
+    report = trial.batch(uris, [contents, "--mix", "4k", "--skew", 0, "--requests", 32, "--depth", 8])
+    opened = report["started_unix"] - frozen_at
+    return {"opened": opened, "served": opened + report["before"]["seconds"]}

@@ -77,6 +77,13 @@ def neighbour(title):
     ]
 
 
+def takeover(title):
+    return [
+        Line("opened", f"A frozen gateway's 67 {title}: all open on another after, s", LESS, short="open"),
+        Line("served", "all have served 32 requests and a flush after, s", LESS, Goal(5), short="served"),
+    ]
+
+
 def saturated(title, efficiency, rate):
     return [
         Line("rate", f"Twenty disks saturated, {title}: I/Os a second", MORE, Goal(rate, "ceph"), short="iops"),
@@ -106,10 +113,8 @@ LINES = {
         Line("named", "whether the status names the drive", MORE, Goal(1), short="named"),
         Line("named_after", "after how long, s", LESS),
     ],
-    "takeover": [
-        Line("opened", "A frozen gateway's 67 busy disks: all open on another after, s", LESS, short="open"),
-        Line("served", "all have served 32 requests and a flush after, s", LESS, Goal(5), short="served"),
-    ],
+    "takeover": takeover("recorded guests"),
+    "takeover-busy": takeover("saturated disks"),
     "boot": [
         Line("seconds", "Boot storm of 67 clones: until the last is done, s", LESS, short="s"),
         Line("opened", "of which opening them, s", LESS),

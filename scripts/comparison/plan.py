@@ -42,6 +42,7 @@ EXPERIMENTS = {
     "cost": Experiment(rows.cost, WITH_CEPH, "host"),
     "slow-drive": Experiment(faults.slow_drive, WITH_CEPH, "host"),
     "takeover": Experiment(faults.takeover, KELPIES, "host"),
+    "takeover-busy": Experiment(faults.saturated_takeover, KELPIES, "host"),
     "boot": Experiment(rows.boot_storm, WITH_CEPH, "clones"),
     "read": Experiment(rows.reads(1), WITH_DRIVE, "one", True),
     "read-deep": Experiment(rows.reads(128), WITH_DRIVE, "one", True),
@@ -74,7 +75,8 @@ GROUPS = {
     "reads": ["read", "read-deep", "read-cached"],
     "writes": ["write-flush", "write-1m", "write-32k-seq", "write-32k", "write-4k"],
     "disk": ["reads", "writes"],
-    "goals": ["main", "main:tmpfs", "host:vhost", "host:writeback", "cost", "slow-drive", "takeover", "takeover:1g", "boot",
+    "goals": ["main", "main:tmpfs", "host:vhost", "host:writeback", "cost", "slow-drive", "boot",
+              "takeover", "takeover:1g", "takeover-busy", "takeover-busy:1g",
               "disk", "disk:tmpfs", "disk:tmpfs:vhost", "writes:tmpfs:writeback", "neighbour", "memory"],
     "all": ["goals", *(name for name in EXPERIMENTS if name != "long")],
 }

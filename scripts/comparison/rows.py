@@ -77,7 +77,10 @@ def stream(mix):
 
 
 def neighbour(mix, depth):
-    """A quiet disk and a saturating one on one gateway: the busy one alone, the quiet one alone, then both."""
+    """A quiet disk and a saturating one on one gateway: the quiet one alone, then both.
+
+    The busy one runs alone before and after that, since a disk's speed changes as it is written.
+    """
 
     def row(trial):
         quiet, busy = trial.disks(["quiet"], trial.options.disk_mib), trial.solo()
@@ -85,12 +88,14 @@ def neighbour(mix, depth):
         def busy_rate(file):
             return trial.closed_loop(busy, mix, depth, 8, 1, file=file)["before"]["ios_per_second"]
 
-        alone = busy_rate("busy-alone")
+        earlier = busy_rate("busy-before")
         trial.drain()
         flags, seconds = ["--mix", "4k", "--rate", 300], trial.seconds(8)
         with trial.marked_load(quiet, flags, seconds, seconds + trial.seconds(1)) as (report, note):
             note("a neighbour saturates")
             beside = busy_rate("busy-beside")
+        trial.drain()
+        alone = (earlier + busy_rate("busy-after")) / 2
         return before_and_after(report) | {"busy_alone": alone, "busy_loses": 100 * (1 - beside / alone)}
 
     return row
