@@ -47,6 +47,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [small-writes](small-writes.md) | wake-ups, syncs, polling, and a busy neighbour |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
+| [slow-requests](slow-requests.md) | how a node breaks a request's time down, and two rows of the comparison that were wrong at first |
 | [memory](memory.md) | two allocators and a slab |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
 | [scale](scale.md) | bottlenecks met on separate machines, and the figures that took one-off tools |

@@ -16,6 +16,9 @@ fn the_recorded_host_makes_clones_and_snapshots_its_disks_and_reads_what_it_wrot
     assert_eq!(report["after"]["seconds"], 2.0);
     assert!(number(&report["after"]["worst_disk"]["durable_writes"]) > 0);
 
+    let later = cluster.run(&format!("bench nbd://{nbd}/bench-00 --after-host --mix mixed --requests 200"));
+    assert_eq!(number(&later["totals"]["ios"]), 200);
+
     assert_eq!(cluster.names("disk list").len(), 67 + 3);
     for disk in ["bench-00", "bench-01", "bench-66"] {
         assert_eq!(cluster.names(&format!("snapshot list {disk}")), ["during"]);
