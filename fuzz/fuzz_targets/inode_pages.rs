@@ -1,10 +1,10 @@
-//! Any bytes as an inode page, a root, a checkpoint or a log record. What decodes must be safe to
+//! Any bytes as an inode page, a directory, a checkpoint or a log record. What decodes must be safe to
 //! look things up in, and must survive being encoded again.
 
 #![no_main]
 
 use kelpie_fuzz as _;
-use kelpie_inode::{Meta, Op, Page, Root, stored};
+use kelpie_inode::{Directory, Meta, Op, Page, stored};
 use kelpie_types::{BLOCKS_PER_OBJECT, BlockData, codec};
 
 macro_rules! decode {
@@ -19,16 +19,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let blocks = [BlockData { bytes: input.to_vec().into(), checksum: 0 }];
     assert!((1..=BLOCKS_PER_OBJECT).contains(&stored::length(&blocks[0]).into()));
     if let Some(page) = decode!(Page, &blocks) {
-        page.weight();
         for layer in page.layers() {
             assert_eq!(layer.blocks.iter().count(), layer.blocks.len());
-            assert!(page.layers_of(layer.object.slot).iter().all(|it| it.object.slot == layer.object.slot));
+            assert!(page.layers_of(layer.object.slot).contains(&layer));
         }
     }
-    if let Some(root) = decode!(Root, &blocks) {
-        for page in root.pages() {
-            assert!(page.inherited(page.id.disk) <= page.mapped && !page.blocks().is_empty());
-            assert_eq!(root.page_for(page.id.slot), Some(page));
+    if let Some(directory) = decode!(Directory, &blocks) {
+        for child in directory.children() {
+            assert!(child.inherited(child.id.disk) <= child.mapped);
+            assert_eq!(directory.child(child.id.slot), Some(child));
         }
     }
     decode!(Meta, &blocks);

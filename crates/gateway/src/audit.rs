@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_holder::Garbage;
-use kelpie_inode::{Census, Meta, Suspect};
-use kelpie_types::{DiskId, ObjectId, Position, codec};
+use kelpie_inode::{Census, Meta, Proof, Suspect};
+use kelpie_types::{DiskId, ObjectId, codec};
 
 use crate::Gateway;
 
 const PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) fn garbage(Proof { object, span, pins }: Proof) -> Garbage {
+    Garbage::Blocks { object, after: span.after, as_of: span.until, pins }
+}
 
 impl Gateway {
     /// What can be proved of these objects of one disk, if a proof can be had just now. With many
@@ -22,16 +26,9 @@ impl Gateway {
             let mark = self.logs.read_mark(disk.into()).await.ok()?;
             let (meta, as_of): (Meta, _) = (codec::decode(&mark.state).ok()?, mark.through());
             let census = Census { meta: &meta, as_of, pages: self };
-            let first = objects.iter().take(census.suspects_within(self.rt().bounds().pins));
-            let suspects: Vec<_> = first.copied().map(Suspect::whole).collect();
-            let pins = census.pins(&suspects).await.ok()?;
-            let garbage = pins.into_iter().map(|(object, pins)| Garbage::Blocks {
-                object,
-                after: Position::ZERO,
-                as_of,
-                pins,
-            });
-            Some((garbage.collect(), suspects.len()))
+            let suspects: Vec<_> = objects.iter().copied().map(Suspect::whole).collect();
+            let (proofs, judged) = census.judge(&suspects, self.rt().bounds().pins).await.ok()?;
+            Some((proofs.into_iter().map(garbage).collect(), judged))
         };
         if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {
             return Some(judged);

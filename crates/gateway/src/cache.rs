@@ -5,19 +5,16 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_front::NodeMetrics;
-use kelpie_inode::{Page, PageRef, Pages, Root, Unreadable, stored};
-use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position};
+use kelpie_types::{BLOCK_SIZE, ObjectId, Position};
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache as Bounded, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 
-use crate::Gateway;
+use crate::inode_cache::InodeCache;
 use crate::slab::{Kept, Slab};
 
 /// What a cached block costs beyond its bytes.
 const BLOCK_OVERHEAD: u64 = 160;
-/// Inode pages get a quarter of the clean cache, but a read is slow without them, so at least this.
-const PAGES_MIN: u64 = 4 << 20;
 
 /// Which state of an object a cached block belongs to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -31,12 +28,6 @@ pub(crate) enum Vintage {
 pub(crate) type BlockKey = (ObjectId, Vintage, u16);
 
 #[derive(Clone)]
-enum Inode {
-    Root(Rc<Root>),
-    Page(Rc<Page>),
-}
-
-#[derive(Clone)]
 struct Scales;
 
 impl Weighter<BlockKey, Kept> for Scales {
@@ -45,30 +36,20 @@ impl Weighter<BlockKey, Kept> for Scales {
     }
 }
 
-impl Weighter<ObjectId, Inode> for Scales {
-    fn weight(&self, _: &ObjectId, inode: &Inode) -> u64 {
-        BLOCK_OVERHEAD
-            + match inode {
-                Inode::Root(root) => size_of_val(root.pages()),
-                Inode::Page(page) => page.weight(),
-            } as u64
-    }
-}
-
 pub(crate) struct Cache {
     blocks: RefCell<Bounded<BlockKey, Kept, Scales, FxBuildHasher>>,
     slab: Rc<Slab>,
-    inodes: RefCell<Bounded<ObjectId, Inode, Scales, FxBuildHasher>>,
+    pub inodes: InodeCache,
     hits: Cell<u64>,
     misses: Cell<u64>,
 }
 
 impl Cache {
     pub fn new(size: u64) -> Self {
-        let (blocks, pages) = (size / 4 * 3, (size / 4).max(PAGES_MIN));
+        let blocks = size / 4 * 3;
         Self {
             blocks: RefCell::new(Bounded::with(blocks, Scales, FxBuildHasher, DefaultLifecycle::default())),
-            inodes: RefCell::new(Bounded::with(pages, Scales, FxBuildHasher, DefaultLifecycle::default())),
+            inodes: InodeCache::new(size / 4),
             slab: Slab::new(blocks),
             hits: Cell::new(0),
             misses: Cell::new(0),
@@ -90,68 +71,8 @@ impl Cache {
         self.blocks.borrow_mut().remove(key);
     }
 
-    pub fn keep_root(&self, id: ObjectId, root: Rc<Root>) {
-        self.inodes.borrow_mut().insert(id, Inode::Root(root));
-    }
-
-    pub fn keep_page(&self, id: ObjectId, page: Rc<Page>) {
-        self.inodes.borrow_mut().insert(id, Inode::Page(page));
-    }
-
-    /// Neither loads it, nor counts as a use.
-    pub fn peek_root(&self, id: ObjectId) -> Option<Rc<Root>> {
-        if let Inode::Root(root) = self.inodes.borrow().peek(&id)? { Some(root.clone()) } else { None }
-    }
-
-    pub fn peek_page(&self, id: ObjectId) -> Option<Rc<Page>> {
-        if let Inode::Page(page) = self.inodes.borrow().peek(&id)? { Some(page.clone()) } else { None }
-    }
-
-    pub fn drop_inode(&self, id: ObjectId) {
-        self.inodes.borrow_mut().remove(&id);
-    }
-
     pub fn measure(&self, metrics: &mut NodeMetrics) {
-        metrics.cached_bytes = self.blocks.borrow().weight() + self.inodes.borrow().weight();
+        metrics.cached_bytes = self.blocks.borrow().weight() + self.inodes.weight();
         (metrics.cache_hits, metrics.cache_misses) = (self.hits.get(), self.misses.get());
-    }
-}
-
-impl Gateway {
-    /// Reads a stored page or root. Its first block says how long it is, where `length` isn't known.
-    async fn read_inode<T: serde::de::DeserializeOwned>(
-        &self,
-        id: ObjectId,
-        length: u16,
-    ) -> Result<T, Unreadable> {
-        let read = async |range| {
-            self.objects.read(id, id.birth, &BlockMask::of_range(range)).await.map_err(|_| Unreadable(id))
-        };
-        let mut blocks = read(0..length).await?;
-        let actual = blocks.first().map_or(0, stored::length);
-        if actual > length {
-            blocks.extend(read(length..actual).await?);
-        }
-        stored::decode(&blocks).ok_or(Unreadable(id))
-    }
-}
-
-impl Pages for Gateway {
-    async fn root(&self, id: ObjectId) -> Result<Rc<Root>, Unreadable> {
-        if let Some(Inode::Root(root)) = self.cache.inodes.borrow().get(&id) {
-            return Ok(root.clone());
-        }
-        let root: Rc<Root> = Rc::new(Box::pin(self.read_inode(id, 1)).await?);
-        self.cache.keep_root(id, root.clone());
-        Ok(root)
-    }
-
-    async fn page(&self, page: &PageRef) -> Result<Rc<Page>, Unreadable> {
-        if let Some(Inode::Page(cached)) = self.cache.inodes.borrow().get(&page.id) {
-            return Ok(cached.clone());
-        }
-        let loaded: Rc<Page> = Rc::new(Box::pin(self.read_inode(page.id, page.length)).await?);
-        self.cache.keep_page(page.id, loaded.clone());
-        Ok(loaded)
     }
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use kelpie_front::Extent;
 use kelpie_holder::ReadError;
-use kelpie_inode::{Layer, Pages, slot_runs};
-use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position};
+use kelpie_inode::{Inode, Layer, blocks_of_page, page_of, slot_runs};
+use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position, Slot};
 use smallvec::SmallVec;
 
 use crate::Gateway;
@@ -72,7 +72,7 @@ fn zeros() -> Bytes {
 
 /// A stored inode, and how its blocks are cached.
 pub(crate) trait Image {
-    fn root(&self) -> Option<ObjectId>;
+    fn inode(&self) -> &Inode;
 
     fn vintage(&self, layer: &Layer) -> Vintage {
         Vintage::Version(layer.version)
@@ -85,9 +85,9 @@ pub(crate) trait Image {
 }
 
 /// A snapshot.
-impl Image for Option<ObjectId> {
-    fn root(&self) -> Option<ObjectId> {
-        *self
+impl Image for Inode {
+    fn inode(&self) -> &Inode {
+        self
     }
 }
 
@@ -101,17 +101,14 @@ struct Miss {
 impl Gateway {
     /// Looks up the blocks that `gathered` still lacks. Each goes straight to the one object that has it.
     pub(crate) async fn gather(&self, image: &impl Image, gathered: &mut Gathered) -> Result<(), ReadError> {
-        let Some(root) = image.root().filter(|_| gathered.blocks.iter().any(Option::is_none)) else {
+        if gathered.blocks.iter().all(Option::is_some) {
             return Ok(());
-        };
-        let root = self.root(root).await.map_err(|_| ReadError::Unavailable)?;
+        }
         let first = gathered.first;
         let at = |object: ObjectId, index: u16| (object.slot.block(index) - first) as usize;
         let mut misses: SmallVec<[Miss; 1]> = SmallVec::new();
         for (slot, indices) in slot_runs(gathered.range()) {
-            let Some(page) = root.page_for(slot) else { continue };
-            let page = self.page(page).await.map_err(|_| ReadError::Unavailable)?;
-            for layer in page.layers_of(slot) {
+            for layer in &image.inode().layers_of(self, slot).await.map_err(|_| ReadError::Unavailable)? {
                 let (object, vintage, mut blocks) =
                     (layer.object, image.vintage(layer), BlockMask::default());
                 for index in indices.clone().filter(|&index| layer.blocks.contains(index)) {
@@ -146,19 +143,16 @@ impl Gateway {
 
     /// The stretches of `blocks` that the inode maps, looking at least
     /// [`EXTENT_BLOCKS`] on, and further where there are no pages.
-    pub(crate) async fn mapped(
-        &self,
-        root: Option<ObjectId>,
-        blocks: Range<u64>,
-    ) -> Result<Mapped, ReadError> {
-        let Some(root) = root else { return Ok(Mapped { stretches: Vec::new(), end: blocks.end }) };
-        let root = self.root(root).await.map_err(|_| ReadError::Unavailable)?;
-        let pages = &root.pages()[root.pages().partition_point(|page| page.blocks().end <= blocks.start)..];
-        let start = pages.first().map_or(blocks.end, |page| page.blocks().start).max(blocks.start);
+    pub(crate) async fn mapped(&self, inode: &Inode, blocks: Range<u64>) -> Result<Mapped, ReadError> {
+        let page_at = |block| page_of(Slot::of_block(block));
+        let numbers = page_at(blocks.start)..=page_at(blocks.end.saturating_sub(1).max(blocks.start));
+        let numbers = inode.page_numbers(self, numbers).await.map_err(|_| ReadError::Unavailable)?;
+        let start =
+            numbers.first().map_or(blocks.end, |&first| blocks_of_page(first).start).max(blocks.start);
         let end = blocks.end.min(start + EXTENT_BLOCKS);
         let mut stretches = Vec::new();
-        for page in pages.iter().take_while(|page| page.blocks().start < end) {
-            for layer in self.page(page).await.map_err(|_| ReadError::Unavailable)?.layers() {
+        for number in numbers.into_iter().take_while(|&number| blocks_of_page(number).start < end) {
+            for layer in inode.page(self, number).await.map_err(|_| ReadError::Unavailable)?.layers() {
                 let runs = layer.runs().map(|run| run.start.max(blocks.start)..run.end.min(end));
                 stretches.extend(runs.filter(|run| !run.is_empty()));
             }

@@ -11,6 +11,7 @@ mod disk;
 mod events;
 mod handle;
 mod image;
+mod inode_cache;
 mod messages;
 mod meter;
 mod order;

@@ -68,7 +68,7 @@ impl Call for Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
-    /// Its root is the last checkpoint's; the rest is current.
+    /// Its live inode is the last checkpoint's; the rest is current.
     pub meta: Meta,
     /// The last checkpoint. Snapshots up to here are in objects.
     pub settled: Position,

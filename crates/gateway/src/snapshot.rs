@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::{IoError, Refusal};
-use kelpie_inode::Snapshot;
+use kelpie_inode::{Inode, Snapshot};
 use kelpie_types::DiskId;
 
 use crate::image::{Gathered, Mapped};
@@ -34,13 +34,17 @@ impl OpenSnapshot {
     pub async fn read(&self, gateway: &Gateway, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
         let attempt = async || {
             let mut gathered = Gathered::new(blocks.clone());
-            gateway.gather(&self.snapshot.root, &mut gathered).await.map(|()| gathered.finish())
+            gateway
+                .gather(&Inode::stored(self.snapshot.root), &mut gathered)
+                .await
+                .map(|()| gathered.finish())
         };
         self.persist(gateway, attempt).await
     }
 
     pub async fn mapped(&self, gateway: &Gateway, blocks: Range<u64>) -> Result<Mapped, IoError> {
-        self.persist(gateway, async || gateway.mapped(self.snapshot.root, blocks.clone()).await).await
+        let inode = Inode::stored(self.snapshot.root);
+        self.persist(gateway, async || gateway.mapped(&inode, blocks.clone()).await).await
     }
 
     /// Tries `attempt` until it works, or the snapshot turns out to have been deleted.

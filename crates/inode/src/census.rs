@@ -1,38 +1,55 @@
 //! References, worked out from inodes instead of counted. Nothing here changes when it is repeated.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use kelpie_types::{BlockMask, ObjectId, Pin, Position, Slot};
+use kelpie_types::{BlockMask, ObjectId, Pin, Position, Set, Slot};
 
+use crate::ancestry::Witness;
+use crate::fold::YieldBudget;
 use crate::page::page_of;
-use crate::{Meta, PageRef, Pages, Unreadable};
+use crate::{Child, Inode, Layer, Meta, Pages, Span, Unreadable};
 
-/// The blocks of one object that are needed, at each version.
-type Versions = BTreeMap<Position, BlockMask>;
-/// The different pages that a disk's inodes have under one number.
-type PageVersions = BTreeMap<ObjectId, PageRef>;
-
-/// An object that may have something to free.
-#[derive(Clone, Debug)]
+/// An object that may have something to free, among the writes in `span`.
+#[derive(Clone, Copy, Debug)]
 pub struct Suspect {
     pub object: ObjectId,
-    /// If this is all that was given up, and another inode needs the same, there is nothing to do.
-    released: Option<Pin>,
+    pub span: Span,
 }
 
 impl Suspect {
     pub fn whole(object: ObjectId) -> Self {
-        Self { object, released: None }
+        let span = if object.is_staged() {
+            // No inode names these.
+            Span { after: Position::ZERO, until: Position::ZERO }
+        } else if object.slot.is_inode() {
+            Span { after: Position(object.birth.0.saturating_sub(1)), until: object.birth }
+        } else {
+            Span { after: Position::ZERO, until: Position(u64::MAX) }
+        };
+        Self { object, span }
+    }
+}
+
+/// Of an object's writes in `span`, no inode needs any but those that the pins see. If there are no pins, and
+/// it was born after the span began, it is dead.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proof {
+    pub object: ObjectId,
+    pub span: Span,
+    pub pins: Vec<Pin>,
+}
+
+/// The blocks of one object that are needed, at each version.
+#[derive(Default)]
+struct Versions(BTreeMap<Position, BlockMask>);
+
+impl Versions {
+    fn add(&mut self, layer: &Layer) {
+        self.0.entry(layer.version).or_default().add(&layer.blocks);
     }
 
-    fn is_still_needed(&self, versions: &Versions) -> bool {
-        self.released.as_ref().is_some_and(|pin| {
-            let mut rest = pin.blocks.clone();
-            if let Some(blocks) = versions.get(&pin.version) {
-                rest.subtract(blocks);
-            }
-            rest.is_empty()
-        })
+    fn into_pins(self) -> Vec<Pin> {
+        self.0.into_iter().map(|(version, blocks)| Pin { version, blocks }).collect()
     }
 }
 
@@ -44,111 +61,150 @@ pub struct Census<'a, P> {
 }
 
 impl<P: Pages> Census<'_, P> {
-    /// The pages that only an inode which has been given up had.
-    pub async fn pages_released_by(&self, retired: ObjectId) -> Result<Vec<PageRef>, Unreadable> {
-        if retired.disk != self.meta.disk || self.meta.roots().any(|root| root == retired) {
-            return Ok(Vec::new());
-        }
-        let mut pages = self.pages.root(retired).await?.pages().to_vec();
-        pages.retain(|page| page.id.disk == self.meta.disk);
-        for id in self.root_ids_since(Position::ZERO) {
-            let survivor = self.pages.root(id).await?;
-            pages.retain(|page| survivor.page_for(page.id.slot) != Some(page));
-        }
-        Ok(pages)
-    }
-
-    /// Such a page, and everything that it may have been the last to need.
-    pub async fn released_with(&self, page: &PageRef) -> Result<Vec<Suspect>, Unreadable> {
-        let layers = self.pages.page(page).await?;
-        let own = layers.layers().iter().filter(|layer| layer.object.disk == self.meta.disk);
-        let objects = own.map(|layer| Suspect {
-            object: layer.object,
-            released: Some(Pin { version: layer.version, blocks: layer.blocks.clone() }),
-        });
-        Ok(objects.chain([Suspect::whole(page.id)]).collect())
-    }
-
-    /// How many suspects are sure to have no more than `pins` between them, or else one.
-    pub fn suspects_within(&self, pins: usize) -> usize {
-        (pins / (self.meta.snapshots.len() + 1)).max(1)
-    }
-
-    /// The pins on each suspect that may have something to free. None at all means that it is dead.
-    /// Objects born after the checkpoint are left out, since it can say nothing of them.
-    pub async fn pins(&self, suspects: &[Suspect]) -> Result<BTreeMap<ObjectId, Vec<Pin>>, Unreadable> {
-        let mut by_page: BTreeMap<Slot, Vec<&Suspect>> = BTreeMap::new();
-        let is_spent = |object: &ObjectId| {
-            object.disk == self.meta.disk && object.is_staged() && object.birth < self.meta.staging_horizon
-        };
-        let spent = suspects.iter().map(|suspect| suspect.object).filter(is_spent);
-        let mut found: BTreeMap<_, _> = spent.map(|object| (object, Vec::new())).collect();
-        for suspect in
-            suspects.iter().filter(|s| s.object.disk == self.meta.disk && s.object.birth <= self.as_of)
-        {
-            let object = suspect.object;
-            if !object.slot.is_inode() {
-                by_page.entry(page_of(object.slot)).or_default().push(suspect);
-            } else if !self.names_page(object).await? {
-                found.insert(object, Vec::new());
-            }
-        }
-        let Some(oldest) = by_page.values().flatten().map(|suspect| suspect.object.birth).min() else {
-            return Ok(found);
-        };
-        let mut pages = self.pages_since(oldest, by_page.keys().copied()).await?;
-        for (number, suspects) in by_page {
-            let needs = self.needs(pages.remove(&number).unwrap_or_default(), &suspects).await?;
-            for suspect in suspects {
-                let versions = &needs[&suspect.object];
-                if !suspect.is_still_needed(versions) {
-                    let pins =
-                        versions.iter().map(|(&version, blocks)| Pin { version, blocks: blocks.clone() });
-                    found.insert(suspect.object, pins.collect());
-                }
-            }
-            kelpie_env::yield_now().await;
-        }
-        assert!(
-            found.keys().all(|object| object.disk == self.meta.disk),
-            "an ancestor's object would be freed"
-        );
-        Ok(found)
-    }
-
-    /// What these versions of one page need of the suspects.
-    async fn needs(
+    /// Judges the first of `suspects`, and more until the proofs have about `pins_max` pins. Also says how many it
+    /// has judged. There is no proof for what is sure to be needed, or is too new for this checkpoint to speak of.
+    pub async fn judge(
         &self,
-        pages: PageVersions,
-        suspects: &[&Suspect],
-    ) -> Result<BTreeMap<ObjectId, Versions>, Unreadable> {
-        let mut needs: BTreeMap<_, _> =
-            suspects.iter().map(|suspect| (suspect.object, Versions::new())).collect();
-        for page in pages.values() {
-            for layer in self.pages.page(page).await?.layers() {
-                if let Some(versions) = needs.get_mut(&layer.object) {
-                    versions.entry(layer.version).or_default().add(&layer.blocks);
+        suspects: &[Suspect],
+        pins_max: usize,
+    ) -> Result<(Vec<Proof>, usize), Unreadable> {
+        let (mut proofs, mut judged, mut pins) = (Vec::new(), 0, 0);
+        let mut budget = YieldBudget::default();
+        for of_one_span in suspects.chunk_by(|one, next| one.span == next.span) {
+            let span = Span { until: of_one_span[0].span.until.min(self.as_of), ..of_one_span[0].span };
+            let witnesses = self.meta.witnesses(span);
+            budget.spend(1 + self.meta.snapshots.len() / 128).await;
+            let pages =
+                of_one_span.chunk_by(|one, next| page_of(one.object.slot) == page_of(next.object.slot));
+            for piece in pages.flat_map(|page| page.chunks((pins_max / witnesses.len().max(1)).max(1))) {
+                let found = self.judge_in_page(piece, span, &witnesses, &mut budget).await?;
+                pins += found.iter().map(|proof| proof.pins.len()).sum::<usize>();
+                judged += piece.len();
+                proofs.extend(found);
+                if pins >= pins_max {
+                    return Ok((proofs, judged));
                 }
             }
         }
-        Ok(needs)
+        Ok((proofs, judged))
+    }
+
+    async fn judge_in_page(
+        &self,
+        suspects: &[Suspect],
+        span: Span,
+        witnesses: &[Witness],
+        budget: &mut YieldBudget,
+    ) -> Result<Vec<Proof>, Unreadable> {
+        let (mut proofs, mut needs) = (Vec::new(), BTreeMap::new());
+        // An ancestor's objects are for that disk to judge.
+        for &Suspect { object, .. } in suspects.iter().filter(|suspect| suspect.object.disk == self.meta.disk)
+        {
+            let is_dead = if object.is_staged() {
+                object.birth < self.meta.staging_horizon
+            } else if object.birth > span.until {
+                false
+            } else if object.slot.is_inode() {
+                object.birth > span.after && !self.needs_node(object, witnesses).await?
+            } else {
+                needs.insert(object, Versions::default());
+                false
+            };
+            proofs.extend(is_dead.then_some(Proof { object, span, pins: Vec::new() }));
+            budget.spend(1).await;
+        }
+        self.add_needs(&mut needs, witnesses, budget).await?;
+        proofs.extend(needs.into_iter().map(|(object, it)| Proof { object, span, pins: it.into_pins() }));
+        Ok(proofs)
+    }
+
+    /// Notes what the witnesses need of some objects of one page. Only those in which it changed are read.
+    async fn add_needs(
+        &self,
+        needs: &mut BTreeMap<ObjectId, Versions>,
+        witnesses: &[Witness],
+        budget: &mut YieldBudget,
+    ) -> Result<(), Unreadable> {
+        let Some(oldest) = needs.keys().min_by_key(|object| object.birth).copied() else { return Ok(()) };
+        let number = page_of(oldest.slot);
+        // A snapshot, and the page that its child has shown it to have.
+        let mut inherited: Option<(Position, Child)> = None;
+        budget.spend(witnesses.len() / 128).await;
+        for Witness { position, ancestry, inode } in
+            witnesses.iter().take_while(|it| it.position >= oldest.birth)
+        {
+            let page = match inherited {
+                Some((snapshot, page)) if snapshot == *position => Some(page),
+                _ => inode.find(self.pages, number).await?,
+            };
+            let is_parent_s =
+                |page: &Child| page.id.disk != self.meta.disk || page.id.birth <= ancestry.since;
+            inherited = page.filter(is_parent_s).map(|page| (ancestry.parent, page));
+            if page.as_ref().is_none_or(is_parent_s) && inode.patch(number).is_none() {
+                continue;
+            }
+            for (&object, versions) in needs.iter_mut() {
+                let layers = inode.layers_of(self.pages, object.slot).await?;
+                // Its parent needs all that an older layer does.
+                let is_needed = |layer: &&Layer| layer.object == object && layer.version > ancestry.since;
+                layers.iter().filter(is_needed).for_each(|layer| versions.add(layer));
+                budget.spend(1).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn needs_node(&self, node: ObjectId, witnesses: &[Witness]) -> Result<bool, Unreadable> {
+        // A later fold may store the patches as they are now, and its pages will then have this birth.
+        let may_be_coming = self.meta.root.is_some_and(|root| root.birth == node.birth);
+        if may_be_coming && !self.meta.is_inode_stored() {
+            return Ok(true);
+        }
+        for Witness { inode, .. } in witnesses {
+            let found = match node.slot {
+                Slot::ROOT => inode.root,
+                number => inode.find(self.pages, number).await?.map(|child| child.id),
+            };
+            if found == Some(node) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Every object that the inodes name, this disk's or not, with the highest version needed of each.
     pub async fn named(&self) -> Result<BTreeMap<ObjectId, Position>, Unreadable> {
-        let mut named = BTreeMap::new();
-        for id in self.meta.roots() {
-            if named.insert(id, id.birth).is_some() {
-                continue;
-            }
-            for page in self.pages.root(id).await?.pages() {
-                if named.insert(page.id, page.id.birth).is_none() {
-                    for layer in self.pages.page(page).await?.layers() {
-                        let version = named.entry(layer.object).or_default();
-                        *version = layer.version.max(*version);
-                    }
+        let (mut named, mut budget) = (BTreeMap::new(), YieldBudget::default());
+        let (mut walked, mut pages) = (Set::default(), Vec::new());
+        let snapshots = self.meta.snapshots.iter().filter_map(|snapshot| snapshot.root);
+        // The live inode comes last. What its patches hide in a page is needed only if a snapshot has that page.
+        for (root, is_live) in
+            snapshots.map(|root| (root, false)).chain(self.meta.inode.root.map(|it| (it, true)))
+        {
+            named.insert(root, root.birth);
+            for directory in self.pages.root(root).await?.children().iter().filter(|it| walked.insert(it.id))
+            {
+                named.insert(directory.id, directory.id.birth);
+                for page in self.pages.directory(directory).await?.children() {
+                    let is_patched = is_live && self.meta.inode.patch(page.id.slot).is_some();
+                    pages.extend(
+                        (named.insert(page.id, page.id.birth).is_none() && !is_patched).then_some(*page),
+                    );
                 }
+                budget.spend(32).await;
             }
+        }
+        let mut name = |layer: Layer| {
+            let version = named.entry(layer.object).or_default();
+            *version = layer.version.max(*version);
+        };
+        for page in pages {
+            self.pages.page(&page).await?.layers().for_each(&mut name);
+            budget.spend(64).await;
+        }
+        for patch in &self.meta.inode.patches {
+            self.meta.inode.page(self.pages, patch.number()).await?.layers().for_each(&mut name);
+            budget.spend(64).await;
         }
         Ok(named)
     }
@@ -157,50 +213,13 @@ impl<P: Pages> Census<'_, P> {
     pub async fn pins_on(
         &self,
         object: ObjectId,
-        roots: impl Iterator<Item = ObjectId>,
+        inodes: impl Iterator<Item = Inode>,
     ) -> Result<Vec<Pin>, Unreadable> {
-        let mut versions = Versions::new();
-        for root in roots {
-            let Some(&page) = self.pages.root(root).await?.page_for(object.slot) else { continue };
-            let page = self.pages.page(&page).await?;
-            for layer in page.layers_of(object.slot).iter().filter(|layer| layer.object == object) {
-                versions.entry(layer.version).or_default().add(&layer.blocks);
-            }
+        let mut versions = Versions::default();
+        for inode in inodes {
+            let layers = inode.layers_of(self.pages, object.slot).await?;
+            layers.iter().filter(|layer| layer.object == object).for_each(|layer| versions.add(layer));
         }
-        Ok(versions.into_iter().map(|(version, blocks)| Pin { version, blocks }).collect())
-    }
-
-    async fn names_page(&self, object: ObjectId) -> Result<bool, Unreadable> {
-        if object.slot == Slot::ROOT {
-            return Ok(self.meta.roots().any(|root| root == object));
-        }
-        for root in self.root_ids_since(object.birth) {
-            if self.pages.root(root).await?.page_for(object.slot).is_some_and(|page| page.id == object) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// A root can't name what was born after it, nor can an ancestor's root name anything of this disk.
-    fn root_ids_since(&self, birth: Position) -> impl Iterator<Item = ObjectId> {
-        self.meta.roots().filter(move |root| root.disk == self.meta.disk && root.birth >= birth)
-    }
-
-    /// The disk's own pages with these numbers. Only one root is in hand at a time, as there may be thousands.
-    async fn pages_since(
-        &self,
-        birth: Position,
-        numbers: impl Iterator<Item = Slot> + Clone,
-    ) -> Result<BTreeMap<Slot, PageVersions>, Unreadable> {
-        let mut pages: BTreeMap<Slot, PageVersions> = BTreeMap::new();
-        for id in self.root_ids_since(birth).collect::<BTreeSet<_>>() {
-            let root = self.pages.root(id).await?;
-            let found = numbers.clone().filter_map(|number| root.page_for(number));
-            for page in found.filter(|page| page.id.disk == self.meta.disk) {
-                pages.entry(page.id.slot).or_default().insert(page.id, *page);
-            }
-        }
-        Ok(pages)
+        Ok(versions.into_pins())
     }
 }

@@ -4,9 +4,9 @@
 //! asserts the same, which only a bug of this node's can trip.
 
 use kelpie_front::{DISK_SIZE_MAX, check_name, check_size};
-use kelpie_types::{BLOCK_SIZE, BlockMask, Position, Slot, codec};
+use kelpie_types::{BLOCK_SIZE, Position, Slot, codec};
 
-use crate::{Action, Application, Meta, Op, Page, ReservationChange, Step, Verdict};
+use crate::{Action, Application, Meta, Op, ReservationChange, Step, Verdict};
 
 /// More than any with a valid owner and path takes, and far less than a log record may.
 const RESERVATION_CHANGE_SIZE_MAX: usize = 2 << 10;
@@ -66,6 +66,7 @@ impl Meta {
             && hidden_ones_are_held
             && deletion_hid_them
             && roots_are_roots
+            && self.has_possible_patches()
             && self.reservation.as_ref().is_none_or(|held| (1..=2).contains(&held.parts.len()))
             && self.has_part(self.attached.and_then(|attached| attached.part))
     }
@@ -94,19 +95,12 @@ impl Meta {
     fn has_part(&self, part: Option<Position>) -> bool {
         part.is_none_or(|part| self.reservation.as_ref().is_some_and(|held| held.part(part).is_some()))
     }
-}
 
-impl Page {
-    /// Whether its layers are of data slots, in order, and no block is in two of them.
-    pub(crate) fn is_possible(&self) -> bool {
-        let is_in_order = self.0.is_sorted_by_key(|layer| layer.object.slot);
-        let maps_only_data = self.0.iter().all(|layer| !layer.object.slot.is_inode());
-        let slots = self.0.chunk_by(|one, next| one.object.slot == next.object.slot);
-        let are_disjoint = slots.filter(|layers| layers.len() > 1).all(|layers| {
-            let mut all = BlockMask::default();
-            layers.iter().for_each(|layer| all.add(&layer.blocks));
-            all.len() == layers.iter().map(|layer| layer.blocks.len()).sum::<usize>()
-        });
-        is_in_order && maps_only_data && are_disjoint
+    /// Whether every patch has an unstored write behind it, and they are in order.
+    fn has_possible_patches(&self) -> bool {
+        let has_own_root = self.root.is_some_and(|root| root.disk == self.disk);
+        let patches = &self.inode.patches;
+        let are_in_order = patches.is_sorted_by(|one, next| one.number() < next.number());
+        if self.is_inode_stored() { patches.is_empty() } else { has_own_root && are_in_order }
     }
 }

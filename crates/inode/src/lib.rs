@@ -1,30 +1,40 @@
 //! A disk's state as a pure function of its log.
 //!
-//! [`Meta`] is what a checkpoint carries. It names the root of each inode, live and snapshots, whose
+//! [`Meta`] is what a checkpoint carries. It has the live [`Inode`], and names the root of each snapshot's. Their
 //! pages are stored as objects. [`fold()`] turns records into the next checkpoint, and a [`Census`]
 //! works out from a checkpoint what is no longer needed. None of it does I/O but through [`Pages`].
 
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
+mod ancestry;
 mod census;
+mod directory;
 mod fold;
+mod inode;
 mod invariants;
+mod layer;
 mod limits;
 mod meta;
 mod op;
 mod page;
 mod reservation;
+mod retired;
 pub mod stored;
 
 use std::rc::Rc;
 
-pub use census::{Census, Suspect};
+pub use ancestry::{Ancestry, Span};
+pub use census::{Census, Proof, Suspect};
+pub use directory::{Child, Directory};
 pub use fold::{Folded, fold};
+pub use inode::{Allocation, Inode};
 use kelpie_types::ObjectId;
+pub use layer::{Layer, Layers};
 pub use meta::{Attached, Meta, Snapshot, Verdict};
 pub use op::{Action, Op, Step};
-pub use page::{Layer, Page, PageRef, Root, SLOTS_PER_PAGE, page_of, slot_runs};
+pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};
 pub use reservation::{Application, LastWrite, Part, Reservation, ReservationChange, Server};
+pub use retired::{Retired, Walk};
 
 /// An inode page could not be read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,6 +43,15 @@ pub struct Unreadable(pub ObjectId);
 
 /// Where stored inode pages come from. They never change, so they can be cached for ever.
 pub trait Pages {
-    async fn root(&self, id: ObjectId) -> Result<Rc<Root>, Unreadable>;
-    async fn page(&self, page: &PageRef) -> Result<Rc<Page>, Unreadable>;
+    /// It takes at least `length` blocks.
+    async fn read_directory(&self, id: ObjectId, length: u16) -> Result<Rc<Directory>, Unreadable>;
+    async fn page(&self, page: &Child) -> Result<Page, Unreadable>;
+
+    fn root(&self, id: ObjectId) -> impl Future<Output = Result<Rc<Directory>, Unreadable>> {
+        self.read_directory(id, 1)
+    }
+
+    fn directory(&self, child: &Child) -> impl Future<Output = Result<Rc<Directory>, Unreadable>> {
+        self.read_directory(child.id, child.length)
+    }
 }

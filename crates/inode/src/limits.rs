@@ -29,7 +29,7 @@ mod tests {
     use kelpie_types::{DiskId, ObjectId, Position, Slot, codec};
 
     use super::*;
-    use crate::Snapshot;
+    use crate::{Ancestry, Snapshot};
 
     #[test]
     fn the_largest_checkpoint_fits_with_room_to_spare_and_can_still_shrink() {
@@ -40,6 +40,7 @@ mod tests {
             size: DISK_SIZE_MAX,
             created: u64::MAX,
             root: Some(ObjectId { disk, slot: Slot::ROOT, birth: position }),
+            ancestry: Ancestry { parent: position, since: position },
             inherits: true,
             holds: (0..(bounds.clones / bounds.snapshots) as u64).map(|clone| DiskId(!clone)).collect(),
             hidden: false,

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, Limits, Refusal};
-use kelpie_types::{DiskId, NodeId, Novelty, ObjectId, Position, Recent, Slot};
+use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, LastWrite, Op, Reservation};
+use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -15,8 +15,12 @@ pub struct Meta {
     pub size: u64,
     pub cache: CacheMode,
     pub limits: Limits,
-    /// The live inode. A clone's is its parent's snapshot's until the first write.
+    /// The root that the live inode has, or would have if it were stored now. A clone's is its parent's
+    /// snapshot's until the first write.
     pub root: Option<ObjectId>,
+    /// The live inode itself. Only a fold brings it up to date.
+    pub inode: Inode,
+    pub ancestry: Ancestry,
     /// The disk that has a hold for this one.
     pub parent: Option<DiskId>,
     /// The live inode may name objects of ancestors.
@@ -49,6 +53,7 @@ pub struct Snapshot {
     pub size: u64,
     pub created: u64,
     pub root: Option<ObjectId>,
+    pub ancestry: Ancestry,
     pub inherits: bool,
     /// The clones that need it: a set of names, so that any message about them can be repeated.
     pub holds: BTreeSet<DiskId>,
@@ -84,6 +89,8 @@ impl Meta {
             cache,
             limits: Limits::default(),
             root: None,
+            inode: Inode::default(),
+            ancestry: Ancestry::default(),
             parent: None,
             inherits: false,
             rolled_back: Position::ZERO,
@@ -103,6 +110,7 @@ impl Meta {
     pub fn clone_of(disk: DiskId, cache: CacheMode, parent: DiskId, snapshot: &Snapshot) -> Self {
         Self {
             root: snapshot.root,
+            inode: Inode::stored(snapshot.root),
             parent: Some(parent),
             inherits: true,
             ..Self::new(disk, snapshot.size, cache)
@@ -120,6 +128,11 @@ impl Meta {
     /// The roots of all its inodes, the live one first and then the newest snapshot.
     pub fn roots(&self) -> impl Iterator<Item = ObjectId> {
         self.root.into_iter().chain(self.snapshots.iter().rev().filter_map(|snapshot| snapshot.root))
+    }
+
+    /// Whether the live inode's stored tree has every write.
+    pub fn is_inode_stored(&self) -> bool {
+        self.inode.root == self.root
     }
 
     /// What a write made now must leave alone: everything up to the newest snapshot.
@@ -202,7 +215,8 @@ impl Meta {
         matches!(novelty, Some(Novelty::Repeat | Novelty::Superseded))
     }
 
-    pub fn apply(&mut self, position: Position, op: &Op) {
+    /// Returns the snapshots that it ends.
+    pub fn apply(&mut self, position: Position, op: &Op) -> Vec<Snapshot> {
         match op {
             Op::Write { serial, .. } | Op::Zero { serial, .. } | Op::Staged { serial, .. } => {
                 self.root = Some(ObjectId { disk: self.disk, slot: Slot::ROOT, birth: position });
@@ -234,6 +248,7 @@ impl Meta {
                 };
                 let before = listing(self);
                 self.act(position, action);
+                let ended = self.remove_unneeded_snapshots();
                 if listing(self) != before {
                     self.unlisted = Some(position);
                 }
@@ -241,8 +256,10 @@ impl Meta {
                 if let Some(subject) = action.subject().filter(|_| !matches!(**action, Action::Hold { .. })) {
                     self.recent.record(*ticket, &subject);
                 }
+                return ended;
             }
         }
+        Vec::new()
     }
 
     fn end_attachment(&mut self) {
@@ -273,6 +290,10 @@ impl Meta {
             Action::Resize { size } => self.size = *size,
             Action::SetLimits(limits) => self.limits = *limits,
             Action::Snapshot { name, created } => self.snapshots.push(Snapshot {
+                ancestry: std::mem::replace(
+                    &mut self.ancestry,
+                    Ancestry { parent: position, since: position },
+                ),
                 name: name.clone(),
                 position,
                 size: self.size,
@@ -287,7 +308,9 @@ impl Meta {
             }
             Action::Rollback { name } => {
                 let snapshot = self.snapshot(name).expect("a rollback is vetted before it is appended");
+                let ancestry = Ancestry { parent: snapshot.position, since: position };
                 (self.root, self.size, self.inherits) = (snapshot.root, snapshot.size, snapshot.inherits);
+                self.ancestry = ancestry;
                 (self.rolled_back, self.attached) = (position, None);
             }
             Action::Delete { .. } => {
@@ -314,10 +337,22 @@ impl Meta {
             Action::Reservation(change) => {
                 self.set_reservation(change.apply(self.reservation.clone(), position))
             }
-            Action::Refused { .. } | Action::Stopped => {}
+            Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }
-        self.snapshots
-            .retain(|snapshot| !snapshot.hidden || !(snapshot.holds.is_empty() || broken(Rule::IgnoreHolds)));
+    }
+
+    /// Removes the deleted snapshots that no clone holds. Their children take their places in the tree.
+    fn remove_unneeded_snapshots(&mut self) -> Vec<Snapshot> {
+        let is_unneeded = |it: &mut Snapshot| it.hidden && (it.holds.is_empty() || broken(Rule::IgnoreHolds));
+        let ended: Vec<_> = self.snapshots.extract_if(.., is_unneeded).collect();
+        let mut places: Map<Position, Ancestry> = Map::default();
+        for Snapshot { position, ancestry, .. } in &ended {
+            places.insert(*position, *places.get(&ancestry.parent).unwrap_or(ancestry));
+        }
+        let all =
+            self.snapshots.iter_mut().map(|snapshot| &mut snapshot.ancestry).chain([&mut self.ancestry]);
+        all.take_while(|_| !places.is_empty()).for_each(|it| *it = *places.get(&it.parent).unwrap_or(it));
+        ended
     }
 }

@@ -94,6 +94,8 @@ pub enum Action {
     /// A writer couldn't replay the log, and so refused every command. It ends all older tickets.
     Stopped,
     Reservation(ReservationChange),
+    /// The live inode's patches become stored pages.
+    StoreInode,
 }
 
 /// One record, decoded.
@@ -180,7 +182,7 @@ impl Action {
             Self::Reservation(_) => Some("reservation".into()),
             Self::Refused { intent } => Some(format!("refused {intent}")),
             Self::Stopped => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),
-            Self::Flattened | Self::Listed(_) | Self::Freeze | Self::Salvaged => None,
+            Self::Flattened | Self::Listed(_) | Self::Freeze | Self::Salvaged | Self::StoreInode => None,
         }
     }
 }

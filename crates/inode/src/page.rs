@@ -1,62 +1,50 @@
-//! The inode: a root that lists pages, and pages that say which object has each block.
+//! A page: the layers of 128 slots. It stays encoded in memory, so that a host's inodes fit in its cache.
 
 use std::ops::Range;
 
-use kelpie_types::{BLOCKS_PER_OBJECT, BlockMask, DiskId, ObjectId, Position, Slot};
+use bytes::Bytes;
+use kelpie_types::{BLOCKS_PER_OBJECT, Slot};
 use serde::{Deserialize, Serialize};
 
-/// A page maps 512 MiB. Even with every block in a different object it fits in one object itself.
+use crate::layer::{self, Layer, Layers};
+
+/// A page maps 512 MiB.
 pub const SLOTS_PER_PAGE: u32 = 128;
+pub const BLOCKS_PER_PAGE: u64 = SLOTS_PER_PAGE as u64 * BLOCKS_PER_OBJECT as u64;
 
-/// Some blocks of a slot, and where they are.
+/// A stored page, or a patch to one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layer {
-    pub object: ObjectId,
-    pub version: Position,
-    pub blocks: BlockMask,
+#[serde(try_from = "Unchecked")]
+pub struct Page {
+    number: Slot,
+    /// How many slots have layers. Then a byte for each, its place in the page, in order. Then two for each,
+    /// the length of its layers. Then the layers.
+    bytes: Bytes,
 }
 
-/// The layers of some slots, in slot order. The layers of one slot have no block in common.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<Layer>")]
-pub struct Page(pub(crate) Vec<Layer>);
+#[derive(Deserialize)]
+struct Unchecked {
+    number: Slot,
+    bytes: Bytes,
+}
 
-impl TryFrom<Vec<Layer>> for Page {
+impl TryFrom<Unchecked> for Page {
     type Error = &'static str;
 
-    fn try_from(layers: Vec<Layer>) -> Result<Self, Self::Error> {
-        Some(Self(layers)).filter(Self::is_possible).ok_or("an impossible page")
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PageRef {
-    pub id: ObjectId,
-    /// How many blocks the page itself takes.
-    pub length: u16,
-    /// How many blocks it maps, and how many of those are in objects of the disk that wrote it.
-    pub mapped: u32,
-    pub own: u32,
-}
-
-/// The pages that aren't empty, in order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<PageRef>")]
-pub struct Root(pub(crate) Vec<PageRef>);
-
-impl TryFrom<Vec<PageRef>> for Root {
-    type Error = &'static str;
-
-    fn try_from(pages: Vec<PageRef>) -> Result<Self, Self::Error> {
-        let is_possible = pages.is_sorted_by(|one, next| one.id.slot < next.id.slot)
-            && pages.iter().all(|page| page.id.slot.is_inode() && page.own <= page.mapped);
-        if is_possible { Ok(Self(pages)) } else { Err("an impossible root") }
+    fn try_from(Unchecked { number, bytes }: Unchecked) -> Result<Self, Self::Error> {
+        Some(Self { number, bytes }).filter(Self::is_possible).ok_or("an impossible page")
     }
 }
 
 /// The number that the page which maps `slot` is stored under. For a page's own number, that number.
 pub fn page_of(slot: Slot) -> Slot {
     if slot.is_inode() { slot } else { Slot(Slot::FIRST_PAGE.0 + slot.0 / SLOTS_PER_PAGE) }
+}
+
+/// The disk's blocks that the page with this number maps.
+pub fn blocks_of_page(number: Slot) -> Range<u64> {
+    let start = u64::from(number.0 - Slot::FIRST_PAGE.0) * BLOCKS_PER_PAGE;
+    start..start + BLOCKS_PER_PAGE
 }
 
 /// Splits a range of a disk's blocks by slot.
@@ -69,88 +57,188 @@ pub fn slot_runs(blocks: Range<u64>) -> impl Iterator<Item = (Slot, Range<u16>)>
     })
 }
 
-impl Layer {
-    /// The stretches of the disk's blocks that it has, in order.
-    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
-        let slot = self.object.slot;
-        self.blocks.runs().map(move |run| slot.block(run.start)..slot.block(run.end))
-    }
+pub(crate) fn place_in_page(slot: Slot) -> u8 {
+    (slot.0 % SLOTS_PER_PAGE) as u8
+}
+
+/// The three parts of a page's bytes.
+struct Parts<'a> {
+    places: &'a [u8],
+    lengths: &'a [[u8; 2]],
+    layers: &'a [u8],
+}
+
+fn length_of(encoded: &[u8; 2]) -> usize {
+    u16::from_le_bytes(*encoded).into()
 }
 
 impl Page {
-    pub fn layers(&self) -> &[Layer] {
-        &self.0
+    pub(crate) fn empty(number: Slot) -> Self {
+        Self { number, bytes: Bytes::from_static(&[0]) }
     }
 
-    pub fn layers_of(&self, slot: Slot) -> &[Layer] {
-        &self.0[self.span_of(slot)]
+    pub fn number(&self) -> Slot {
+        self.number
     }
 
-    pub(crate) fn span_of(&self, slot: Slot) -> Range<usize> {
-        let start = self.0.partition_point(|layer| layer.object.slot < slot);
-        start..start + self.0[start..].iter().take_while(|layer| layer.object.slot == slot).count()
+    pub fn is_empty(&self) -> bool {
+        self.bytes[0] == 0
     }
 
-    /// Roughly how much memory it takes.
+    /// Its size, stored or in memory.
     pub fn weight(&self) -> usize {
-        let bitmap =
-            |layer: &Layer| if layer.blocks.len() == BLOCKS_PER_OBJECT { 0 } else { BLOCKS_PER_OBJECT / 8 };
-        self.0.iter().map(|layer| size_of::<Layer>() + bitmap(layer)).sum()
+        self.bytes.len()
+    }
+
+    pub fn layers_of(&self, slot: Slot) -> Layers {
+        let Parts { places, lengths, layers } = self.parts();
+        let Ok(nth) = places.binary_search(&place_in_page(slot)) else { return Layers::new() };
+        let start: usize = lengths[..nth].iter().map(length_of).sum();
+        decoded(slot, &layers[start..start + length_of(&lengths[nth])])
+    }
+
+    /// All its layers, in slot order.
+    pub fn layers(&self) -> impl Iterator<Item = Layer> {
+        self.entries().flat_map(|(slot, bytes)| decoded(slot, bytes))
+    }
+
+    pub(crate) fn has(&self, slot: Slot) -> bool {
+        self.parts().places.binary_search(&place_in_page(slot)).is_ok()
+    }
+
+    pub(crate) fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.entries().map(|(slot, _)| slot)
+    }
+
+    /// A copy in which these slots, which are in order, have these layers. The others aren't decoded.
+    pub(crate) fn with(&self, edits: impl Iterator<Item = (Slot, Layers)>) -> Self {
+        let mut builder =
+            Builder { layers: Vec::with_capacity(self.bytes.len() + 256), ..Builder::default() };
+        let mut old = self.entries().peekable();
+        for (slot, layers) in edits {
+            assert_eq!(page_of(slot), self.number, "an edit names exactly its slot");
+            while let Some((earlier, bytes)) = old.next_if(|&(other, _)| other < slot) {
+                builder.add(earlier, |out| out.extend_from_slice(bytes));
+            }
+            old.next_if(|&(other, _)| other == slot);
+            builder.add(slot, |out| layer::encode(&layers, out));
+        }
+        old.for_each(|(later, bytes)| builder.add(later, |out| out.extend_from_slice(bytes)));
+        let Builder { places, lengths, layers } = builder;
+        Self {
+            number: self.number,
+            bytes: [&[places.len() as u8], &places[..], &lengths, &layers].concat().into(),
+        }
+    }
+
+    /// What a stored page maps once `patch` is applied.
+    pub(crate) fn patched(&self, patch: &Page) -> Self {
+        self.with(patch.entries().map(|(slot, bytes)| {
+            let mut layers = self.layers_of(slot);
+            layer::apply(&mut layers, decoded(slot, bytes));
+            (slot, layers)
+        }))
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (Slot, &[u8])> {
+        let Parts { places, lengths, mut layers } = self.parts();
+        let first = Slot::of_block(blocks_of_page(self.number).start);
+        places.iter().zip(lengths).map(move |(&place, length)| {
+            let bytes = layers.split_off(..length_of(length)).expect("a page is checked as it is decoded");
+            (Slot(first.0 + u32::from(place)), bytes)
+        })
+    }
+
+    fn parts(&self) -> Parts<'_> {
+        let count = usize::from(self.bytes[0]);
+        let (places, rest) = self.bytes[1..].split_at(count);
+        let (lengths, layers) = rest.split_at(2 * count);
+        Parts { places, lengths: lengths.as_chunks().0, layers }
+    }
+
+    /// Whether its slots are data slots, in order, and no block is in two layers.
+    pub(crate) fn is_possible(&self) -> bool {
+        let numbers = Slot::FIRST_PAGE..=page_of(Slot(Slot::FIRST_PAGE.0 - 1));
+        let has_header = self.bytes.first().is_some_and(|&count| self.bytes.len() > 3 * usize::from(count));
+        if !has_header || !numbers.contains(&self.number) {
+            return false;
+        }
+        let Parts { places, lengths, layers } = self.parts();
+        places.is_sorted_by(|one, next| one < next)
+            && places.last().is_none_or(|&last| u32::from(last) < SLOTS_PER_PAGE)
+            && lengths.iter().map(length_of).sum::<usize>() == layers.len()
+            && self.entries().all(|(slot, bytes)| layer::decode(slot, bytes).is_some())
     }
 }
 
-impl PageRef {
-    /// The disk's blocks that it is for.
-    pub fn blocks(&self) -> Range<u64> {
-        let span = u64::from(SLOTS_PER_PAGE) * BLOCKS_PER_OBJECT as u64;
-        let start = u64::from(self.id.slot.0 - Slot::FIRST_PAGE.0) * span;
-        start..start + span
-    }
-
-    /// How many of the blocks that it maps come from ancestors of `disk`.
-    pub fn inherited(&self, disk: DiskId) -> u32 {
-        if self.id.disk == disk { self.mapped - self.own } else { self.mapped }
-    }
+fn decoded(slot: Slot, bytes: &[u8]) -> Layers {
+    layer::decode(slot, bytes).expect("no block is in two layers")
 }
 
-impl Root {
-    pub fn pages(&self) -> &[PageRef] {
-        &self.0
-    }
+#[derive(Default)]
+struct Builder {
+    places: SmallBytes,
+    lengths: SmallBytes,
+    layers: Vec<u8>,
+}
 
-    /// The page that maps `slot`, or that is stored under it.
-    pub fn page_for(&self, slot: Slot) -> Option<&PageRef> {
-        self.0.binary_search_by_key(&page_of(slot), |page| page.id.slot).ok().map(|index| &self.0[index])
+type SmallBytes = smallvec::SmallVec<[u8; 2 * SLOTS_PER_PAGE as usize]>;
+
+impl Builder {
+    fn add(&mut self, slot: Slot, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.layers.len();
+        write(&mut self.layers);
+        let length =
+            u16::try_from(self.layers.len() - start).expect("even a layer for each block takes less");
+        if length > 0 {
+            self.places.push(place_in_page(slot));
+            self.lengths.extend(length.to_le_bytes());
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kelpie_types::codec;
+    use kelpie_types::{BlockMask, DiskId, ObjectId, Position, codec};
 
     use super::*;
 
-    #[test]
-    fn a_page_that_gives_a_block_two_homes_does_not_decode() {
-        let layer = |slot, blocks| Layer {
-            object: ObjectId { slot: Slot(slot), ..ObjectId::default() },
-            version: Position(1),
-            blocks: BlockMask::of_range(blocks),
-        };
-        let decodes =
-            |layers: [Layer; 2]| codec::decode::<Page>(&codec::encode(&Page(layers.into()))).is_ok();
-        assert!(decodes([layer(0, 0..2), layer(0, 2..4)]) && decodes([layer(0, 0..2), layer(1, 0..2)]));
-        assert!(!decodes([layer(0, 0..2), layer(0, 1..4)]) && !decodes([layer(1, 0..2), layer(0, 0..2)]));
+    fn layer(slot: u32, birth: u64, blocks: BlockMask) -> Layer {
+        let object = ObjectId { disk: DiskId(1 << 20), slot: Slot(slot), birth: Position(birth) };
+        Layer { object, version: Position(2 * birth), blocks }
+    }
+
+    fn page(slots: impl IntoIterator<Item = Vec<Layer>>) -> Page {
+        let edits = slots.into_iter().map(|layers| (layers[0].object.slot, layers.into()));
+        Page::empty(Slot::FIRST_PAGE).with(edits)
     }
 
     #[test]
-    fn a_root_that_would_mislead_look_ups_does_not_decode() {
-        let page =
-            |slot, own| PageRef { id: ObjectId { slot, ..ObjectId::default() }, length: 1, mapped: 1, own };
-        let decodes =
-            |pages: &[PageRef]| codec::decode::<Root>(&codec::encode(&Root(pages.to_vec()))).is_ok();
-        let good = page(Slot::FIRST_PAGE, 1);
-        assert!(decodes(&[good]) && !decodes(&[good, good]));
-        assert!(!decodes(&[page(Slot(0), 1)]) && !decodes(&[page(Slot::FIRST_PAGE, 2)]));
+    fn a_page_that_gives_a_block_two_homes_does_not_decode() {
+        let layer = |slot, blocks: Range<u16>| layer(slot, blocks.end.into(), BlockMask::of_range(blocks));
+        let decodes = |slots: Vec<Vec<Layer>>| codec::decode::<Page>(&codec::encode(&page(slots))).is_ok();
+        assert!(decodes(vec![vec![layer(0, 0..2), layer(0, 2..4)]]));
+        assert!(decodes(vec![vec![layer(0, 0..2)], vec![layer(1, 0..2)]]));
+        assert!(!decodes(vec![vec![layer(0, 0..2), layer(0, 1..4)]]));
+        assert!(!decodes(vec![vec![layer(1, 0..2)], vec![layer(0, 0..2)]]));
+    }
+
+    #[test]
+    fn every_kind_of_mask_survives_encoding() {
+        for (runs, stride) in [(1, 1), (40, 2), (41, 2), (7, 130), (512, 2)] {
+            let (mut own, mut inherited) = (BlockMask::default(), BlockMask::full());
+            (0..runs).for_each(|run| own.insert(run * stride..run * stride + 1));
+            inherited.subtract(&own);
+            let layers = vec![layer(5, 1, inherited), layer(5, 300, own)];
+            assert_eq!(page([layers.clone()]).layers_of(Slot(5))[..], layers);
+        }
+    }
+
+    #[test]
+    fn a_host_s_full_disks_fit_in_32_mib() {
+        // Each has had a hundred million writes.
+        let full = page((0..SLOTS_PER_PAGE).map(|slot| vec![layer(slot, 100_000_000, BlockMask::full())]));
+        let pages = 67 * 100_000_000_000 / (BLOCKS_PER_PAGE * 4096);
+        assert!(full.weight() as u64 * pages < 26 << 20, "a page takes {}", full.weight());
     }
 }

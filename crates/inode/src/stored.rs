@@ -1,4 +1,4 @@
-//! A page or a root as an object: its length, then its encoding, padded to whole blocks.
+//! A page or a directory as an object: its length, then its encoding, padded to whole blocks.
 
 use bytes::Bytes;
 use kelpie_types::{

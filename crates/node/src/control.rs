@@ -7,7 +7,7 @@ use kelpie_front::{
     Ticket, VolumeInfo, check_name, check_size, is_reserved,
 };
 use kelpie_gateway::{Handle, Settle};
-use kelpie_inode::{Action, Pages, Reservation};
+use kelpie_inode::{Action, Inode, Reservation};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
 use crate::Node;
@@ -32,23 +32,10 @@ impl Node {
     }
 
     /// The object that an inode has a block in, unless that is a hole or a page can't be read.
-    async fn object_with(&self, root: Option<ObjectId>, block: u64) -> Option<ObjectId> {
+    async fn object_with(&self, inode: &Inode, block: u64) -> Option<ObjectId> {
         let (slot, index) = (Slot::of_block(block), (block % BLOCKS_PER_OBJECT as u64) as u16);
-        let root = self.gateway.root(root?).await.ok()?;
-        let page = self.gateway.page(root.page_for(slot)?).await.ok()?;
-        page.layers_of(slot).iter().find(|layer| layer.blocks.contains(index)).map(|layer| layer.object)
-    }
-
-    /// How many bytes an inode maps, and how many of those it inherits.
-    async fn allocation(&self, disk: DiskId, root: Option<ObjectId>) -> Option<(u64, u64)> {
-        let Some(root) = root else { return Some((0, 0)) };
-        let root = self.gateway.root(root).await.ok()?;
-        let bytes = |blocks: u32| u64::from(blocks) * BLOCK_SIZE as u64;
-        let pages = root.pages().iter();
-        Some((
-            pages.clone().map(|page| bytes(page.mapped)).sum(),
-            pages.map(|page| bytes(page.inherited(disk))).sum(),
-        ))
+        let layers = inode.layers_of(&*self.gateway, slot).await.ok()?;
+        layers.iter().find(|layer| layer.blocks.contains(index)).map(|layer| layer.object)
     }
 }
 
@@ -145,16 +132,17 @@ impl Control for Node {
         loop {
             let description = self.gateway.describe(DiskId(summary.id), Settle::IfPossible, deadline).await?;
             let meta = &description.meta;
-            // The root is freed as soon as there is a newer checkpoint.
-            let Some((allocated, shared)) = self.allocation(meta.disk, meta.root).await else { continue };
+            // A newer checkpoint may have freed the root.
+            let Ok(allocation) = meta.inode.allocation(&*self.gateway, meta.disk).await else { continue };
+            let bytes = |blocks: i64| (blocks as u64).saturating_mul(BLOCK_SIZE as u64).min(meta.size);
             return Ok(DiskDetails {
                 name: summary.name,
                 id: summary.id,
                 size: meta.size,
                 cache: meta.cache,
                 parent: summary.parent.filter(|_| meta.inherits),
-                allocated: allocated.min(meta.size),
-                shared: shared.min(meta.size),
+                allocated: bytes(allocation.mapped),
+                shared: bytes(allocation.inherited),
                 attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
                 reservation: meta.reservation.as_ref().map(Reservation::info),
                 snapshots: meta.visible_snapshots().count() as u64,
@@ -187,8 +175,8 @@ impl Control for Node {
         let mut object = ObjectId { disk, slot: Slot::of_block(block), birth: Position::ZERO };
         // A block that a clone hasn't written is with its ancestor's holders.
         if summary.parent.is_some() {
-            let root = self.gateway.describe(disk, Settle::IfPossible, deadline).await?.meta.root;
-            object = self.object_with(root, block).await.unwrap_or(object);
+            let inode = self.gateway.describe(disk, Settle::IfPossible, deadline).await?.meta.inode;
+            object = self.object_with(&inode, block).await.unwrap_or(object);
         }
         let keepers = self.logs.keepers(disk.into()).await.map_err(|_| Error::Unavailable)?;
         let view = self.peers.view();

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_front::Error;
 use kelpie_gateway::Settle;
 use kelpie_holder::Remains;
-use kelpie_inode::{Census, Meta, Suspect};
+use kelpie_inode::{Census, Inode, Meta, Suspect};
 use kelpie_types::{DiskId, ObjectId, Position};
 
 use crate::Node;
@@ -67,7 +67,8 @@ impl Node {
             };
             let suspects: Vec<_> = named.into_keys().filter(is_suspect).map(Suspect::whole).collect();
             let census = Census { meta: &meta, as_of, pages: &*self.gateway };
-            let Ok(pins) = census.pins(&suspects).await else { continue };
+            let Ok((proofs, _)) = census.judge(&suspects, usize::MAX).await else { continue };
+            let pins: BTreeMap<_, _> = proofs.into_iter().map(|proof| (proof.object, proof.pins)).collect();
             if found.as_ref() == Some(&pins) {
                 return Ok(pins.into_keys().collect());
             }
@@ -97,8 +98,8 @@ impl Node {
         {
             let census = Census { meta: &meta, as_of, pages: &*self.gateway };
             let looks = stream::iter(&objects).map(async |&object| {
-                let live = census.pins_on(object, meta.root.into_iter()).await.ok()?;
-                let snapshots = meta.snapshots.iter().filter_map(|snapshot| snapshot.root);
+                let live = census.pins_on(object, [meta.inode.clone()].into_iter()).await.ok()?;
+                let snapshots = meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
                 let snapshots = census.pins_on(object, snapshots).await.ok()?;
                 Some((object, self.gateway.objects().remains(object, &live, &snapshots).await))
             });

@@ -99,7 +99,7 @@ impl Position {
 impl Slot {
     /// Where the numbers of inode pages begin.
     pub const FIRST_PAGE: Self = Self(1 << 31);
-    /// The list of an inode's pages.
+    /// The top of an inode's tree of pages.
     pub const ROOT: Self = Self(u32::MAX);
 
     /// The slot that a block of a disk lies in.

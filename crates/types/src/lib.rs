@@ -12,7 +12,7 @@ pub use block::{
 };
 pub use coverage::Coverage;
 pub use ids::{ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Partition, Position, Slot};
-pub use mask::BlockMask;
+pub use mask::{BlockMask, MASK_WORDS};
 pub use recent::{Novelty, Recent};
 
 /// A hash map with a fixed hasher, so that iteration order repeats when a simulation is replayed.

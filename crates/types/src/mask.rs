@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::BLOCKS_PER_OBJECT;
 
-const WORDS: usize = BLOCKS_PER_OBJECT / 64;
+pub const MASK_WORDS: usize = BLOCKS_PER_OBJECT / 64;
 const END: u16 = BLOCKS_PER_OBJECT as u16;
 /// Beyond this many runs, a bitmap is the shorter encoding.
 const RUNS_MAX: usize = 32;
@@ -22,13 +22,13 @@ enum Bits {
     #[default]
     Empty,
     Full,
-    Some(Box<[u64; WORDS]>),
+    Some(Box<[u64; MASK_WORDS]>),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Encoded {
     Runs(Vec<(u16, u16)>),
-    Bitmap([[u8; 8]; WORDS]),
+    Bitmap([[u8; 8]; MASK_WORDS]),
 }
 
 impl BlockMask {
@@ -42,12 +42,31 @@ impl BlockMask {
         mask
     }
 
+    pub fn from_words(words: [u64; MASK_WORDS]) -> Self {
+        let mut mask = Self::default();
+        mask.combine(&words, |_, other| other);
+        mask
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0 == Bits::Empty
     }
 
     pub fn len(&self) -> usize {
-        self.words().iter().map(|word| word.count_ones() as usize).sum()
+        match &self.0 {
+            Bits::Empty => 0,
+            Bits::Full => BLOCKS_PER_OBJECT,
+            Bits::Some(words) => words.iter().map(|word| word.count_ones() as usize).sum(),
+        }
+    }
+
+    /// How many of these indices it has.
+    pub fn count_in(&self, range: Range<u16>) -> usize {
+        words_in(range).map(|(nth, bits)| (self.words()[nth] & bits).count_ones() as usize).sum()
+    }
+
+    pub fn includes(&self, other: &Self) -> bool {
+        self.0 == Bits::Full || self.words().iter().zip(other.words()).all(|(mine, other)| other & !mine == 0)
     }
 
     pub fn contains(&self, index: u16) -> bool {
@@ -55,7 +74,16 @@ impl BlockMask {
     }
 
     pub fn insert(&mut self, range: Range<u16>) {
-        self.combine(&words_of(range), |mine, other| mine | other);
+        match &mut self.0 {
+            Bits::Full => {}
+            Bits::Empty => self.combine(&words_of(range), |_, other| other),
+            Bits::Some(words) => {
+                words_in(range).for_each(|(nth, bits)| words[nth] |= bits);
+                if words.iter().all(|&word| word == u64::MAX) {
+                    self.0 = Bits::Full;
+                }
+            }
+        }
     }
 
     pub fn remove(&mut self, range: Range<u16>) {
@@ -63,11 +91,19 @@ impl BlockMask {
     }
 
     pub fn add(&mut self, other: &Self) {
-        self.combine(other.words(), |mine, other| mine | other);
+        match (&self.0, &other.0) {
+            (Bits::Full, _) | (_, Bits::Empty) => {}
+            (_, Bits::Full) => self.0 = Bits::Full,
+            _ => self.combine(other.words(), |mine, other| mine | other),
+        }
     }
 
     pub fn subtract(&mut self, other: &Self) {
-        self.combine(other.words(), |mine, other| mine & !other);
+        match (&self.0, &other.0) {
+            (Bits::Empty, _) | (_, Bits::Empty) => {}
+            (_, Bits::Full) => self.0 = Bits::Empty,
+            _ => self.combine(other.words(), |mine, other| mine & !other),
+        }
     }
 
     pub fn intersect(&mut self, other: &Self) {
@@ -101,32 +137,40 @@ impl BlockMask {
         END
     }
 
-    fn words(&self) -> &[u64; WORDS] {
+    pub fn words(&self) -> &[u64; MASK_WORDS] {
         match &self.0 {
-            Bits::Empty => &[0; WORDS],
-            Bits::Full => &[u64::MAX; WORDS],
+            Bits::Empty => &[0; MASK_WORDS],
+            Bits::Full => &[u64::MAX; MASK_WORDS],
             Bits::Some(words) => words,
         }
     }
 
-    fn combine(&mut self, other: &[u64; WORDS], op: impl Fn(u64, u64) -> u64) {
+    fn combine(&mut self, other: &[u64; MASK_WORDS], op: impl Fn(u64, u64) -> u64) {
         let mine = self.words();
-        let words: [u64; WORDS] = std::array::from_fn(|i| op(mine[i], other[i]));
+        let words: [u64; MASK_WORDS] = std::array::from_fn(|i| op(mine[i], other[i]));
         match &mut self.0 {
-            bits if words == [0; WORDS] => *bits = Bits::Empty,
-            bits if words == [u64::MAX; WORDS] => *bits = Bits::Full,
+            bits if words == [0; MASK_WORDS] => *bits = Bits::Empty,
+            bits if words == [u64::MAX; MASK_WORDS] => *bits = Bits::Full,
             Bits::Some(old) => **old = words,
             bits => *bits = Bits::Some(Box::new(words)),
         }
     }
 }
 
-fn words_of(range: Range<u16>) -> [u64; WORDS] {
-    let below = |limit: u16, word: usize| match usize::from(limit).saturating_sub(word * 64) {
+/// The words that `range` touches, and its bits in each.
+fn words_in(range: Range<u16>) -> impl Iterator<Item = (usize, u64)> {
+    let below = |limit: usize, word: usize| match limit.saturating_sub(word * 64) {
         64.. => u64::MAX,
         bits => (1 << bits) - 1,
     };
-    std::array::from_fn(|word| below(range.end, word) & !below(range.start, word))
+    let (start, end) = (usize::from(range.start), usize::from(range.end.min(END)));
+    (start / 64..end.div_ceil(64)).map(move |word| (word, below(end, word) & !below(start, word)))
+}
+
+fn words_of(range: Range<u16>) -> [u64; MASK_WORDS] {
+    let mut words = [0; MASK_WORDS];
+    words_in(range).for_each(|(nth, bits)| words[nth] = bits);
+    words
 }
 
 impl From<BlockMask> for Encoded {
@@ -145,7 +189,7 @@ impl From<Encoded> for BlockMask {
         let mut mask = Self::default();
         match encoded {
             Encoded::Runs(runs) => runs.into_iter().for_each(|(start, end)| mask.insert(start..end)),
-            Encoded::Bitmap(bytes) => mask.combine(&bytes.map(u64::from_le_bytes), |_, other| other),
+            Encoded::Bitmap(bytes) => mask = Self::from_words(bytes.map(u64::from_le_bytes)),
         }
         mask
     }
@@ -174,6 +218,9 @@ mod tests {
             let (mut mask, mut set) = (BlockMask::default(), BTreeSet::new());
             for (insert, start, length) in edits {
                 let range = start..(start + length).min(END);
+                prop_assert_eq!(mask.count_in(range.clone()), set.range(range.clone()).count());
+                let has_all = range.clone().all(|index| set.contains(&index));
+                prop_assert_eq!(mask.includes(&BlockMask::of_range(range.clone())), has_all);
                 if insert {
                     mask.insert(range.clone());
                     set.extend(range);

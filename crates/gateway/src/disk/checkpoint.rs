@@ -119,6 +119,7 @@ impl Session {
     }
 
     pub(super) async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
+        self.store_inode_if_due(self.rt.now() >= self.schedule.last_append.get() + QUIET);
         let through = self.writer.last();
         self.surcharges.borrow_mut().begin_checkpoint();
         self.stager.begin_checkpoint();
@@ -212,8 +213,7 @@ impl Session {
             }
             self.rt.sleep(RETRY).await;
         };
-        folded.pages.iter().for_each(|(&id, page)| gateway.cache.keep_page(id, page.clone()));
-        folded.roots.iter().for_each(|(&id, root)| gateway.cache.keep_root(id, root.clone()));
+        gateway.cache.inodes.keep(&folded);
         // The drives' reserves are for checkpoints that give back more than they take.
         let frees = !folded.retired.is_empty() || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
         let changes = [&folded.data[..], &folded.inode[..]].concat();

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{CacheMode, Refusal};
-use kelpie_inode::{Action, Op, ReservationChange, Verdict};
+use kelpie_inode::{Action, Ancestry, Op, ReservationChange, Verdict};
 use kelpie_log::Deposed;
 use kelpie_types::{LogId, NodeId};
 
@@ -60,7 +60,9 @@ impl Disk {
         }
         session.writer.confirm().await?;
         let (mut meta, base) = (session.head.borrow().clone(), session.base.borrow().clone());
-        meta.root = base.meta.root;
+        // The head's ancestry may be of a later snapshot than this inode has seen, and none is always safe.
+        (meta.root, meta.inode, meta.ancestry) =
+            (base.meta.root, base.meta.inode.clone(), Ancestry::default());
         let pending = session.last_in_tail();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.commit_commands().await?;

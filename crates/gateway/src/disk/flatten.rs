@@ -1,10 +1,9 @@
 //! Flattening a clone: rewriting inherited blocks as its own, through the log like any other write.
 
 use std::ops::Range;
-use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_inode::{Action, Layer, Meta, Pages};
+use kelpie_inode::{Action, Child, Layer, Meta, Pages, Unreadable};
 use kelpie_log::Deposed;
 
 use super::Disk;
@@ -18,27 +17,27 @@ const PIECE_BLOCKS: u64 = 256;
 impl Disk {
     /// Copies in some of what the disk inherits, or records that nothing is left.
     pub(super) async fn flatten(&self, session: &Session) -> Result<(), Deposed> {
+        // Only stored pages say how much they inherit.
+        let has_patches = session.head.borrow().root != session.base.borrow().meta.inode.root;
+        if has_patches && session.head.borrow().inherits {
+            session.append_action(Action::StoreInode);
+        }
         session.settle_all().await?;
         session.writer.confirm().await?;
         let (base, head) = (session.base.borrow().clone(), session.head.borrow().clone());
         if !head.inherits {
             return session.catalog_informed(head.unlisted).await;
         }
-        let root = match base.meta.root {
-            Some(root) => self.gateway.root(root).await,
-            None => Ok(Rc::default()),
-        };
-        let Ok(root) = root else { return Ok(()) };
-        let mut inherited = root.pages().iter().filter(|page| page.inherited(self.id) > 0).peekable();
-        if inherited.peek().is_none() && session.descends_from(&base.meta) {
+        let Ok(inherited) = self.inherited_pages(&base.meta).await else { return Ok(()) };
+        if inherited.is_empty() && session.descends_from(&base.meta) {
             session.append_action(Action::Flattened);
             let unlisted = session.head.borrow().unlisted;
             return session.catalog_informed(unlisted).await;
         }
         let stop = session.rt.now() + STEP_TIME;
         for page in inherited {
-            let Ok(page) = self.gateway.page(page).await else { break };
-            for blocks in page.layers().iter().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
+            let Ok(page) = self.gateway.page(&page).await else { break };
+            for blocks in page.layers().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
                 session.admit(&self.gateway, PIECE_BLOCKS * BLOCK).await?;
                 // In the guest's order, so that a newer write is read and not overwritten.
                 let turn = self.order.join(blocks.clone());
@@ -55,6 +54,16 @@ impl Disk {
         }
         Ok(())
     }
+
+    /// The pages of one directory that map something of an ancestor's, if any directory has some.
+    async fn inherited_pages(&self, meta: &Meta) -> Result<Vec<Child>, Unreadable> {
+        let Some(root) = meta.inode.root else { return Ok(Vec::new()) };
+        let inherits = |child: &&Child| child.inherited(self.id) > 0;
+        let Some(&first) = self.gateway.root(root).await?.children().iter().find(inherits) else {
+            return Ok(Vec::new());
+        };
+        Ok(self.gateway.directory(&first).await?.children().iter().filter(inherits).copied().collect())
+    }
 }
 
 impl Session {
@@ -65,8 +74,11 @@ impl Session {
     }
 }
 
-fn pieces(layer: &Layer) -> impl Iterator<Item = Range<u64>> {
-    layer.runs().flat_map(|Range { start, end }| {
-        (start..end).step_by(PIECE_BLOCKS as usize).map(move |block| block..end.min(block + PIECE_BLOCKS))
-    })
+fn pieces(layer: Layer) -> Vec<Range<u64>> {
+    let split = |Range { start, end }| {
+        (start..end)
+            .step_by(PIECE_BLOCKS as usize)
+            .map(move |block: u64| block..end.min(block + PIECE_BLOCKS))
+    };
+    layer.runs().flat_map(split).collect()
 }

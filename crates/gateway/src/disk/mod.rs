@@ -12,7 +12,7 @@
 //! | bounding memory         | `brake`, `surcharge`                             |
 //! | a VM that has reserved it | `reserved`                                     |
 //! | operators               | `commands`, `flatten`                            |
-//! | work in the background  | `checkpoint`, `sweep`, `chores`                  |
+//! | work in the background  | `checkpoint`, `patches`, `sweep`, `chores`       |
 
 mod attachment;
 mod brake;
@@ -23,6 +23,7 @@ mod commands;
 mod flatten;
 mod handover;
 mod inherit;
+mod patches;
 mod read;
 mod reserved;
 mod salvage;

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use kelpie_env::Wait;
 use kelpie_front::IoError;
 use kelpie_holder::ReadError;
-use kelpie_inode::Layer;
+use kelpie_inode::{Inode, Layer};
 use kelpie_log::Deposed;
-use kelpie_types::{ObjectId, Position};
+use kelpie_types::Position;
 
 use super::session::{Base, Session};
 use super::{Client, RETRY_MAX};
@@ -78,7 +78,7 @@ impl Client {
             }
             let image = session.image();
             let dirty: Vec<_> = session.dirty.borrow().within(blocks.clone()).collect();
-            let Ok(stored) = self.disk.gateway.mapped(image.root(), blocks.clone()).await else {
+            let Ok(stored) = self.disk.gateway.mapped(image.inode(), blocks.clone()).await else {
                 session.back_off(&mut pause).await;
                 continue;
             };
@@ -160,8 +160,8 @@ struct LiveImage<'a> {
 }
 
 impl Image for LiveImage<'_> {
-    fn root(&self) -> Option<ObjectId> {
-        self.base.meta.root
+    fn inode(&self) -> &Inode {
+        &self.base.meta.inode
     }
 
     fn vintage(&self, layer: &Layer) -> Vintage {

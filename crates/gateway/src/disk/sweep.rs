@@ -4,27 +4,28 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use kelpie_env::{Bound, Rt};
-use kelpie_holder::Garbage;
-use kelpie_inode::{Census, Folded, Op, Step, Suspect, slot_runs};
+use kelpie_inode::{Census, Folded, Op, Retired, Step, Suspect, slot_runs};
 use kelpie_types::{Content, ObjectId, Position, Set};
 
 use super::checkpoint::RETRY;
 use super::session::{Base, Session};
 use crate::Gateway;
+use crate::audit::garbage;
 
 const TRIES: u32 = 3;
+const SUSPECTS_AT_ONCE: usize = 1024;
 
 /// What committed checkpoints have given up, as in [`Folded`].
 #[derive(Default)]
 pub(super) struct Sweeper {
     suspects: RefCell<Vec<Suspect>>,
-    retired: RefCell<Vec<ObjectId>>,
+    retired: RefCell<Vec<Retired>>,
     sweeping: Cell<bool>,
 }
 
 impl Sweeper {
     /// What doesn't fit in the backlog is left to the audits.
-    pub fn add(&self, rt: &Rt, suspects: Vec<Suspect>, retired: Vec<ObjectId>) {
+    pub fn add(&self, rt: &Rt, suspects: Vec<Suspect>, retired: Vec<Retired>) {
         extend_backlog(rt, &mut self.suspects.borrow_mut(), suspects);
         extend_backlog(rt, &mut self.retired.borrow_mut(), retired);
     }
@@ -60,7 +61,7 @@ impl Session {
     }
 }
 
-/// One round of freeing. It goes a piece at a time, because the whole grows with objects times snapshots.
+/// One round of freeing. It goes a piece at a time, so that its memory is bounded.
 struct Sweep<'a> {
     gateway: &'a Gateway,
     /// The checkpoint to judge by. A later one may take its place meanwhile.
@@ -69,56 +70,56 @@ struct Sweep<'a> {
 }
 
 impl Sweep<'_> {
-    async fn free(&self, mut suspects: Vec<Suspect>, retired: &[ObjectId]) {
-        for &root in retired {
+    /// The retired inodes go first, since `suspects` may be among their pages.
+    async fn free(&self, suspects: Vec<Suspect>, retired: &[Retired]) {
+        let (mut seen, mut piece) = (Set::default(), Vec::new());
+        for inode in retired {
             let base = self.base.borrow().clone();
             let census = self.census(&base);
-            // An audit may have got there first, and freed the pages.
-            for page in census.pages_released_by(root).await.unwrap_or_default() {
-                suspects.extend(census.released_with(&page).await.unwrap_or_default());
-                if suspects.len() >= self.piece_size() {
-                    self.free_suspects(&std::mem::take(&mut suspects)).await;
+            let mut walk = census.walk(inode, &mut seen).await;
+            while let Some(more) = census.step(&mut walk).await {
+                piece.extend(more);
+                if piece.len() >= SUSPECTS_AT_ONCE {
+                    self.free_suspects(&std::mem::take(&mut piece)).await;
                 }
             }
-            suspects.push(Suspect::whole(root));
+            if seen.len() > self.gateway.rt().bounds().sweep_backlog {
+                seen.clear();
+            }
         }
-        self.free_suspects(&suspects).await;
+        piece.extend(suspects);
+        self.free_suspects(&piece).await;
     }
 
     fn census<'a>(&'a self, base: &'a Base) -> Census<'a, Gateway> {
         Census { meta: &base.meta, as_of: base.through, pages: self.gateway }
     }
 
-    fn piece_size(&self) -> usize {
-        self.census(&self.base.borrow()).suspects_within(self.gateway.rt().bounds().pins)
-    }
-
-    async fn free_suspects(&self, suspects: &[Suspect]) {
-        if suspects.len() > self.piece_size() {
-            self.gateway.rt().reached(Bound::Pins);
-        }
-        for piece in suspects.chunks(self.piece_size()) {
-            self.free_piece(piece).await;
+    async fn free_suspects(&self, mut suspects: &[Suspect]) {
+        while !suspects.is_empty() {
+            let piece = &suspects[..suspects.len().min(SUSPECTS_AT_ONCE)];
+            suspects = &suspects[self.free_some(piece).await..];
         }
     }
 
-    async fn free_piece(&self, suspects: &[Suspect]) {
+    /// Says how many it has dealt with, or given up on.
+    async fn free_some(&self, suspects: &[Suspect]) -> usize {
+        let rt = self.gateway.rt();
         for _ in 0..TRIES {
             let base = self.base.borrow().clone();
-            let Ok(mut found) = self.census(&base).pins(suspects).await else {
-                self.gateway.rt().sleep(RETRY).await;
+            let Ok((mut proofs, judged)) = self.census(&base).judge(suspects, rt.bounds().pins).await else {
+                rt.sleep(RETRY).await;
                 continue;
             };
-            found.retain(|&object, _| (self.may_go)(object));
-            found.keys().for_each(|&object| self.gateway.cache.drop_inode(object));
-            let garbage = found.into_iter().map(|(object, pins)| Garbage::Blocks {
-                object,
-                after: Position::ZERO,
-                as_of: base.through,
-                pins,
-            });
-            return self.gateway.objects.free(garbage.collect()).await;
+            if judged < suspects.len() {
+                rt.reached(Bound::Pins);
+            }
+            proofs.retain(|proof| (self.may_go)(proof.object));
+            proofs.iter().for_each(|proof| self.gateway.cache.inodes.remove(proof.object));
+            self.gateway.objects.free(proofs.into_iter().map(garbage).collect()).await;
+            return judged;
         }
+        suspects.len()
     }
 }
 

@@ -1,0 +1,158 @@
+//! What an inode says about one slot, and how that is encoded and patched.
+
+use std::ops::Range;
+
+use kelpie_types::{BlockMask, DiskId, MASK_WORDS, ObjectId, Position, Slot};
+use smallvec::SmallVec;
+
+/// The first byte of a layer's mask. Any other value counts the runs that follow.
+const ALL_OTHER_BLOCKS: u8 = 255;
+const BITMAP: u8 = 254;
+/// Beyond this many runs, a bitmap is about as short and much quicker.
+const RUNS_MAX: u32 = 40;
+
+/// Some blocks of a slot, and where they are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layer {
+    pub object: ObjectId,
+    pub version: Position,
+    pub blocks: BlockMask,
+}
+
+/// The layers of one slot. They have no block in common, and a block in none is zeros.
+pub type Layers = SmallVec<[Layer; 1]>;
+
+impl Layer {
+    /// The stretches of the disk's blocks that it has, in order.
+    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
+        let slot = self.object.slot;
+        self.blocks.runs().map(move |run| slot.block(run.start)..slot.block(run.end))
+    }
+
+    /// In a patch, the blocks that have been trimmed are a layer of an object that can't exist.
+    pub(crate) fn is_hole(&self) -> bool {
+        self.object.birth == Position::ZERO
+    }
+}
+
+/// The patch that turns `old` into `new`: each layer that has changed, with only the blocks that it has gained.
+pub(crate) fn diff(slot: Slot, old: &[Layer], new: &[Layer]) -> Layers {
+    let (mut patch, mut trimmed) = (Layers::new(), BlockMask::default());
+    old.iter().for_each(|layer| trimmed.add(&layer.blocks));
+    for layer in new {
+        trimmed.subtract(&layer.blocks);
+        let (before, mut gained) = (old.iter().find(|old| old.object == layer.object), layer.blocks.clone());
+        before.inspect(|before| gained.subtract(&before.blocks));
+        if before.is_none_or(|before| before.version != layer.version) {
+            patch.push(Layer { blocks: gained, ..*layer });
+        }
+    }
+    if !trimmed.is_empty() {
+        let object = ObjectId { slot, ..ObjectId::default() };
+        patch.push(Layer { object, version: Position::ZERO, blocks: trimmed });
+    }
+    patch
+}
+
+pub(crate) fn apply(layers: &mut Layers, patch: Layers) {
+    if patch.is_empty() {
+        return;
+    }
+    for change in patch {
+        layers.iter_mut().for_each(|layer| layer.blocks.subtract(&change.blocks));
+        match layers.iter_mut().find(|layer| layer.object == change.object) {
+            Some(layer) => {
+                layer.version = change.version;
+                layer.blocks.add(&change.blocks);
+            }
+            None if change.is_hole() => {}
+            None => layers.push(change),
+        }
+    }
+    layers.retain(|layer| !layer.blocks.is_empty());
+}
+
+/// A full slot takes about 12 bytes. So does a clone's second layer, where the two have all blocks between them.
+pub(crate) fn encode(layers: &[Layer], out: &mut Vec<u8>) {
+    let mut others = BlockMask::full();
+    for (nth, Layer { object, version, blocks }) in layers.iter().enumerate() {
+        for number in [object.disk.0, object.birth.0, version.0 - object.birth.0] {
+            put_varint(number, out);
+        }
+        if *blocks == others {
+            out.push(ALL_OTHER_BLOCKS);
+        } else {
+            encode_mask(blocks, out);
+        }
+        if nth + 1 < layers.len() {
+            others.subtract(blocks);
+        }
+    }
+}
+
+/// Fails unless `bytes` are whole layers with no block in common.
+pub(crate) fn decode(slot: Slot, mut bytes: &[u8]) -> Option<Layers> {
+    let (mut layers, mut others) = (Layers::new(), BlockMask::full());
+    while !bytes.is_empty() {
+        layers.last().inspect(|previous| others.subtract(&previous.blocks));
+        let (disk, birth) = (DiskId(take_varint(&mut bytes)?), Position(take_varint(&mut bytes)?));
+        let version = Position(birth.0.checked_add(take_varint(&mut bytes)?)?);
+        let blocks = match *bytes.split_off_first()? {
+            ALL_OTHER_BLOCKS => others.clone(),
+            kind => decode_mask(kind, &mut bytes).filter(|blocks| others.includes(blocks))?,
+        };
+        layers.push(Layer { object: ObjectId { disk, slot, birth }, version, blocks });
+    }
+    Some(layers)
+}
+
+fn encode_mask(blocks: &BlockMask, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.push(0);
+    let mut end = 0;
+    for run in blocks.runs() {
+        if u32::from(out[start]) == RUNS_MAX {
+            out.truncate(start);
+            out.push(BITMAP);
+            return out.extend(blocks.words().iter().flat_map(|word| word.to_le_bytes()));
+        }
+        out[start] += 1;
+        put_varint((run.start - end).into(), out);
+        put_varint(run.len() as u64, out);
+        end = run.end;
+    }
+}
+
+fn decode_mask(kind: u8, bytes: &mut &[u8]) -> Option<BlockMask> {
+    if kind == BITMAP {
+        let (words, _) = bytes.split_off(..MASK_WORDS * 8)?.as_chunks();
+        return Some(BlockMask::from_words(std::array::from_fn(|nth| u64::from_le_bytes(words[nth]))));
+    }
+    let (mut blocks, mut end) = (BlockMask::default(), 0u16);
+    for _ in 0..kind {
+        let start = end.checked_add(take_varint(bytes)?.try_into().ok()?)?;
+        end = start.checked_add(take_varint(bytes)?.try_into().ok()?)?;
+        blocks.insert(start..end);
+    }
+    Some(blocks)
+}
+
+fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}

@@ -1,0 +1,95 @@
+//! What a write, a snapshot and a deletion cost on a disk of 16 TiB with 10,000 snapshots.
+
+use bytes::Bytes;
+use kelpie_front::CacheMode;
+use kelpie_inode::*;
+use kelpie_types::{BLOCK_SIZE, DiskId, Position};
+
+use crate::store::{Store, run};
+
+const PAGES: u64 = (16 << 40) / (BLOCKS_PER_PAGE * BLOCK_SIZE as u64);
+const SNAPSHOTS: u64 = 10_000;
+
+#[derive(Debug, PartialEq)]
+struct Cost {
+    nodes_written: usize,
+    blocks_written: usize,
+    nodes_read: usize,
+    proofs: usize,
+    pins: usize,
+}
+
+struct Disk {
+    store: Store,
+    meta: Meta,
+    position: Position,
+}
+
+impl Disk {
+    /// Every page has something, and each snapshot has its own version of block 0.
+    fn aged() -> Self {
+        let meta = Meta::new(DiskId(256), 16 << 40, CacheMode::Writethrough);
+        let mut disk = Self { store: Store::default(), meta, position: Position::ZERO };
+        disk.checkpoint((0..PAGES).map(|page| write(page * BLOCKS_PER_PAGE)));
+        disk.checkpoint((0..SNAPSHOTS).flat_map(|number| [write(0), snapshot(number)]));
+        disk
+    }
+
+    fn checkpoint(&mut self, ops: impl IntoIterator<Item = Op>) -> Cost {
+        static BLOCK: [u8; BLOCK_SIZE] = [1; _];
+        let step = |op: Op| {
+            self.position = self.position.next();
+            let body = Bytes::from_static(if op.action().is_some() { &[] } else { &BLOCK });
+            Step { position: self.position, op, body }
+        };
+        let steps: Vec<_> = ops.into_iter().map(step).collect();
+        self.store.read.take();
+        let folded = run(fold(&self.meta, &steps, &self.store)).unwrap();
+        folded.data.iter().chain(&folded.inode).for_each(|change| self.store.merge(change));
+        let proofs = self.store.sweep(&folded, self.position);
+        self.meta = folded.meta;
+        Cost {
+            nodes_written: folded.inode.len(),
+            blocks_written: folded.inode.iter().map(|change| change.blocks.len()).sum(),
+            nodes_read: self.store.read.take().len(),
+            proofs: proofs.len(),
+            pins: proofs.iter().map(|proof| proof.pins.len()).sum(),
+        }
+    }
+}
+
+fn write(block: u64) -> Op {
+    Op::Write { serial: 0, block }
+}
+
+fn snapshot(number: u64) -> Op {
+    Op::act(0, Action::Snapshot { name: format!("s{number}"), created: 0 })
+}
+
+fn delete(number: u64) -> Op {
+    Op::act(0, Action::DeleteSnapshot { name: format!("s{number}") })
+}
+
+#[test]
+fn costs_follow_only_what_changed() {
+    let mut disk = Disk::aged();
+    let nothing = || Cost { nodes_written: 0, blocks_written: 0, nodes_read: 0, proofs: 0, pins: 0 };
+
+    // It reads a root, a directory and a page.
+    assert_eq!(disk.checkpoint([write(PAGES / 2 * BLOCKS_PER_PAGE)]), Cost { nodes_read: 3, ..nothing() });
+    assert!(disk.meta.inode.patch_bytes() < 32);
+
+    let stored = Cost { nodes_written: 3, blocks_written: 3, nodes_read: 3, ..nothing() };
+    assert_eq!(disk.checkpoint([snapshot(SNAPSHOTS)]), stored);
+
+    // It compares those three with the next snapshot's, frees them, and asks only that one about the object.
+    let deleted = Cost { nodes_read: 6, proofs: 4, pins: 1, ..nothing() };
+    assert_eq!(disk.checkpoint([delete(SNAPSHOTS / 2)]), deleted);
+    assert_eq!(disk.checkpoint([delete(0)]), deleted, "the oldest, which shares all else");
+
+    // An audit of an object that hasn't changed reads only the newest inode, and the oldest.
+    let object = *disk.store.objects.keys().nth(1000).unwrap();
+    let census = Census { meta: &disk.meta, as_of: disk.position, pages: &disk.store };
+    let (proofs, _) = run(census.judge(&[Suspect::whole(object)], usize::MAX)).unwrap();
+    assert_eq!((proofs[0].pins.len(), disk.store.read.take().len()), (1, 4));
+}

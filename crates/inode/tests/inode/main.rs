@@ -1,0 +1,5 @@
+//! The fold and the census, with a store that keeps the rules of `docs/objects.md`.
+
+mod costs;
+mod flat_model;
+mod store;
