@@ -4,7 +4,7 @@
 #![no_main]
 
 use kelpie_fuzz as _;
-use kelpie_inode::{Directory, Meta, Op, Page, stored};
+use kelpie_inode::{Directory, Checkpoint, Op, Page, stored};
 use kelpie_types::{BLOCKS_PER_OBJECT, BlockData, codec};
 
 macro_rules! decode {
@@ -30,6 +30,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             assert_eq!(directory.child(child.id.slot), Some(child));
         }
     }
-    decode!(Meta, &blocks);
+    decode!(Checkpoint, &blocks);
     decode!(Op, &blocks);
 });

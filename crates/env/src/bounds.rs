@@ -27,6 +27,8 @@ pub struct Bounds {
     pub checkpoint_bytes: usize,
     /// Of one disk, with the deleted ones that clones still need.
     pub snapshots: usize,
+    /// A disk with twice this many keeps the older ones in objects, and not in its checkpoint.
+    pub snapshots_per_object: usize,
     /// Of all of one disk's snapshots together.
     pub clones: usize,
     /// With those that are being made, and the deleted ones that clones still need.
@@ -48,6 +50,7 @@ impl Bounds {
         long_calls: 128,
         checkpoint_bytes: 10 << 20,
         snapshots: 16_384,
+        snapshots_per_object: 64,
         clones: 131_072,
         disks_per_shard: 8192,
         pending_commands: 32_768,

@@ -214,6 +214,8 @@ pub struct NodeMetrics {
     pub hedged_stagings: u64,
     /// Writes that waited for write-back to make room in memory.
     pub throttled_writes: u64,
+    /// One copy of all that write-back has written apart from data: checkpoints, inode pages and lists of snapshots.
+    pub checkpoint_bytes: u64,
     /// Times that a log's records were late, and more keepers were asked.
     pub hedged_appends: u64,
     /// Times that a holder was late with a read, and another was asked.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_holder::Garbage;
-use kelpie_inode::{Census, Meta, Proof, Suspect};
+use kelpie_inode::{Census, Checkpoint, Proof, Suspect};
 use kelpie_types::{DiskId, ObjectId, codec};
 
 use crate::Gateway;
@@ -24,8 +24,8 @@ impl Gateway {
         let deadline = self.rt().now() + PATIENCE;
         let by_checkpoint = async {
             let mark = self.logs.read_mark(disk.into()).await.ok()?;
-            let (meta, as_of): (Meta, _) = (codec::decode(&mark.state).ok()?, mark.through());
-            let census = Census { meta: &meta, as_of, pages: self };
+            let meta = codec::decode::<Checkpoint>(&mark.state).ok()?.load(self).await.ok()?;
+            let census = Census { meta: &meta, as_of: mark.through(), pages: self };
             let suspects: Vec<_> = objects.iter().copied().map(Suspect::whole).collect();
             let (proofs, judged) = census.judge(&suspects, self.rt().bounds().pins).await.ok()?;
             Some((proofs.into_iter().map(garbage).collect(), judged))

@@ -5,8 +5,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kelpie_inode::{Child, Directory, Folded, Page, Pages, Unreadable, stored};
-use kelpie_types::{BlockMask, ObjectId};
+use kelpie_inode::{Child, Directory, Folded, Page, Pages, Snapshot, Unreadable, stored};
+use kelpie_types::{BlockMask, ObjectId, codec};
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache as Bounded, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
@@ -33,20 +33,34 @@ impl Weighter<ObjectId, Rc<Directory>> for Scales {
     }
 }
 
+impl Weighter<ObjectId, Rc<Vec<Snapshot>>> for Scales {
+    fn weight(&self, _: &ObjectId, list: &Rc<Vec<Snapshot>>) -> u64 {
+        (ENTRY_OVERHEAD + size_of_val(&list[..]) + 2 * codec::size(list)) as u64
+    }
+}
+
 pub(crate) struct InodeCache {
+    /// These are for audits, which load a disk's checkpoint again and again.
+    snapshot_lists: RefCell<Bounded<ObjectId, Rc<Vec<Snapshot>>, Scales, FxBuildHasher>>,
     directories: RefCell<Bounded<ObjectId, Rc<Directory>, Scales, FxBuildHasher>>,
     pages: RefCell<Bounded<ObjectId, Page, Scales, FxBuildHasher>>,
+}
+
+fn bounded<T>(size: u64) -> RefCell<Bounded<ObjectId, T, Scales, FxBuildHasher>>
+where
+    Scales: Weighter<ObjectId, T>,
+{
+    Bounded::with(size, Scales, FxBuildHasher, DefaultLifecycle::default()).into()
 }
 
 impl InodeCache {
     pub fn new(size: u64) -> Self {
         let size = size.max(SIZE_MIN);
-        let directories = size / 16;
+        let (directories, lists) = (size / 16, size / 16);
         Self {
-            directories: Bounded::with(directories, Scales, FxBuildHasher, DefaultLifecycle::default())
-                .into(),
-            pages: Bounded::with(size - directories, Scales, FxBuildHasher, DefaultLifecycle::default())
-                .into(),
+            snapshot_lists: bounded(lists),
+            directories: bounded(directories),
+            pages: bounded(size - directories - lists),
         }
     }
 
@@ -62,7 +76,9 @@ impl InodeCache {
     }
 
     pub fn weight(&self) -> u64 {
-        self.directories.borrow().weight() + self.pages.borrow().weight()
+        self.directories.borrow().weight()
+            + self.pages.borrow().weight()
+            + self.snapshot_lists.borrow().weight()
     }
 }
 
@@ -74,6 +90,10 @@ impl Pages for InodeCache {
 
     async fn page(&self, page: &Child) -> Result<Page, Unreadable> {
         self.pages.borrow().get(&page.id).cloned().ok_or(Unreadable(page.id))
+    }
+
+    async fn snapshots(&self, list: ObjectId) -> Result<Rc<Vec<Snapshot>>, Unreadable> {
+        self.snapshot_lists.borrow().get(&list).cloned().ok_or(Unreadable(list))
     }
 }
 
@@ -117,6 +137,15 @@ impl Pages for Gateway {
             return Err(Unreadable(page.id));
         }
         pages.borrow_mut().insert(page.id, loaded.clone());
+        Ok(loaded)
+    }
+
+    async fn snapshots(&self, list: ObjectId) -> Result<Rc<Vec<Snapshot>>, Unreadable> {
+        if let Ok(cached) = self.cache.inodes.snapshots(list).await {
+            return Ok(cached);
+        }
+        let loaded: Rc<Vec<Snapshot>> = Box::pin(self.read_inode(list, 1)).await?;
+        self.cache.inodes.snapshot_lists.borrow_mut().insert(list, loaded.clone());
         Ok(loaded)
     }
 }

@@ -56,6 +56,7 @@ pub struct Gateway {
     traffic: RefCell<Traffic>,
     staged_bytes: Cell<u64>,
     throttled_writes: Cell<u64>,
+    checkpoint_bytes: Cell<u64>,
     stopping: Cell<bool>,
 }
 
@@ -89,6 +90,7 @@ impl Gateway {
             traffic: RefCell::default(),
             staged_bytes: Cell::new(0),
             throttled_writes: Cell::new(0),
+            checkpoint_bytes: Cell::new(0),
             stopping: Cell::new(false),
         });
         peers.serve(&gateway, Self::answer);
@@ -125,6 +127,7 @@ impl Gateway {
     pub fn measure(&self, metrics: &mut NodeMetrics) {
         metrics.traffic = self.traffic.borrow().clone();
         metrics.attached_disks = self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
+        metrics.checkpoint_bytes = self.checkpoint_bytes.get();
         metrics.staged_bytes = self.staged_bytes.get();
         metrics.hedged_stagings = self.objects.hedged_stagings();
         metrics.throttled_writes = self.throttled_writes.get();

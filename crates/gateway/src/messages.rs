@@ -1,5 +1,7 @@
 //! What other nodes say to a disk's writer.
 
+use std::rc::Rc;
+
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, Meta, Reservation};
 use kelpie_peers::{Call, Handling, Kind};
@@ -23,6 +25,8 @@ pub(crate) enum Command {
         objection: Option<Box<Refusal>>,
     },
     Flatten,
+    /// The one part of a description that a ticket needs. The whole grows with the snapshots.
+    CountCommands,
 }
 
 /// Whether a disk is to make a checkpoint before it is described.
@@ -46,6 +50,7 @@ pub(crate) enum Reply {
     /// It wasn't carried out now, and whether it was before is no longer known.
     Forgotten,
     Reservation(Box<ReservationOutcome>),
+    Counted(u64),
 }
 
 /// A disk's reservation on either side of a command, which may have changed nothing.
@@ -80,7 +85,7 @@ pub struct Description {
 impl Description {
     /// The same, less the snapshots that are only in the log so far.
     pub fn stored(mut self) -> Meta {
-        self.meta.snapshots.retain(|snapshot| snapshot.position <= self.settled);
+        Rc::make_mut(&mut self.meta.snapshots).retain(|snapshot| snapshot.position <= self.settled);
         self.meta
     }
 }

@@ -19,7 +19,7 @@ const RETRY: Duration = Duration::from_millis(100);
 
 impl Gateway {
     async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
-        let changes = !matches!(command, Command::Describe(_));
+        let changes = !matches!(command, Command::Describe(_) | Command::CountCommands);
         let deletes = matches!(command, Command::Act { action: Action::Delete { .. }, .. });
         let (request, rt) = (Request { disk, command }, self.rt());
         let mut maybe_done = false;
@@ -68,10 +68,8 @@ impl Gateway {
 
     /// The `disk_seen` of a new ticket.
     pub async fn commands_seen(&self, disk: DiskId, deadline: Instant) -> Result<u64, Error> {
-        match self.command(disk, Command::Describe(Settle::No), deadline).await? {
-            Reply::Described(description) if description.meta.deleted => Err(Refusal::NoSuchDisk.into()),
-            Reply::Described(description) => Ok(description.meta.recent.count()),
-            Reply::Stopped { seen, .. } => Ok(seen),
+        match self.command(disk, Command::CountCommands, deadline).await? {
+            Reply::Counted(seen) | Reply::Stopped { seen, .. } => Ok(seen),
             _ => Err(Error::Unavailable),
         }
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use kelpie_types::{BlockMask, ObjectId, Pin, Position, Set, Slot};
 
 use crate::ancestry::Witness;
+use crate::checkpoint::is_snapshot_list;
 use crate::fold::YieldBudget;
 use crate::page::page_of;
 use crate::{Child, Inode, Layer, Meta, Pages, Span, Unreadable};
@@ -155,6 +156,9 @@ impl<P: Pages> Census<'_, P> {
     }
 
     async fn needs_node(&self, node: ObjectId, witnesses: &[Witness]) -> Result<bool, Unreadable> {
+        if is_snapshot_list(node.slot) {
+            return Ok(self.meta.snapshot_lists.iter().any(|list| list.id(self.meta.disk) == node));
+        }
         // A later fold may store the patches as they are now, and its pages will then have this birth.
         let may_be_coming = self.meta.root.is_some_and(|root| root.birth == node.birth);
         if may_be_coming && !self.meta.is_inode_stored() {
@@ -174,7 +178,9 @@ impl<P: Pages> Census<'_, P> {
 
     /// Every object that the inodes name, this disk's or not, with the highest version needed of each.
     pub async fn named(&self) -> Result<BTreeMap<ObjectId, Position>, Unreadable> {
-        let (mut named, mut budget) = (BTreeMap::new(), YieldBudget::default());
+        let lists = self.meta.snapshot_lists.iter().map(|list| list.id(self.meta.disk));
+        let mut named: BTreeMap<_, _> = lists.map(|id| (id, id.birth)).collect();
+        let mut budget = YieldBudget::default();
         let (mut walked, mut pages) = (Set::default(), Vec::new());
         let snapshots = self.meta.snapshots.iter().filter_map(|snapshot| snapshot.root);
         // The live inode comes last. What its patches hide in a page is needed only if a snapshot has that page.

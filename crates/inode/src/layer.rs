@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 const ALL_OTHER_BLOCKS: u8 = 255;
 const BITMAP: u8 = 254;
 /// Beyond this many runs, a bitmap is about as short and much quicker.
-const RUNS_MAX: u32 = 40;
+const RUNS_MAX: u8 = 40;
 
 /// Some blocks of a slot, and where they are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,15 +37,19 @@ impl Layer {
 
 /// The patch that turns `old` into `new`: each layer that has changed, with only the blocks that it has gained.
 pub(crate) fn diff(slot: Slot, old: &[Layer], new: &[Layer]) -> Layers {
-    let (mut patch, mut trimmed) = (Layers::new(), BlockMask::default());
-    old.iter().for_each(|layer| trimmed.add(&layer.blocks));
+    let mut patch = Layers::new();
     for layer in new {
-        trimmed.subtract(&layer.blocks);
-        let (before, mut gained) = (old.iter().find(|old| old.object == layer.object), layer.blocks.clone());
-        before.inspect(|before| gained.subtract(&before.blocks));
+        let before = old.iter().find(|old| old.object == layer.object);
         if before.is_none_or(|before| before.version != layer.version) {
+            let mut gained = layer.blocks.clone();
+            before.inspect(|before| gained.subtract(&before.blocks));
             patch.push(Layer { blocks: gained, ..*layer });
         }
+    }
+    let mut trimmed = BlockMask::default();
+    if !matches!((old, new), ([old], [new]) if new.blocks.includes(&old.blocks)) {
+        old.iter().for_each(|layer| trimmed.add(&layer.blocks));
+        new.iter().for_each(|layer| trimmed.subtract(&layer.blocks));
     }
     if !trimmed.is_empty() {
         let object = ObjectId { slot, ..ObjectId::default() };
@@ -106,35 +110,42 @@ pub(crate) fn decode(slot: Slot, mut bytes: &[u8]) -> Option<Layers> {
     Some(layers)
 }
 
+/// A run takes two bytes: four bits for its word of the mask, and six each for its start and length in that.
 fn encode_mask(blocks: &BlockMask, out: &mut Vec<u8>) {
     let start = out.len();
     out.push(0);
-    let mut end = 0;
-    for run in blocks.runs() {
-        if u32::from(out[start]) == RUNS_MAX {
-            out.truncate(start);
-            out.push(BITMAP);
-            return out.extend(blocks.words().iter().flat_map(|word| word.to_le_bytes()));
+    for (nth, mut word) in (0..).zip(*blocks.words()) {
+        while word != 0 {
+            if out[start] == RUNS_MAX {
+                out.truncate(start);
+                out.push(BITMAP);
+                return blocks.words().iter().for_each(|word| out.extend(word.to_le_bytes()));
+            }
+            let first = word.trailing_zeros();
+            let length = (word >> first).trailing_ones();
+            word &= !run_bits(first, length);
+            out[start] += 1;
+            out.extend(((nth << 12 | first << 6 | (length - 1)) as u16).to_le_bytes());
         }
-        out[start] += 1;
-        put_varint((run.start - end).into(), out);
-        put_varint(run.len() as u64, out);
-        end = run.end;
     }
 }
 
 fn decode_mask(kind: u8, bytes: &mut &[u8]) -> Option<BlockMask> {
+    let mut words = [0; MASK_WORDS];
     if kind == BITMAP {
-        let (words, _) = bytes.split_off(..MASK_WORDS * 8)?.as_chunks();
-        return Some(BlockMask::from_words(std::array::from_fn(|nth| u64::from_le_bytes(words[nth]))));
+        let (stored, _) = bytes.split_off(..MASK_WORDS * 8)?.as_chunks();
+        words = std::array::from_fn(|nth| u64::from_le_bytes(stored[nth]));
+    } else {
+        for run in bytes.split_off(..2 * usize::from(kind))?.as_chunks().0 {
+            let run = u32::from(u16::from_le_bytes(*run));
+            words[run as usize >> 12] |= run_bits(run >> 6 & 63, (run & 63) + 1);
+        }
     }
-    let (mut blocks, mut end) = (BlockMask::default(), 0u16);
-    for _ in 0..kind {
-        let start = end.checked_add(take_varint(bytes)?.try_into().ok()?)?;
-        end = start.checked_add(take_varint(bytes)?.try_into().ok()?)?;
-        blocks.insert(start..end);
-    }
-    Some(blocks)
+    Some(BlockMask::from_words(words))
+}
+
+fn run_bits(first: u32, length: u32) -> u64 {
+    u64::MAX >> (u64::BITS - length) << first
 }
 
 fn put_varint(mut number: u64, out: &mut Vec<u8>) {

@@ -8,6 +8,7 @@
 
 mod ancestry;
 mod census;
+mod checkpoint;
 mod directory;
 mod fold;
 mod inode;
@@ -25,6 +26,7 @@ use std::rc::Rc;
 
 pub use ancestry::{Ancestry, Span};
 pub use census::{Census, Proof, Suspect};
+pub use checkpoint::{Checkpoint, SnapshotList};
 pub use directory::{Child, Directory};
 pub use fold::{Folded, fold};
 pub use inode::{Allocation, Inode};
@@ -46,6 +48,8 @@ pub trait Pages {
     /// It takes at least `length` blocks.
     async fn read_directory(&self, id: ObjectId, length: u16) -> Result<Rc<Directory>, Unreadable>;
     async fn page(&self, page: &Child) -> Result<Page, Unreadable>;
+    /// What a [`SnapshotList`] has.
+    async fn snapshots(&self, list: ObjectId) -> Result<Rc<Vec<Snapshot>>, Unreadable>;
 
     fn root(&self, id: ObjectId) -> impl Future<Output = Result<Rc<Directory>, Unreadable>> {
         self.read_directory(id, 1)

@@ -35,7 +35,7 @@ mod tests {
     fn the_largest_checkpoint_fits_with_room_to_spare_and_can_still_shrink() {
         let (bounds, disk, position) = (Bounds::STANDARD, DiskId(u64::MAX), Position(u64::MAX));
         let snapshot = Snapshot {
-            name: "s".repeat(128),
+            name: "s".repeat(128).into(),
             position,
             size: DISK_SIZE_MAX,
             created: u64::MAX,
@@ -46,7 +46,7 @@ mod tests {
             hidden: false,
         };
         let mut meta = Meta::new(disk, DISK_SIZE_MAX, CacheMode::Writeback);
-        meta.snapshots = vec![snapshot; bounds.snapshots];
+        meta.snapshots = vec![snapshot; bounds.snapshots].into();
         assert!(codec::size(&meta) < bounds.checkpoint_bytes / 4 * 3);
 
         let limit = |action| meta.limit_passed_by(&action, &bounds).map(|(bound, _)| bound);

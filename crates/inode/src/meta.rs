@@ -1,13 +1,14 @@
 //! All of a disk's state but the inode pages.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, Limits, Refusal};
 use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation};
+use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, SnapshotList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -33,7 +34,9 @@ pub struct Meta {
     /// When its log was last salvaged, if ever.
     pub salvaged: Option<Position>,
     /// Oldest first, hidden ones included.
-    pub snapshots: Vec<Snapshot>,
+    pub snapshots: Rc<Vec<Snapshot>>,
+    /// The objects that have the older ones. The writer sets them at each checkpoint.
+    pub snapshot_lists: Vec<SnapshotList>,
     pub attached: Option<Attached>,
     pub reservation: Option<Reservation>,
     pub recent: Recent,
@@ -48,7 +51,8 @@ pub struct Meta {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
-    pub name: String,
+    /// Shared, so that copying thousands of snapshots is quick.
+    pub name: Rc<str>,
     pub position: Position,
     pub size: u64,
     pub created: u64,
@@ -96,7 +100,8 @@ impl Meta {
             rolled_back: Position::ZERO,
             frozen: Position::ZERO,
             salvaged: None,
-            snapshots: Vec::new(),
+            snapshots: Rc::default(),
+            snapshot_lists: Vec::new(),
             attached: None,
             reservation: None,
             recent: Recent::default(),
@@ -122,7 +127,7 @@ impl Meta {
     }
 
     pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
-        self.visible_snapshots().find(|snapshot| snapshot.name == name)
+        self.visible_snapshots().find(|snapshot| *snapshot.name == *name)
     }
 
     /// The roots of all its inodes, the live one first and then the newest snapshot.
@@ -289,12 +294,12 @@ impl Meta {
         match action {
             Action::Resize { size } => self.size = *size,
             Action::SetLimits(limits) => self.limits = *limits,
-            Action::Snapshot { name, created } => self.snapshots.push(Snapshot {
+            Action::Snapshot { name, created } => Rc::make_mut(&mut self.snapshots).push(Snapshot {
                 ancestry: std::mem::replace(
                     &mut self.ancestry,
                     Ancestry { parent: position, since: position },
                 ),
-                name: name.clone(),
+                name: name.as_str().into(),
                 position,
                 size: self.size,
                 created: *created,
@@ -304,7 +309,9 @@ impl Meta {
                 hidden: false,
             }),
             Action::DeleteSnapshot { name } => {
-                self.snapshots.iter_mut().for_each(|snapshot| snapshot.hidden |= snapshot.name == *name);
+                Rc::make_mut(&mut self.snapshots)
+                    .iter_mut()
+                    .for_each(|snapshot| snapshot.hidden |= *snapshot.name == **name);
             }
             Action::Rollback { name } => {
                 let snapshot = self.snapshot(name).expect("a rollback is vetted before it is appended");
@@ -315,15 +322,16 @@ impl Meta {
             }
             Action::Delete { .. } => {
                 (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);
-                self.snapshots.iter_mut().for_each(|snapshot| snapshot.hidden = true);
+                Rc::make_mut(&mut self.snapshots).iter_mut().for_each(|snapshot| snapshot.hidden = true);
             }
             Action::Hold { snapshot, clone } => {
-                let held = self.snapshots.iter_mut().find(|held| held.position == *snapshot);
+                let held =
+                    Rc::make_mut(&mut self.snapshots).iter_mut().find(|held| held.position == *snapshot);
                 held.expect("a hold is vetted before it is appended").holds.insert(*clone);
             }
-            Action::Release { clone } => {
-                self.snapshots.iter_mut().for_each(|s| s.holds.retain(|hold| hold != clone))
-            }
+            Action::Release { clone } => Rc::make_mut(&mut self.snapshots)
+                .iter_mut()
+                .for_each(|s| s.holds.retain(|hold| hold != clone)),
             Action::Flattened => {
                 self.inherits = false;
                 self.root.take_if(|root| root.disk != self.disk);
@@ -344,15 +352,20 @@ impl Meta {
 
     /// Removes the deleted snapshots that no clone holds. Their children take their places in the tree.
     fn remove_unneeded_snapshots(&mut self) -> Vec<Snapshot> {
-        let is_unneeded = |it: &mut Snapshot| it.hidden && (it.holds.is_empty() || broken(Rule::IgnoreHolds));
-        let ended: Vec<_> = self.snapshots.extract_if(.., is_unneeded).collect();
+        let is_unneeded = |it: &Snapshot| it.hidden && (it.holds.is_empty() || broken(Rule::IgnoreHolds));
+        if !self.snapshots.iter().any(is_unneeded) {
+            return Vec::new();
+        }
+        let ended: Vec<_> = Rc::make_mut(&mut self.snapshots).extract_if(.., |it| is_unneeded(it)).collect();
         let mut places: Map<Position, Ancestry> = Map::default();
         for Snapshot { position, ancestry, .. } in &ended {
             places.insert(*position, *places.get(&ancestry.parent).unwrap_or(ancestry));
         }
-        let all =
-            self.snapshots.iter_mut().map(|snapshot| &mut snapshot.ancestry).chain([&mut self.ancestry]);
-        all.take_while(|_| !places.is_empty()).for_each(|it| *it = *places.get(&it.parent).unwrap_or(it));
+        let all = Rc::make_mut(&mut self.snapshots)
+            .iter_mut()
+            .map(|snapshot| &mut snapshot.ancestry)
+            .chain([&mut self.ancestry]);
+        all.for_each(|it| *it = *places.get(&it.parent).unwrap_or(it));
         ended
     }
 }

@@ -30,6 +30,8 @@ pub enum Unreplayable {
     ImpossibleRecord(Position),
     #[error("its state takes {bytes} bytes, and a checkpoint may take {limit}")]
     Oversized { bytes: usize, limit: usize },
+    #[error("part of its state, {0}, has no copy left")]
+    LostObject(kelpie_types::ObjectId),
 }
 
 impl Unreplayable {

@@ -156,7 +156,7 @@ impl Control for Node {
         let disk = DiskId(self.find(name, deadline).await?.id);
         let meta = self.gateway.describe(disk, Settle::No, deadline).await?.meta;
         let describe = |snapshot: &kelpie_inode::Snapshot| SnapshotInfo {
-            name: snapshot.name.clone(),
+            name: snapshot.name.to_string(),
             size: snapshot.size,
             created: snapshot.created,
             clones: snapshot.holds.len() as u64,

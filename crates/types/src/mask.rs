@@ -48,6 +48,12 @@ impl BlockMask {
         mask
     }
 
+    fn from_runs(runs: impl Iterator<Item = Range<u16>>) -> Self {
+        let mut words = [0; MASK_WORDS];
+        runs.flat_map(words_in).for_each(|(nth, bits)| words[nth] |= bits);
+        Self::from_words(words)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0 == Bits::Empty
     }
@@ -148,9 +154,10 @@ impl BlockMask {
     fn combine(&mut self, other: &[u64; MASK_WORDS], op: impl Fn(u64, u64) -> u64) {
         let mine = self.words();
         let words: [u64; MASK_WORDS] = std::array::from_fn(|i| op(mine[i], other[i]));
+        let (in_any, in_all) = words.iter().fold((0, u64::MAX), |(any, all), word| (any | word, all & word));
         match &mut self.0 {
-            bits if words == [0; MASK_WORDS] => *bits = Bits::Empty,
-            bits if words == [u64::MAX; MASK_WORDS] => *bits = Bits::Full,
+            bits if in_any == 0 => *bits = Bits::Empty,
+            bits if in_all == u64::MAX => *bits = Bits::Full,
             Bits::Some(old) => **old = words,
             bits => *bits = Bits::Some(Box::new(words)),
         }
@@ -186,12 +193,10 @@ impl From<BlockMask> for Encoded {
 
 impl From<Encoded> for BlockMask {
     fn from(encoded: Encoded) -> Self {
-        let mut mask = Self::default();
         match encoded {
-            Encoded::Runs(runs) => runs.into_iter().for_each(|(start, end)| mask.insert(start..end)),
-            Encoded::Bitmap(bytes) => mask = Self::from_words(bytes.map(u64::from_le_bytes)),
+            Encoded::Runs(runs) => Self::from_runs(runs.into_iter().map(|(start, end)| start..end)),
+            Encoded::Bitmap(bytes) => Self::from_words(bytes.map(u64::from_le_bytes)),
         }
-        mask
     }
 }
 

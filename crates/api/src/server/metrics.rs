@@ -60,6 +60,7 @@ impl Display for Page {
             ("staged_bytes_total", m.staged_bytes, "Bytes written straight to their holders, past the log."),
             ("hedged_stagings_total", m.hedged_stagings, "Times that a stand-in was asked, as a holder was late."),
             ("throttled_writes_total", m.throttled_writes, "Writes that waited for write-back to make room."),
+            ("checkpoint_bytes_total", m.checkpoint_bytes, "One copy of the checkpoints and inode pages written."),
             ("hedged_appends_total", m.hedged_appends, "Times that more keepers were asked, as one was late."),
             ("hedged_reads_total", m.hedged_reads, "Times that another holder was asked, as one was late."),
             ("confirmation_rounds_total", m.confirmation_rounds, "Times that reads asked a log's keepers."),

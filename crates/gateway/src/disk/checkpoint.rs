@@ -9,9 +9,9 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
 use kelpie_env::{Instant, Signal, yield_now};
 use kelpie_holder::{Space, Terms, Urgency};
-use kelpie_inode::{Folded, Op, Step, Suspect, fold};
+use kelpie_inode::{Action, Folded, Op, Step, Suspect, fold};
 use kelpie_log::Deposed;
-use kelpie_types::{BLOCK_SIZE, Content, Position, codec};
+use kelpie_types::{BLOCK_SIZE, Content, Position};
 
 use super::session::{Base, Session, weight};
 use super::sweep::free_early;
@@ -131,7 +131,7 @@ impl Session {
             self.tail.borrow().iter().take_while(|step| step.position <= through).cloned().collect();
         let Some(folded) = self.store(gateway, &steps, through, leisure).await else { return Ok(()) };
         self.refresh_cache(gateway, &folded).await;
-        let Folded { mut meta, mut suspects, retired, .. } = folded;
+        let Folded { mut meta, mut suspects, retired, inode, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
             Position(u64::MAX)
         } else {
@@ -141,10 +141,10 @@ impl Session {
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         suspects
             .extend(steps.iter().filter_map(|step| step.inherited_staging(meta.disk)).map(Suspect::whole));
-        let has_chores = meta.has_chores();
-        self.writer
-            .checkpoint(through, garbled(Rule::GarbleDiskCheckpoints, codec::encode(&meta)), has_chores)
-            .await?;
+        let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());
+        let written = state.len() + inode.iter().map(|change| change.weight()).sum::<usize>();
+        gateway.checkpoint_bytes.update(|total| total + written as u64);
+        self.writer.checkpoint(through, garbled(Rule::GarbleDiskCheckpoints, state), has_chores).await?;
 
         self.move_base(Base { meta, through }, &steps);
         let strays = spent.iter().flat_map(|spent| spent.stand_ins.iter().map(|&node| (node, spent.object)));
@@ -201,7 +201,7 @@ impl Session {
             _ => step.clone(),
         };
         let records: Vec<_> = steps.iter().map(without_bytes).collect();
-        let folded = loop {
+        let mut folded = loop {
             match fold(&base.meta, &records, gateway).await {
                 Ok(mut folded) => {
                     self.stager.fill_in(&mut folded.data).await;
@@ -213,9 +213,16 @@ impl Session {
             }
             self.rt.sleep(RETRY).await;
         };
+        // After a salvage, holders may have other objects that were born at these positions.
+        let per_list = (!self.must_leap()).then_some(self.rt.bounds().snapshots_per_object);
+        folded.store_snapshots(&base.meta, through, per_list);
         gateway.cache.inodes.keep(&folded);
         // The drives' reserves are for checkpoints that give back more than they take.
-        let frees = !folded.retired.is_empty() || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
+        let frees = !folded.retired.is_empty()
+            || steps.iter().any(|step| {
+                matches!(step.op.action(), Some(Action::DeleteSnapshot { .. } | Action::Release { .. }))
+            })
+            || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
         let changes = [&folded.data[..], &folded.inode[..]].concat();
         let stagings = self.stager.stagings.borrow().clone();
         let terms = Terms {

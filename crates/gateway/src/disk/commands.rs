@@ -35,7 +35,17 @@ impl Gateway {
         session.last_use.set(self.rt().now());
         let work = async {
             match request.command {
-                Command::Describe(settle) => disk.describe(&session, settle).await,
+                Command::Describe(settle) => {
+                    disk.describe(&session, settle).await.map(|it| Reply::Described(Box::new(it)))
+                }
+                Command::CountCommands => {
+                    let meta = disk.describe(&session, Settle::No).await?.meta;
+                    Ok(if meta.deleted {
+                        Reply::Refused(Refusal::NoSuchDisk)
+                    } else {
+                        Reply::Counted(meta.recent.count())
+                    })
+                }
                 Command::Act { ticket, seen, action, objection } => {
                     disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await
                 }
@@ -52,7 +62,7 @@ impl Gateway {
 }
 
 impl Disk {
-    async fn describe(&self, session: &Session, settle: Settle) -> Result<Reply, Deposed> {
+    async fn describe(&self, session: &Session, settle: Settle) -> Result<Description, Deposed> {
         // Only the disk's gateway knows whether it has a client.
         self.defer_to_gateway(session).await?;
         if settle == Settle::IfPossible {
@@ -63,6 +73,7 @@ impl Disk {
         // The head's ancestry may be of a later snapshot than this inode has seen, and none is always safe.
         (meta.root, meta.inode, meta.ancestry) =
             (base.meta.root, base.meta.inode.clone(), Ancestry::default());
+        meta.snapshot_lists.clone_from(&base.meta.snapshot_lists);
         let pending = session.last_in_tail();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.commit_commands().await?;
@@ -70,7 +81,7 @@ impl Disk {
         if meta.deleted {
             session.catalog_informed(meta.unlisted).await?;
         }
-        Ok(Reply::Described(Box::new(Description { meta, settled: base.through, pending, attached_to })))
+        Ok(Description { meta, settled: base.through, pending, attached_to })
     }
 
     async fn act(

@@ -3,18 +3,21 @@
 //! Holders may have blocks and pages from those. So the objects that exist take no more writes, and
 //! the log leaps past every position that was lost before it takes any.
 
-use kelpie_inode::{Action, fold};
-use kelpie_log::Deposed;
+use bytes::Bytes;
+use kelpie_inode::{Action, Op, fold};
+use kelpie_log::{Deposed, Payload, Replay, Writer};
+use kelpie_types::codec;
 
 use super::session::Session;
 use crate::Gateway;
 
-impl Session {
-    /// On record, so that whoever is the writer next knows too.
-    pub fn note_salvage(&self) {
-        self.append_action(Action::Salvaged);
-    }
+/// On record, so that whoever is the writer next knows too, even if this one can't replay the log.
+pub(super) fn note_salvage(writer: &Writer, replay: &mut Replay) {
+    let payload = Payload { head: codec::encode(&Op::act(0, Action::Salvaged)), body: Bytes::new() };
+    replay.records.push((writer.append(payload.clone()), payload));
+}
 
+impl Session {
     /// Until it has, the disk can be read and commanded, but not written.
     pub fn must_leap(&self) -> bool {
         let head = self.head.borrow();

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use kelpie_env::Rt;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, Refusal};
-use kelpie_inode::{Action, Meta, Op, Step};
+use kelpie_inode::{Action, Checkpoint, Meta, Op, Step, Unreadable};
 use kelpie_log::{Payload, Replay, Stopped, Unreplayable, Writer};
 use kelpie_types::{DiskId, Recent, codec};
 
 use super::Disk;
 use super::session::Base;
+use crate::Gateway;
 use crate::messages::{Command, Reply};
 
 /// The least `disk_seen` of a ticket for a stopped disk. No disk has had so many commands, so a ticket that was
@@ -28,8 +29,21 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    pub fn decode(disk: DiskId, replay: Replay, rt: &Rt) -> Result<Self, Unreplayable> {
-        let meta: Meta = codec::decode(&replay.state).map_err(Unreplayable::UnknownCheckpoint)?;
+    /// `None` if the older snapshots can't be read just now.
+    pub async fn load(disk: DiskId, replay: Replay, gateway: &Gateway) -> Option<Result<Self, Unreplayable>> {
+        let loaded = match codec::decode::<Checkpoint>(&replay.state) {
+            Ok(checkpoint) => checkpoint.load(gateway).await,
+            Err(cause) => return Some(Err(Unreplayable::UnknownCheckpoint(cause))),
+        };
+        match loaded {
+            Ok(meta) => Some(Self::decode(disk, meta, replay, gateway.rt())),
+            Err(Unreadable(list)) => {
+                gateway.objects.is_gone_for_good(list).await.then_some(Err(Unreplayable::LostObject(list)))
+            }
+        }
+    }
+
+    fn decode(disk: DiskId, meta: Meta, replay: Replay, rt: &Rt) -> Result<Self, Unreplayable> {
         if broken(Rule::MisreadDiskLogs) || meta.disk != disk || !meta.is_possible_at(replay.through) {
             return Err(Unreplayable::ImpossibleCheckpoint);
         }
@@ -63,12 +77,9 @@ impl Disk {
         self.gateway.logs.stopped(self.id.into())
     }
 
-    pub(super) fn stop(&self, writer: Writer, cause: Unreplayable, was_salvaged: bool) {
-        // These are for a release that can replay the log. It must not use the lost records' positions again,
-        // nor carry out an attempt at a command whose repeat has been refused here.
-        for action in was_salvaged.then_some(Action::Salvaged).into_iter().chain([Action::Stopped]) {
-            writer.append(Payload { head: codec::encode(&Op::act(0, action)), body: Bytes::new() });
-        }
+    pub(super) fn stop(&self, writer: Writer, cause: Unreplayable) {
+        // A release that can replay the log mustn't carry out an attempt at a command whose repeat is refused here.
+        writer.append(Payload { head: codec::encode(&Op::act(0, Action::Stopped)), body: Bytes::new() });
         self.fence("its log can't be replayed");
         self.gateway.logs.stop(self.id.into(), writer, cause.clone());
         let (gateway, id) = (self.gateway.clone(), self.id);
@@ -87,7 +98,7 @@ impl Disk {
     ) -> Option<Result<(), Reply>> {
         let writer = &stopped.writer;
         writer.confirm().await.ok()?;
-        if let Command::Describe(_) = command {
+        if let Command::Describe(_) | Command::CountCommands = command {
             return Some(Err(Reply::Stopped { refusal: refusal(stopped), seen: seen_now(stopped) }));
         }
         let through = writer.last();

@@ -9,6 +9,7 @@ use kelpie_front::Refusal;
 use kelpie_log::TakeoverError;
 use kelpie_types::{DiskId, NodeId};
 
+use super::salvage::note_salvage;
 use super::session::Session;
 use super::stopped::{Contents, refusal};
 use super::{DEPARTURE_WAIT, Disk, RETRY, RETRY_MAX};
@@ -80,19 +81,30 @@ impl Disk {
             Takeover::Ordinary => logs.take_over(log, still_exists).await,
             Takeover::Salvage => logs.salvage(log).await,
         };
-        let (writer, replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
+        let (writer, mut replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
         self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
-        let session = match Contents::decode(self.id, replay, self.gateway.rt()) {
-            Ok(contents) => Session::new(&self.gateway, writer, contents),
-            Err(cause) => {
-                self.stop(writer, cause, takeover == Takeover::Salvage);
+        if takeover == Takeover::Salvage {
+            note_salvage(&writer, &mut replay);
+        }
+        let session = match Contents::load(self.id, replay, &self.gateway).await {
+            Some(Ok(contents)) => Session::new(&self.gateway, writer, contents),
+            None => {
+                let rt = self.gateway.rt();
+                let _ = rt.timeout(FATE_TIMEOUT, writer.commit(writer.last())).await;
+                writer.close().await;
+                // Its last writer died between burying it and clearing it away, and an audit has freed the objects.
+                if self.gateway.catalog.fate(self.id, rt.now() + FATE_TIMEOUT).await == Ok(Fate::Dead) {
+                    logs.destroy(log).await;
+                }
+                self.last_failure.set(TakeoverError::Unavailable);
+                return Err(TakeoverError::Unavailable);
+            }
+            Some(Err(cause)) => {
+                self.stop(writer, cause);
                 self.last_failure.set(TakeoverError::Stopped);
                 return Err(TakeoverError::Stopped);
             }
         };
-        if takeover == Takeover::Salvage {
-            session.note_salvage();
-        }
         if session.must_leap() {
             session.try_to_leap(&self.gateway).await.map_err(|_| TakeoverError::Unavailable)?;
         }

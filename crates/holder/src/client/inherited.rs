@@ -51,7 +51,7 @@ impl Objects {
 
     /// Whether an operator has given up the nodes that are out, and all the others say that they
     /// have no copy.
-    async fn is_gone_for_good(&self, object: ObjectId) -> bool {
+    pub async fn is_gone_for_good(&self, object: ObjectId) -> bool {
         let view = self.peers.view();
         if !view.losses.accepted {
             return false;

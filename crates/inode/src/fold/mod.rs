@@ -37,14 +37,14 @@ pub struct Folded {
     pub retired: Vec<Retired>,
 }
 
-/// Lets other tasks run about every 100 µs. Work is counted in blocks' checksums, which take 0.4 µs each.
+/// Lets other tasks run about every 100 µs. Work is counted in steps of under a microsecond, such as a checksum.
 #[derive(Default)]
 pub(crate) struct YieldBudget(usize);
 
 impl YieldBudget {
     pub async fn spend(&mut self, work: usize) {
         self.0 += work;
-        if self.0 >= 256 {
+        if self.0 >= 128 {
             self.0 = 0;
             kelpie_env::yield_now().await;
         }

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::{PAGE_READS_AT_ONCE, YieldBudget};
 use crate::directory::directory_of;
-use crate::{Child, Directory, Inode, Page, Pages, Unreadable, stored};
+use crate::{Child, Directory, Inode, Page, Pages, Snapshot, Unreadable, stored};
 
 /// The pages and directories that a fold has made, in front of those that are stored.
 pub struct Nodes<'a, P> {
@@ -33,6 +33,10 @@ impl<P: Pages> Pages for Nodes<'_, P> {
             Some(made) => Ok(made.clone()),
             None => self.stored.page(page).await,
         }
+    }
+
+    async fn snapshots(&self, list: ObjectId) -> Result<Rc<Vec<Snapshot>>, Unreadable> {
+        self.stored.snapshots(list).await
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a write, a snapshot and a deletion cost on a disk of 16 TiB with 10,000 snapshots.
 
 use bytes::Bytes;
+use kelpie_env::Bounds;
 use kelpie_front::CacheMode;
 use kelpie_inode::*;
 use kelpie_types::{BLOCK_SIZE, DiskId, Position};
@@ -44,7 +45,8 @@ impl Disk {
         };
         let steps: Vec<_> = ops.into_iter().map(step).collect();
         self.store.read.take();
-        let folded = run(fold(&self.meta, &steps, &self.store)).unwrap();
+        let mut folded = run(fold(&self.meta, &steps, &self.store)).unwrap();
+        folded.store_snapshots(&self.meta, self.position, Some(Bounds::STANDARD.snapshots_per_object));
         folded.data.iter().chain(&folded.inode).for_each(|change| self.store.merge(change));
         let proofs = self.store.sweep(&folded, self.position);
         self.meta = folded.meta;
@@ -78,12 +80,15 @@ fn costs_follow_only_what_changed() {
     // It reads a root, a directory and a page.
     assert_eq!(disk.checkpoint([write(PAGES / 2 * BLOCKS_PER_PAGE)]), Cost { nodes_read: 3, ..nothing() });
     assert!(disk.meta.inode.patch_bytes() < 32);
+    let checkpoint = disk.meta.to_checkpoint().len();
+    assert!(checkpoint < 8 << 10, "the checkpoint takes {checkpoint} bytes");
 
     let stored = Cost { nodes_written: 3, blocks_written: 3, nodes_read: 3, ..nothing() };
     assert_eq!(disk.checkpoint([snapshot(SNAPSHOTS)]), stored);
 
     // It compares those three with the next snapshot's, frees them, and asks only that one about the object.
-    let deleted = Cost { nodes_read: 6, proofs: 4, pins: 1, ..nothing() };
+    // One list of snapshots is replaced.
+    let deleted = Cost { nodes_written: 1, blocks_written: 1, nodes_read: 6, proofs: 5, pins: 1 };
     assert_eq!(disk.checkpoint([delete(SNAPSHOTS / 2)]), deleted);
     assert_eq!(disk.checkpoint([delete(0)]), deleted, "the oldest, which shares all else");
 

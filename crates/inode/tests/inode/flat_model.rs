@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use kelpie_front::{CacheMode, Refusal};
 use kelpie_inode::*;
-use kelpie_types::{BLOCK_SIZE, DiskId, Position};
+use kelpie_types::{BLOCK_SIZE, DiskId, Position, codec};
 use proptest::prelude::*;
 
 use crate::store::{Image, Store, run};
@@ -22,11 +22,11 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
     // A few blocks on either side of a slot's edge, of a page's and of a directory's.
     const EDGES: [u64; 3] = [1021, BLOCKS_PER_PAGE - 3, 128 * BLOCKS_PER_PAGE - 3];
     let block = || (prop::sample::select(&EDGES), 0..6u64).prop_map(|(at, on)| at + on);
-    let name = || "[abcd]";
+    let name = || "[a-f]";
     let event = prop_oneof![
         12 => (block(), 1..4u64).prop_map(|(at, count)| Event::Write(at..at + count)),
         3 => (block(), block()).prop_map(|(a, b)| Event::Trim(a.min(b)..a.max(b) + 1)),
-        4 => name().prop_map(|name| Event::Act(Action::Snapshot { name, created: 0 })),
+        6 => name().prop_map(|name| Event::Act(Action::Snapshot { name, created: 0 })),
         3 => name().prop_map(|name| Event::Act(Action::DeleteSnapshot { name })),
         2 => name().prop_map(|name| Event::Act(Action::Rollback { name })),
         2 => Just(Event::Act(Action::StoreInode)),
@@ -43,6 +43,7 @@ fn play(
     mut live: Image,
     events: &[Event],
     with_audits: bool,
+    per_list: Option<usize>,
 ) -> (Meta, BTreeMap<Position, Image>) {
     let (mut head, mut tail, mut position) = (base.clone(), Vec::new(), Position::ZERO);
     let mut frozen: BTreeMap<Position, Image> = BTreeMap::new();
@@ -73,16 +74,21 @@ fn play(
             }
             Event::Act(_) => continue,
             Event::Checkpoint => {
-                let folded = run(fold(&base, &std::mem::take(&mut tail), store)).unwrap();
+                let mut folded = run(fold(&base, &std::mem::take(&mut tail), store)).unwrap();
+                // As if it had been salvaged, now and then.
+                folded.store_snapshots(&base, position, per_list.filter(|_| position.0 % 5 != 0));
                 folded.data.iter().chain(&folded.inode).for_each(|change| store.merge(change));
                 // The new objects are there before the checkpoint that names them.
                 checkpoints.iter().filter(|_| with_audits).for_each(|(old, as_of)| store.audit(old, *as_of));
                 store.sweep(&folded, position);
                 base = folded.meta;
                 checkpoints.push((base.clone(), position));
-                assert_eq!(base, Meta { inode: base.inode.clone(), ..head.clone() });
+                let (inode, snapshot_lists) = (base.inode.clone(), base.snapshot_lists.clone());
+                assert_eq!(base, Meta { inode, snapshot_lists, ..head.clone() });
+                let checkpoint: Checkpoint = codec::decode(&base.to_checkpoint()).unwrap();
+                assert_eq!(run(checkpoint.load(store)).as_ref(), Ok(&base));
                 assert!(store.image(&base.inode, &base) == live, "the live disk differs");
-                for snapshot in &base.snapshots {
+                for snapshot in base.snapshots.iter() {
                     let image = store.image(&Inode::stored(snapshot.root), &base);
                     assert!(image == frozen[&snapshot.position], "a snapshot differs");
                 }
@@ -103,13 +109,13 @@ fn blank() -> Meta {
 
 proptest! {
     #[test]
-    fn a_disk_and_its_clone_match_a_flat_model_and_keep_no_garbage(first in events(), second in events(), with_audits: bool) {
+    fn a_disk_and_its_clone_match_a_flat_model_and_keep_no_garbage(first in events(), second in events(), with_audits: bool, per_list in 1..3usize) {
         let mut store = Store::default();
-        let (parent, frozen) = play(&mut store, blank(), Image::new(), &first, with_audits);
+        let (parent, frozen) = play(&mut store, blank(), Image::new(), &first, with_audits, Some(per_list));
         if let Some(snapshot) = parent.snapshots.first() {
             let image = &frozen[&snapshot.position];
             let clone = Meta::clone_of(DiskId(512), parent.cache, parent.disk, snapshot);
-            play(&mut store, clone, image.clone(), &second, with_audits);
+            play(&mut store, clone, image.clone(), &second, with_audits, Some(per_list));
             prop_assert!(store.image(&Inode::stored(snapshot.root), &parent) == *image);
         }
     }
@@ -118,7 +124,7 @@ proptest! {
     fn where_folds_stop_changes_no_id_version_or_page(events in events()) {
         let outcome = |events: &[Event]| {
             let mut store = Store::default();
-            let (meta, _) = play(&mut store, blank(), Image::new(), events, false);
+            let (meta, _) = play(&mut store, blank(), Image::new(), events, false, None);
             let inode: Vec<_> = store.objects.into_iter().filter(|(id, _)| id.slot.is_inode()).collect();
             (meta, inode)
         };

@@ -149,4 +149,8 @@ impl Pages for Store {
     async fn page(&self, page: &Child) -> Result<Page, Unreadable> {
         stored::decode(&self.inode_blocks(page.id)).ok_or(Unreadable(page.id))
     }
+
+    async fn snapshots(&self, list: ObjectId) -> Result<Rc<Vec<Snapshot>>, Unreadable> {
+        stored::decode(&self.inode_blocks(list)).ok_or(Unreadable(list))
+    }
 }

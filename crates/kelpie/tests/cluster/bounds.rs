@@ -123,6 +123,13 @@ fn a_disk_at_its_limit_of_snapshots_refuses_more_and_survives_a_takeover() {
     cluster.revive(&cluster.all());
     cluster.await_ok();
     cluster.assert_holds(1, &format!("vm@{}", long_name(7)), &image);
+
+    // All the snapshots take 2.5 MB, and the newest 128 of them 20 KB.
+    let before = cluster.total("checkpoint_bytes_total");
+    cluster.connect(0, "vm").write(0, &pattern(BLOCK)).unwrap();
+    cluster.await_checkpoints();
+    let written = cluster.total("checkpoint_bytes_total") - before;
+    assert!((1..100_000).contains(&written), "one write's checkpoints took {written} bytes");
     cluster.run(&format!("snapshot delete vm@{}", long_name(7)));
     cluster.run("snapshot create vm@more");
     cluster.run("disk delete vm --with-snapshots");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::DiskRef;
-use kelpie_inode::{Census, Meta, Op, Unreadable};
+use kelpie_inode::{Census, Checkpoint, Op, Unreadable};
 use kelpie_log::KeptLog;
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Position, Slot, codec};
@@ -116,7 +116,10 @@ impl Node {
     /// Some of the objects that would have no copy. `None` if this node can't read its checkpoint.
     async fn look_for_copies(&self, request: &Examine) -> Option<Vec<ObjectId>> {
         let mark = self.logs.read_mark_from(self.peers.me(), request.disk.into()).await?;
-        let meta: Meta = codec::decode(&mark.state).ok()?;
+        let meta = match codec::decode::<Checkpoint>(&mark.state).ok()?.load(&*self.gateway).await {
+            Ok(meta) => meta,
+            Err(Unreadable(list)) => return Some(vec![list]),
+        };
         let mut named =
             match (Census { meta: &meta, as_of: mark.through(), pages: &*self.gateway }).named().await {
                 Ok(named) => named,

@@ -20,6 +20,7 @@ pub fn scaled_bounds(seed: u64) -> Option<Bounds> {
         long_calls,
         checkpoint_bytes: 8 << 10,
         snapshots: *random.pick(&[2, 3, 100]),
+        snapshots_per_object: 1,
         clones: *random.pick(&[1, 2]),
         disks_per_shard: *random.pick(&[1, 2, 100]),
         pending_commands: *random.pick(&[2, 4]),

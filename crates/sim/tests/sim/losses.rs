@@ -1,6 +1,7 @@
 //! More losses than promised: health and `check` must say so, and there must be a way back to ok.
 
-use kelpie_front::{CacheMode, CheckReport, ClusterCommand, Control, DiskCommand, Health};
+use kelpie_env::Bounds;
+use kelpie_front::{CacheMode, CheckReport, ClusterCommand, Control, DiskCommand, Error, Health, Refusal};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -34,6 +35,13 @@ async fn fill(cluster: &Cluster, slot: u64) -> (Vec<usize>, Vec<u64>) {
         slots.extend((holders(cluster, slot).await == doomed).then_some(slot));
     }
     (doomed, slots)
+}
+
+/// A small inode lives in the checkpoint alone, until a snapshot needs its pages.
+async fn store_inode(cluster: &Cluster) {
+    snapshot(cluster, "disk", "brief").await;
+    execute(cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "brief".into() }).await;
+    cluster.sleep(2 * QUIET).await;
 }
 
 /// Destroys three hosts, adds one, and accepts the loss.
@@ -83,6 +91,7 @@ fn lost_data_counts_against_health_until_it_is_overwritten() {
 fn a_loss_can_be_dismissed_until_a_check_finds_it_and_ends_with_its_disk() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (doomed, _) = fill(&cluster, BESIDE_INODE).await;
+        store_inode(&cluster).await;
         lose(&cluster, &doomed).await;
         expect_named_as_harmed(&cluster).await;
         administer(&cluster, ClusterCommand::DismissLoss).await;
@@ -92,6 +101,24 @@ fn a_loss_can_be_dismissed_until_a_check_finds_it_and_ends_with_its_disk() {
         cluster.sleep(secs(1)).await;
         expect_named_as_harmed(&cluster).await;
         execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+    });
+}
+
+#[test]
+fn a_disk_that_has_lost_a_list_of_its_snapshots_is_stopped_and_can_be_deleted() {
+    let bounds = Bounds { snapshots_per_object: 1, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, ..Layout::of(5) }, async |cluster| {
+        let (doomed, _) = fill(&cluster, 0).await;
+        for number in 0..60 {
+            snapshot(&cluster, "disk", &format!("s{number}")).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        lose(&cluster, &doomed).await;
+        cluster.sleep(RECOVERY).await;
+        let refusal = cluster.any_server().await.open("disk").await.err();
+        assert!(matches!(refusal, Some(Error::Refused(Refusal::Stopped { .. }))), "{refusal:?}");
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
         cluster.until_empty(RECOVERY).await;
     });
 }
@@ -173,7 +200,7 @@ fn a_check_waits_for_slow_write_back_and_does_not_pass_without_it() {
         }
         set_bandwidth(200 << 10);
         let report = check(&cluster).await;
-        assert!(report.objects > SLOTS && report.unchecked == 0, "{report:?}");
+        assert!(report.objects == SLOTS && report.unchecked == 0, "{report:?}");
 
         set_bandwidth(1 << 30);
         for drive in (0..5).map(|index| cluster.machine(index).drive()) {
@@ -264,6 +291,7 @@ fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
 fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_deleted() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (doomed, _) = fill(&cluster, BESIDE_INODE).await;
+        store_inode(&cluster).await;
         let guest = cluster.server(doomed[0]).open("disk").await.unwrap();
         // Until a checkpoint, the survivors may lack the ATTACH record, and a salvage stops at a hole.
         cluster.sleep(QUIET).await;

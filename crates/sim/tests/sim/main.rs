@@ -7,6 +7,7 @@ mod drives;
 mod failover;
 mod fleet;
 mod following;
+mod inodes;
 mod late_holders;
 mod lineage;
 mod links;
