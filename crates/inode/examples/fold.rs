@@ -11,6 +11,10 @@ use kelpie_front::CacheMode;
 use kelpie_inode::*;
 use kelpie_types::{BLOCK_SIZE, BlockData, DiskId, Map, ObjectId, Position};
 
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BLOCKS_PER_CHECKPOINT: u64 = 12_288;
 const CHECKPOINTS: usize = 45;
 const CHECKPOINTS_PER_STORE: usize = 3;

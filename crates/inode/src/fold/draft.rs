@@ -98,7 +98,7 @@ impl<'a> PageDraft<'a> {
                 data.push(Rc::new(change));
             }
         }
-        budget.spend(1 + self.slots.len()).await;
+        budget.spend(1 + self.slots.len() + self.patch.weight() / 256).await;
         self.patch
             .with(in_order.map(|draft| (draft.slot, layer::diff(draft.slot, &draft.stored, &draft.layers))))
     }

@@ -37,13 +37,6 @@ async fn fill(cluster: &Cluster, slot: u64) -> (Vec<usize>, Vec<u64>) {
     (doomed, slots)
 }
 
-/// A small inode lives in the checkpoint alone, until a snapshot needs its pages.
-async fn store_inode(cluster: &Cluster) {
-    snapshot(cluster, "disk", "brief").await;
-    execute(cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "brief".into() }).await;
-    cluster.sleep(2 * QUIET).await;
-}
-
 /// Destroys three hosts, adds one, and accepts the loss.
 async fn lose(cluster: &Cluster, doomed: &[usize]) {
     doomed.iter().for_each(|&index| cluster.destroy(index));

@@ -63,6 +63,13 @@ pub async fn snapshot(cluster: &Cluster, disk: &str, name: &str) {
     execute(cluster, disk, DiskCommand::CreateSnapshot { snapshot: name.into() }).await;
 }
 
+/// A small inode lives in the checkpoint alone, until a snapshot needs its pages.
+pub async fn store_inode(cluster: &Cluster) {
+    snapshot(cluster, "disk", "brief").await;
+    execute(cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "brief".into() }).await;
+    cluster.sleep(2 * QUIET).await;
+}
+
 pub async fn open(cluster: &Cluster, export: &str) -> Guest {
     cluster.any_server().await.open(export).await.expect("unreadable")
 }

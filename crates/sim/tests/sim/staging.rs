@@ -100,7 +100,7 @@ fn inherited_staged_writes_can_be_read_while_there_is_no_room_for_a_checkpoint()
         expect_round(&cluster, "disk", 1).await;
         expect_three_copies(&cluster, "disk").await;
         let objects: u64 = cluster.until_healthy(RECOVERY).await.nodes.iter().map(|node| node.objects).sum();
-        assert_eq!(objects, 3 * 3, "only the root, one page and the slot's object should be left");
+        assert_eq!(objects, 3, "only the slot's object should be left");
     });
 }
 

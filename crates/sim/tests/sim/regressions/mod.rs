@@ -134,10 +134,10 @@ fn a_check_that_could_not_read_the_inode_does_not_pass_the_disk() {
     Cluster::simulate(1, Layout::of(16), async |cluster| {
         execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
         write_slots(&open(&cluster, "disk").await, 1, 1).await;
-        cluster.sleep(2 * QUIET).await;
+        store_inode(&cluster).await;
         let nodes = cluster.until_healthy(RECOVERY).await.nodes;
         let (_, data) = locate(&cluster, "disk").await;
-        // The disk has three objects: its root, one page, and the slot's.
+        // The disk has four objects: its root, one directory, one page, and the slot's.
         let holds_inode = |index: &usize| {
             let node = nodes.iter().find(|node| cluster.index_of(&node.name) == *index).unwrap();
             node.objects > u64::from(data.contains(index))
