@@ -32,7 +32,8 @@ impl Session {
                 patches = 0;
             }
             patches += growth(step);
-            data += step.body.len() as u64;
+            let written = step.blocks().filter(|_| !matches!(step.op, Op::Zero { .. }));
+            data += written.map_or(0, |blocks| (blocks.end - blocks.start) * BLOCK_SIZE as u64);
         }
         let worthwhile = if is_quiet { 0 } else { data / DATA_PER_PATCH_BYTE };
         let limit = self.rt.bounds().checkpoint_bytes as u64 / LIMIT_PER_PATCH_BYTE;
