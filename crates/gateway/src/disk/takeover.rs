@@ -106,7 +106,7 @@ impl Disk {
             }
         };
         if session.must_leap() {
-            session.try_to_leap(&self.gateway).await.map_err(|_| TakeoverError::Unavailable)?;
+            Box::pin(session.try_to_leap(&self.gateway)).await.map_err(|_| TakeoverError::Unavailable)?;
         }
         Ok(session)
     }
