@@ -55,6 +55,10 @@ pub enum Rule {
     GarbleDiskCheckpoints,
     /// A node can't replay any disk's log, though there is nothing wrong with them.
     MisreadDiskLogs,
+    /// Keepers say that they have promised the highest round that there is.
+    ReportLastRound,
+    /// Keepers say that their checkpoints cover the highest position that there is.
+    ReportLastPosition,
     /// The same for a catalog shard's checkpoints.
     GarbleShardCheckpoints,
 }

@@ -112,7 +112,12 @@ impl Losses {
         if self.suspects.len() < COPIES {
             self.suspects.insert(host.into());
         }
-        self.serial += 1;
+        self.note_change();
+    }
+
+    /// Serials are only ever tested for equality, so one that a peer made absurdly high may wrap.
+    pub fn note_change(&mut self) {
+        self.serial = self.serial.wrapping_add(1);
     }
 }
 

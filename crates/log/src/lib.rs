@@ -121,7 +121,10 @@ impl Logs {
     }
 
     fn saw(&self, generation: Generation) {
-        self.0.round.update(|round| round.max(generation.round));
+        // All of this node's logs share the counter, so an absurd refusal mustn't use it up.
+        if messages::is_in_range(generation) {
+            self.0.round.update(|round| round.max(generation.round));
+        }
     }
 
     fn next_generation(&self) -> Generation {

@@ -15,8 +15,17 @@ const HEAD_SIZE_MAX: usize = kelpie_wal::HEAD_SIZE_MAX / 2;
 /// A salvage in the middle of a move makes one set of two, and that set may then move too.
 const SEATS_MAX: usize = 3 * KEEPERS;
 
-fn is_in_range(generation: Generation) -> bool {
+pub(crate) fn is_in_range(generation: Generation) -> bool {
     generation.round < COUNT_MAX
+}
+
+/// Like the next, this goes for replies as well as requests: a taker's own keeper stores what it fetches.
+pub(crate) fn is_storable_mark(mark: &Mark) -> bool {
+    mark.through().0 < COUNT_MAX
+}
+
+pub(crate) fn is_storable_record(record: &Record) -> bool {
+    record.payload.head.len() <= HEAD_SIZE_MAX && record.position.0 < COUNT_MAX
 }
 
 fn is_storable(roster: &Roster) -> bool {
@@ -55,6 +64,13 @@ pub(crate) struct Standing {
     pub writer: Option<NodeId>,
     /// Present if the fence was accepted.
     pub holdings: Option<Holdings>,
+}
+
+impl Standing {
+    /// Whether a keeper that takes only well-formed requests could say this. If not, it counts as silent.
+    pub fn is_possible(&self) -> bool {
+        is_in_range(self.promised) && self.roster.as_ref().is_none_or(is_storable)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,7 +150,7 @@ impl Call for Brief {
     }
 
     fn is_well_formed(&self) -> bool {
-        let mark_is_in_range = self.mark.as_ref().is_none_or(|mark| mark.through().0 < COUNT_MAX);
+        let mark_is_in_range = self.mark.as_ref().is_none_or(is_storable_mark);
         is_in_range(self.authority.generation) && is_storable(&self.roster) && mark_is_in_range
     }
 }
@@ -178,9 +194,9 @@ impl Call for Append {
     }
 
     fn is_well_formed(&self) -> bool {
-        let fits =
-            |record: &Record| record.payload.head.len() <= HEAD_SIZE_MAX && record.position.0 < COUNT_MAX;
-        self.logs.iter().all(|log| is_in_range(log.authority.generation) && log.records.iter().all(fits))
+        self.logs
+            .iter()
+            .all(|log| is_in_range(log.authority.generation) && log.records.iter().all(is_storable_record))
     }
 }
 

@@ -70,7 +70,7 @@ impl Logs {
                 }
                 continue;
             };
-            let Ok(standing) = reply else { continue };
+            let Some(standing) = reply.ok().filter(|standing| standing.is_possible()) else { continue };
             self.saw(standing.promised);
             if let Some(roster) = &standing.roster
                 && answers.roster.as_ref().is_none_or(|highest| highest.stamp < roster.stamp)

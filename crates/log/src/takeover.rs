@@ -11,7 +11,7 @@ use kelpie_peers::Kind;
 use kelpie_types::{LogId, NodeId, Position};
 
 use crate::answers::{Answers, Obstacle, Trust, Verdict};
-use crate::messages::{Dismiss, Held, ReadMark, Recall};
+use crate::messages::{Dismiss, Held, ReadMark, Recall, is_storable_mark, is_storable_record};
 use crate::record::{Generation, Mark, Payload, Record};
 use crate::roster::{Roster, Seat, Stamp};
 use crate::writer::{Inheritance, Writer};
@@ -171,6 +171,7 @@ impl Logs {
         for (node, _) in marks.filter(|&(_, through)| through == highest) {
             if let Ok(Some(mark)) = self.peers().call(node, ReadMark(log), PATIENCE).await
                 && mark.through() >= highest
+                && is_storable_mark(&mark)
             {
                 return Ok(mark);
             }
@@ -200,7 +201,7 @@ impl Logs {
                 chunk.iter().filter(|w| w.sources.contains(&source) && !found.contains_key(&w.held.position));
             let recall = Recall { log, positions: missing.map(|wanted| wanted.held.position).collect() };
             let reply = self.peers().call_while_alive(source, recall, RECALL_PATIENCE, PATIENCE).await;
-            for record in reply.unwrap_or_default() {
+            for record in reply.unwrap_or_default().into_iter().filter(is_storable_record) {
                 // An author proposes one record for a position, so this identifies it.
                 let index = chunk.binary_search_by_key(&record.position, |wanted| wanted.held.position);
                 if index.is_ok_and(|index| chunk[index].held.author == record.author) {

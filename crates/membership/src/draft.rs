@@ -164,11 +164,11 @@ impl<'a> Draft<'a> {
             Request::AcceptLoss { ref lost } => {
                 lost.iter().for_each(|&node| self.set_state(node, State::Out));
                 self.losses.accepted = true;
-                self.losses.serial += 1;
+                self.losses.note_change();
             }
             Request::ReportLoss => {
                 self.losses.found = true;
-                self.losses.serial += 1;
+                self.losses.note_change();
             }
             Request::ReportDamage { node } => {
                 let host = listed(node)?.host.clone();
@@ -182,11 +182,11 @@ impl<'a> Draft<'a> {
             Request::ClearLosses { serial } => {
                 // Only a grave list is cleared by a survey.
                 let dismissed = self.losses.dismissed && !self.losses.is_grave();
-                self.losses = Losses { serial: serial + 1, dismissed, ..Losses::default() }
+                self.losses = Losses { serial: serial.wrapping_add(1), dismissed, ..Losses::default() }
             }
             Request::DismissLosses { serial } => {
                 let dismissed = self.losses.dismissed || self.losses.is_grave();
-                self.losses = Losses { serial: serial + 1, dismissed, ..Losses::default() }
+                self.losses = Losses { serial: serial.wrapping_add(1), dismissed, ..Losses::default() }
             }
         }
         self.receipt = Some((id, request.clone()));
@@ -205,7 +205,7 @@ impl<'a> Draft<'a> {
                     // The operator didn't speak for this one, which may yet come back.
                     losses.found |= losses.accepted;
                     losses.accepted = is_being_accepted;
-                    losses.serial += 1;
+                    losses.note_change();
                 }
                 (before, Some(now)) => {
                     let was_counted_on = before.is_some() || losses.folders.remove(&node).is_some();
@@ -264,6 +264,26 @@ mod tests {
         assert_eq!(draft.order(1, &late), Err(Objection::FurtherLosses));
         assert!(draft.order(1, &Request::ClearLosses { serial: three.losses.serial }).is_ok());
         assert!(draft.finish(|_| false).losses.is_empty());
+    }
+
+    #[test]
+    fn no_serial_that_a_peer_puts_in_an_epoch_overflows() {
+        let sample = Ledger::sample(7, 1);
+        let (mut delta, serial) = (Draft::new(&sample).finish(|_| false), u64::MAX);
+        delta.losses.serial = serial;
+        let ledger = sample.apply(&delta);
+        for request in [
+            Request::ReportLoss,
+            Request::ReportDamage { node: NodeId(1) },
+            Request::AcceptLoss { lost: Vec::new() },
+            Request::Remove { nodes: vec![NodeId(1)] },
+            Request::ClearLosses { serial },
+            Request::DismissLosses { serial },
+        ] {
+            let mut draft = Draft::new(&ledger);
+            assert_eq!(draft.order(1, &request), Ok(()));
+            assert_ne!(draft.finish(|_| false).losses.serial, serial, "{request:?}");
+        }
     }
 
     #[test]

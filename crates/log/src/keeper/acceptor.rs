@@ -19,7 +19,10 @@ use crate::roster::{Roster, Seat};
 
 impl Keeper {
     pub(super) async fn ask(self: Rc<Self>, from: NodeId, ask: Ask) -> Standing {
-        let standing = self.standing(from, &ask);
+        let mut standing = self.standing(from, &ask);
+        if broken(Rule::ReportLastRound) {
+            standing.promised.round = u64::MAX;
+        }
         if ask.durable || standing.holdings.is_some() {
             self.wal.sync().await;
         }

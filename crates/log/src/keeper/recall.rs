@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{LogId, NodeId, Position};
 use kelpie_wal::{Key, ReadError};
 
@@ -40,9 +41,12 @@ impl Keeper {
     pub(super) async fn read_mark(self: Rc<Self>, _: NodeId, ReadMark(log): ReadMark) -> Option<Mark> {
         let head_now = || self.logs.borrow().get(&log)?.mark;
         loop {
-            let head = head_now()?;
+            let mut head = head_now()?;
             let state = self.read(Key { log, position: MARK }).await?;
             if head_now()?.through == head.through {
+                if broken(Rule::ReportLastPosition) {
+                    head.through.0 = u64::MAX;
+                }
                 return Some(Mark { head, state });
             }
         }

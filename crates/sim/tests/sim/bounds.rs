@@ -177,6 +177,29 @@ mod garbled {
         });
     }
 
+    /// Every log changes hands while its keepers lie, and must be taken over once they have stopped.
+    fn survives_absurd_replies(lie: Rule) {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            write_slots(&create(&cluster, "vm", CacheMode::Writethrough, 0).await, 2, 1).await;
+            sabotage::set(&[lie]);
+            cluster.nodes().for_each(|index| cluster.start(index));
+            cluster.sleep(secs(20)).await;
+            sabotage::set(&[]);
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&open(&cluster, "vm").await, 2, 1).await;
+        });
+    }
+
+    #[test]
+    fn a_keeper_that_reports_an_absurd_round_aborts_no_node() {
+        survives_absurd_replies(Rule::ReportLastRound);
+    }
+
+    #[test]
+    fn a_keeper_that_reports_an_absurd_position_aborts_no_node() {
+        survives_absurd_replies(Rule::ReportLastPosition);
+    }
+
     #[test]
     fn a_checkpoint_that_cannot_be_decoded_stops_one_catalog_shard() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
