@@ -24,8 +24,23 @@ node may go on serving writers that haven't heard of its removal. Each rejected 
 | A founder's one seat is enough | loses the catalog when the founder is rolled back to its first day | `FounderHearsAll`, `founding` |
 | Three speak for a set; else everybody answers or is removed, with at most two lost | safe | |
 
-The last is safe in the 32 scenarios of the tests (up to 12 million states each), and in the first ten deep ones (up to 86 million). The other twelve deep ones
-weren't run again. Scenarios with three keepers now get two losses, where they used to get one.
+The last is safe in the 32 scenarios of the tests (up to 12 million states each), and in the first ten deep ones (up to 86 million). The other twelve were run later, at `7717497`, and are
+safe too. The largest took over two CPU-hours and 4.7 GB. Scenarios with three keepers now get two losses, where they used to get one.
+
+| Deep scenario, run later | States |
+|---|--:|
+| abandon_two | 4,914,673 |
+| reaccept | 23,502,232 |
+| four_abandon_rivals | 1,699,846 |
+| move_and_two_takeovers | 19,192,299 |
+| move_back | 7,509,664 |
+| crossed_moves | 7,631,319 |
+| three_tail_redirect | 18,797,422 |
+| three_rival_moves | 10,389,886 |
+| move_race | 10,873,185 |
+| three_trimmed_race | 6,414,539 |
+| three_joint_rivals | 24,963,705 |
+| tail_move_race_with_rollback | 479,971,013 |
 
 ## Choices
 
