@@ -96,3 +96,6 @@ Only thought about: a smaller allowance, which several disks together could stil
 
 **Left, from a review by reading.** A relay reports its own full queue as no way through, which isn't waited out, so the same could happen across a broken link if no other host can stand in. And
 simulated links have queues only when given a bandwidth, which the random seeds never do.
+
+A directed test later filled a relay's queue, with two disks and the relay's link capped at 30 or 100 MiB/s. In 22 runs the relay refused 4 to 161 messages, but write-back never choked and no write failed,
+so the relay was left as it is. One of those runs is `write_back_does_not_choke_on_a_relays_queue`.

@@ -257,3 +257,57 @@ fn empty_epochs_dont_crowd_out_the_news_of_a_restart() {
         });
     }
 }
+
+/// The relay writes to the far node too, so its own queue to that one fills, and no fourth host can stand in.
+#[test]
+fn write_back_does_not_choke_on_a_relays_queue() {
+    let staging = kelpie_node::StagingPolicy { bytes_min: u64::MAX, ..Default::default() };
+    Cluster::simulate(11, Layout { staging, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let near = create(&cluster, "near", CacheMode::Writeback, 0).await;
+        let at_relay = create(&cluster, "at-relay", CacheMode::Writeback, 2).await;
+        cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
+        write_slots(&near, 1, 1).await;
+        cluster.sleep(QUIET).await;
+        cluster.machine(2).set_bandwidth(Some(30 << 20));
+        let flood = async |guest: &Guest| {
+            let whole = |slot| guest.write(slot * SLOT, block(1).repeat(SLOT as usize / BLOCK));
+            // More than the log's tail may hold, so the later ones wait for write-back.
+            for _ in 0..3 {
+                futures::future::try_join_all((0..12).map(whole)).await.unwrap();
+            }
+            guest.flush().await.unwrap();
+        };
+        join(flood(&near), flood(&at_relay)).await;
+        cluster.sleep(QUIET).await;
+        expect_three_copies(&cluster, "near").await;
+    });
+}
+
+/// With every host restarted, health isn't ok until one node has had each disk looked over, across the cut.
+#[test]
+fn three_nodes_that_restart_across_a_lasting_cut_become_healthy() {
+    for seed in 0..36 {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            for (node, disk) in DISKS.into_iter().enumerate().take(4) {
+                write_slots(&create(&cluster, disk, CacheMode::Writethrough, node % 3).await, 3, 1).await;
+            }
+            let (one, step) = (seed as usize % 3, 1 + seed as usize / 3 % 2);
+            let (one, other) = (cluster.machine(one), cluster.machine((one + step) % 3));
+            match seed / 6 % 3 {
+                0 => cluster.world.cut(&one, &other),
+                1 => cluster.world.cut_one_way(&one, &other),
+                _ => cluster.world.cut_large_messages(&one, &other),
+            }
+            for node in cluster.nodes() {
+                match cluster.random().chance(0.5) {
+                    true => cluster.machine(node).power_cut(),
+                    false => cluster.machine(node).kill(),
+                }
+                cluster.sleep(cluster.rt().jitter(secs(seed / 18 * 3))).await;
+                cluster.start(node);
+            }
+            cluster.sleep(secs(5)).await;
+            cluster.until_healthy(RECOVERY).await;
+        });
+    }
+}
