@@ -9,6 +9,7 @@ mod bounds;
 mod files;
 mod network;
 mod pace;
+mod racing;
 mod reread;
 mod run_dir;
 mod runtime;
@@ -24,9 +25,10 @@ pub use network::{
     Address, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,
 };
 pub use pace::Pacer;
+pub use racing::{Race, Timeout, race};
 pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
-pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task, race};
+pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task};
 pub use steps::{contended_steps, poll_again_later, schedule_steps, yield_now};
 pub use waits::{Breakdown, Labelled, Timed, Wait};
 

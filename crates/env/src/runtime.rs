@@ -1,14 +1,14 @@
 //! Time, randomness and tasks.
 
 use std::ops::{Add, Sub};
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{AbortHandle, Either, abortable, select};
+use futures::future::{AbortHandle, abortable};
 use tokio::sync::Notify;
 
+use crate::racing::{Limit, Timeout};
 use crate::{Bound, BoundCounts, Bounds, Local};
 
 /// A reading of this node's monotonic clock, in nanoseconds. It means nothing to another node.
@@ -120,30 +120,20 @@ impl Rt {
         self.0.sleep_until(deadline)
     }
 
-    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, Elapsed> {
-        self.deadline(self.now() + limit, future).await
+    /// The time runs from the first poll.
+    pub fn timeout<F: Future>(&self, limit: Duration, future: F) -> Timeout<'_, F> {
+        Timeout::new(self, Limit::After(limit), future)
     }
 
     /// Sets no timer if `future` is ready at once.
-    pub async fn deadline<T>(&self, at: Instant, future: impl Future<Output = T>) -> Result<T, Elapsed> {
-        race(future.map(Ok), async {
-            self.sleep_until(at).await;
-            Err(Elapsed)
-        })
-        .await
+    pub fn deadline<F: Future>(&self, at: Instant, future: F) -> Timeout<'_, F> {
+        Timeout::new(self, Limit::At(at), future)
     }
 
     /// See [`Runtime::halt`]. Never returns.
     pub async fn halt<T>(&self, reason: &str) -> T {
         self.0.halt(reason);
         std::future::pending().await
-    }
-}
-
-/// The result of whichever future ends first, `preferred` on a tie. The other is dropped.
-pub async fn race<T>(preferred: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
-    match select(pin!(preferred), pin!(other)).await {
-        Either::Left((value, _)) | Either::Right((value, _)) => value,
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::{Range, RangeInclusive};
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -55,11 +56,12 @@ impl Direct {
     }
 
     /// Runs one request within the disk's limits and the time limit, and counts it.
+    /// The caller pins it, because this function would keep two more copies of its large state.
     async fn serve<T>(
         &self,
         demand: Demand,
         count: impl FnOnce(&mut Traffic) -> &mut Histogram,
-        request: impl Future<Output = Result<T, IoError>>,
+        request: Pin<&mut impl Future<Output = Result<T, IoError>>>,
     ) -> Result<T, IoError> {
         if self.gateway.stopping.get() {
             return Err(IoError::ShuttingDown);
@@ -97,7 +99,8 @@ impl Direct {
         let client = self.client()?;
         let demand = Demand { bytes: size, blocks: blocks_of(&bytes), is_write: true };
         let turn = client.order().join(blocks_of(&bytes));
-        self.serve(demand, |traffic| &mut traffic.writes, client.write(turn, bytes, data, fua, serials)).await
+        let write = pin!(client.write(turn, bytes, data, fua, serials));
+        self.serve(demand, |traffic| &mut traffic.writes, write).await
     }
 
     /// Takes a read's place among the disk's writes at once, and waits for it when awaited.
@@ -145,7 +148,7 @@ impl Volume for Direct {
         let blocks = blocks_of(&bytes);
         let demand = Demand { bytes: length as u64, blocks: blocks.clone(), is_write: false };
         let mut parts =
-            self.serve(demand, |traffic| &mut traffic.reads, self.read_blocks(blocks.clone())).await?;
+            self.serve(demand, |traffic| &mut traffic.reads, pin!(self.read_blocks(blocks.clone()))).await?;
         if let Some(last) = parts.last_mut() {
             last.truncate(BLOCK_SIZE - (blocks.end * BLOCK - bytes.end) as usize);
             drop(parts[0].split_to((offset % BLOCK) as usize));
@@ -163,7 +166,7 @@ impl Volume for Direct {
 
     async fn flush(&self) -> Result<(), IoError> {
         let Ok(client) = self.client() else { return Ok(()) };
-        self.serve(Demand::default(), |traffic| &mut traffic.flushes, client.flush()).await
+        self.serve(Demand::default(), |traffic| &mut traffic.flushes, pin!(client.flush())).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
@@ -180,7 +183,7 @@ impl Volume for Direct {
                 Target::Snapshot(snapshot) => snapshot.mapped(&self.gateway, blocks.clone()).await,
             }
         };
-        let mapped = self.in_time(mapped).await.ok_or(IoError::TimedOut)??;
+        let mapped = self.in_time(Box::pin(mapped)).await.ok_or(IoError::TimedOut)??;
         Ok(extents(mapped, bytes))
     }
 }
