@@ -1,7 +1,6 @@
 //! Clean blocks and inode pages, shared by every disk on the node.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_front::NodeMetrics;
@@ -10,11 +9,13 @@ use quick_cache::Weighter;
 use quick_cache::unsync::{Cache as Bounded, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
 
+use crate::admission::Admission;
 use crate::inode_cache::InodeCache;
-use crate::slab::{Kept, Slab};
+use crate::shared_fetches::Fetches;
+use crate::slab::Slab;
 
 /// What a cached block costs beyond its bytes.
-const BLOCK_OVERHEAD: u64 = 160;
+const BLOCK_OVERHEAD: u64 = 240;
 
 /// Which state of an object a cached block belongs to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -30,15 +31,17 @@ pub(crate) type BlockKey = (ObjectId, Vintage, u16);
 #[derive(Clone)]
 struct Scales;
 
-impl Weighter<BlockKey, Kept> for Scales {
-    fn weight(&self, _: &BlockKey, _: &Kept) -> u64 {
+impl Weighter<BlockKey, Bytes> for Scales {
+    fn weight(&self, _: &BlockKey, _: &Bytes) -> u64 {
         BLOCK_SIZE as u64 + BLOCK_OVERHEAD
     }
 }
 
 pub(crate) struct Cache {
-    blocks: RefCell<Bounded<BlockKey, Kept, Scales, FxBuildHasher>>,
-    slab: Rc<Slab>,
+    blocks: RefCell<Bounded<BlockKey, Bytes, Scales, FxBuildHasher>>,
+    slab: Slab,
+    admission: Admission,
+    pub fetches: Fetches,
     pub inodes: InodeCache,
     hits: Cell<u64>,
     misses: Cell<u64>,
@@ -51,15 +54,25 @@ impl Cache {
             blocks: RefCell::new(Bounded::with(blocks, Scales, FxBuildHasher, DefaultLifecycle::default())),
             inodes: InodeCache::new(size / 4),
             slab: Slab::new(blocks),
+            admission: Admission::new(blocks as usize / BLOCK_SIZE),
+            fetches: Fetches::default(),
             hits: Cell::new(0),
             misses: Cell::new(0),
         }
     }
 
     pub fn block(&self, key: &BlockKey) -> Option<Bytes> {
-        let found = self.blocks.borrow().get(key).map(Kept::to_bytes);
+        let found = self.blocks.borrow().get(key).cloned();
         (if found.is_some() { &self.hits } else { &self.misses }).update(|count| count + 1);
         found
+    }
+
+    /// Whether a block that was just missed is worth what it costs to keep.
+    pub fn admits(&self, key: &BlockKey) -> bool {
+        let blocks = self.blocks.borrow();
+        // Writes keep making small holes in a cache that is full.
+        let has_room = blocks.weight() < blocks.capacity() / 16 * 15;
+        has_room || self.admission.was_missed_lately(key)
     }
 
     /// Copies the bytes, which may be a slice of something much larger.

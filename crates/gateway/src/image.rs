@@ -1,9 +1,11 @@
 //! Reading a disk as one stored inode has it.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use kelpie_env::yield_now;
 use kelpie_front::Extent;
 use kelpie_holder::ReadError;
 use kelpie_inode::{Inode, Layer, blocks_of_page, page_of, slot_runs};
@@ -11,12 +13,14 @@ use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position, Slot};
 use smallvec::SmallVec;
 
 use crate::Gateway;
-use crate::cache::Vintage;
+use crate::cache::{Cache, Vintage};
 
 pub(crate) const BLOCK: u64 = BLOCK_SIZE as u64;
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
-/// Longer reads of a live disk are taken for a scan, and would only push better blocks out.
+/// Longer reads are taken for a scan, and would only push better blocks out.
 const CACHED_READ_BLOCKS: usize = 16;
+/// Copying this many blocks into fresh pages of the cache takes about 100 µs.
+const COPIES_PER_YIELD: usize = 64;
 /// How much of a disk one request for extents looks at.
 const EXTENT_BLOCKS: u64 = 1 << 18;
 
@@ -60,6 +64,29 @@ impl Gathered {
         }
     }
 
+    fn place(&mut self, object: ObjectId, index: u16) -> &mut Option<Bytes> {
+        &mut self.blocks[(object.slot.block(index) - self.first) as usize]
+    }
+
+    /// Looks in the cache for those of an object's blocks that are still lacking, and gives the rest.
+    fn fill_from_cache(
+        &mut self,
+        cache: &Cache,
+        object: ObjectId,
+        vintage: Vintage,
+        indices: impl Iterator<Item = u16>,
+    ) -> BlockMask {
+        let mut lacking = BlockMask::default();
+        for index in indices {
+            let block = self.place(object, index);
+            *block = block.take().or_else(|| cache.block(&(object, vintage, index)));
+            if block.is_none() {
+                lacking.insert(index..index + 1);
+            }
+        }
+        lacking
+    }
+
     /// Only for when every block has been looked up: what no layer has is a hole.
     pub fn finish(self) -> Vec<Bytes> {
         self.blocks.into_iter().map(|block| block.unwrap_or_else(zeros)).collect()
@@ -76,6 +103,11 @@ pub(crate) trait Image {
 
     fn vintage(&self, layer: &Layer) -> Vintage {
         Vintage::Version(layer.version)
+    }
+
+    /// Whether this is a running clone, and the object is its parent's. Other clones will want that too.
+    fn is_inherited(&self, _object: ObjectId) -> bool {
+        false
     }
 
     /// Whether blocks just read for it may still go into the cache.
@@ -104,38 +136,53 @@ impl Gateway {
         if gathered.blocks.iter().all(Option::is_some) {
             return Ok(());
         }
-        let first = gathered.first;
-        let at = |object: ObjectId, index: u16| (object.slot.block(index) - first) as usize;
         let mut misses: SmallVec<[Miss; 1]> = SmallVec::new();
         for (slot, indices) in slot_runs(gathered.range()) {
             for layer in &image.inode().layers_of(self, slot).await.map_err(|_| ReadError::Unavailable)? {
-                let (object, vintage, mut blocks) =
-                    (layer.object, image.vintage(layer), BlockMask::default());
-                for index in indices.clone().filter(|&index| layer.blocks.contains(index)) {
-                    let block = &mut gathered.blocks[at(object, index)];
-                    *block = block.take().or_else(|| self.cache.block(&(object, vintage, index)));
-                    if block.is_none() {
-                        blocks.insert(index..index + 1);
-                    }
-                }
+                let (object, vintage) = (layer.object, image.vintage(layer));
+                let mapped = indices.clone().filter(|&index| layer.blocks.contains(index));
+                let blocks = gathered.fill_from_cache(&self.cache, object, vintage, mapped);
                 if !blocks.is_empty() {
                     misses.push(Miss { object, version: layer.version, vintage, blocks });
                 }
             }
         }
-        let replies = try_join_all(
-            misses.iter().map(|miss| self.objects.read(miss.object, miss.version, &miss.blocks)),
-        )
-        .await?;
-        for (miss, reply) in misses.iter().zip(replies) {
-            // Clones boot from the same blocks, however they read them.
-            let is_shared = matches!(miss.vintage, Vintage::Version(_));
-            let keep = image.is_current() && (is_shared || gathered.blocks.len() <= CACHED_READ_BLOCKS);
-            for (index, block) in miss.blocks.iter().zip(reply) {
-                if keep {
-                    self.cache.keep_block((miss.object, miss.vintage, index), &block.bytes);
-                }
-                gathered.blocks[at(miss.object, index)] = Some(block.bytes);
+        let gathered = RefCell::new(gathered);
+        // Most reads lie in one object, and joining futures would cost them an allocation.
+        if misses.len() <= 1 {
+            let Some(miss) = misses.pop() else { return Ok(()) };
+            return self.fetch(image, miss, &gathered).await;
+        }
+        try_join_all(misses.into_iter().map(|miss| self.fetch(image, miss, &gathered))).await.map(drop)
+    }
+
+    /// Gets blocks that the cache lacked, and keeps them there if they are likely to be read again.
+    async fn fetch(
+        &self,
+        image: &impl Image,
+        Miss { object, version, vintage, mut blocks }: Miss,
+        gathered: &RefCell<&mut Gathered>,
+    ) -> Result<(), ReadError> {
+        let is_frozen = matches!(vintage, Vintage::Version(_));
+        // Clones boot from the same blocks, however they read them.
+        let is_inherited = image.is_inherited(object);
+        let is_short = gathered.borrow().blocks.len() <= CACHED_READ_BLOCKS;
+        if is_inherited && self.cache.fetches.wait_for_overlapping(object, version, &blocks).await {
+            blocks = gathered.borrow_mut().fill_from_cache(&self.cache, object, vintage, blocks.iter());
+            if blocks.is_empty() {
+                return Ok(());
+            }
+        }
+        let _fetch = is_inherited.then(|| self.cache.fetches.begin(object, version, &blocks));
+        let reply = self.objects.read(object, version, &blocks).await?;
+        for (count, (index, block)) in (1..).zip(blocks.iter().zip(reply)) {
+            let key = (object, vintage, index);
+            if is_inherited || (is_short && (is_frozen || image.is_current()) && self.cache.admits(&key)) {
+                self.cache.keep_block(key, &block.bytes);
+            }
+            *gathered.borrow_mut().place(object, index) = Some(block.bytes);
+            if is_inherited && count % COPIES_PER_YIELD == 0 {
+                yield_now().await;
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! A write is appended to the disk's log and remembered in the dirty map. A read is answered from that
 //! map, the clean cache, or the holders. In the background, checkpoints fold the log into objects.
 
+mod admission;
 mod audit;
 mod budget;
 mod cache;
@@ -16,6 +17,7 @@ mod messages;
 mod meter;
 mod order;
 mod remote;
+mod shared_fetches;
 mod slab;
 mod slow;
 mod snapshot;

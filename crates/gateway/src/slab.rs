@@ -1,81 +1,98 @@
 //! Memory of its own for the clean cache's blocks.
 //!
 //! They live long and die in no order. Among the allocator's short-lived buffers they would pin far
-//! more memory than they fill.
+//! more memory than they fill. Replies share a block with the cache, so a hit copies nothing.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use kelpie_types::BLOCK_SIZE;
 
 /// So long that the allocator maps each chunk apart. Only the part in use takes memory.
 const CHUNK_BLOCKS_MAX: usize = 8192;
 
-type Page = [u8; BLOCK_SIZE];
-
 pub(crate) struct Slab {
-    chunk_blocks: usize,
-    chunks: RefCell<Vec<Vec<Page>>>,
-    vacant: RefCell<Vec<usize>>,
+    chunk_size: usize,
+    /// What is left of the newest chunk.
+    unused: RefCell<BytesMut>,
+    vacant: Vacant,
 }
 
+/// Behind a lock because any thread may drop the last reference to a block.
+#[derive(Clone, Default)]
+struct Vacant(Arc<Mutex<Vec<BytesMut>>>);
+
 /// One block in the slab. Dropping it vacates its place.
-pub(crate) struct Kept {
-    slab: Rc<Slab>,
-    place: usize,
+struct Kept {
+    place: BytesMut,
+    vacant: Vacant,
+}
+
+impl Vacant {
+    fn places(&self) -> MutexGuard<'_, Vec<BytesMut>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
 }
 
 impl Slab {
     /// For about `size` bytes. It grows if need be, and never shrinks.
-    pub fn new(size: u64) -> Rc<Self> {
-        let chunk_blocks = (size as usize / BLOCK_SIZE).clamp(1, CHUNK_BLOCKS_MAX);
-        Rc::new(Self { chunk_blocks, chunks: RefCell::default(), vacant: RefCell::default() })
+    pub fn new(size: u64) -> Self {
+        let chunk_size = (size as usize / BLOCK_SIZE).clamp(1, CHUNK_BLOCKS_MAX) * BLOCK_SIZE;
+        Self { chunk_size, unused: RefCell::default(), vacant: Vacant::default() }
     }
 
-    pub fn keep(self: &Rc<Self>, block: &[u8]) -> Kept {
-        let block: &Page = block.try_into().expect("only whole blocks are cached");
-        let mut chunks = self.chunks.borrow_mut();
-        if let Some(place) = self.vacant.borrow_mut().pop() {
-            chunks[place / self.chunk_blocks][place % self.chunk_blocks] = *block;
-            return Kept { slab: self.clone(), place };
+    /// A copy of `block`, whose place is reused once its last clone has been dropped.
+    pub fn keep(&self, block: &[u8]) -> Bytes {
+        assert_eq!(block.len(), BLOCK_SIZE, "only whole blocks are cached");
+        let vacated = self.vacant.places().pop();
+        let mut place = vacated.unwrap_or_else(|| self.new_place());
+        place.clear();
+        place.extend_from_slice(block);
+        Bytes::from_owner(Kept { place, vacant: self.vacant.clone() })
+    }
+
+    fn new_place(&self) -> BytesMut {
+        let mut unused = self.unused.borrow_mut();
+        if unused.capacity() < BLOCK_SIZE {
+            *unused = BytesMut::with_capacity(self.chunk_size);
         }
-        if chunks.last().is_none_or(|chunk| chunk.len() == self.chunk_blocks) {
-            chunks.push(Vec::with_capacity(self.chunk_blocks));
-        }
-        let last = chunks.len() - 1;
-        let place = last * self.chunk_blocks + chunks[last].len();
-        chunks[last].push(*block);
-        Kept { slab: self.clone(), place }
+        let rest = unused.split_off(BLOCK_SIZE);
+        std::mem::replace(&mut unused, rest)
     }
 }
 
-impl Kept {
-    pub fn to_bytes(&self) -> Bytes {
-        let Slab { chunk_blocks, chunks, .. } = &*self.slab;
-        Bytes::copy_from_slice(&chunks.borrow()[self.place / chunk_blocks][self.place % chunk_blocks])
+impl AsRef<[u8]> for Kept {
+    fn as_ref(&self) -> &[u8] {
+        &self.place
     }
 }
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        self.slab.vacant.borrow_mut().push(self.place);
+        self.vacant.places().push(std::mem::take(&mut self.place));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]
     fn vacated_places_are_reused_and_others_untouched() {
         let slab = Slab::new(2 * BLOCK_SIZE as u64);
         let mut kept: Vec<_> = (0..5).map(|byte| (byte, slab.keep(&[byte; BLOCK_SIZE]))).collect();
-        kept.retain(|(byte, _)| byte % 2 == 0);
+        let mut places: BTreeSet<_> = kept.iter().map(|(_, block)| block.as_ptr()).collect();
+        let reply = kept[2].1.slice(..7);
+        kept.retain(|(byte, _)| [0, 4].contains(byte));
         kept.extend((5..8).map(|byte| (byte, slab.keep(&[byte; BLOCK_SIZE]))));
         for (byte, block) in &kept {
-            assert_eq!(block.to_bytes(), vec![*byte; BLOCK_SIZE]);
+            assert_eq!(block, &vec![*byte; BLOCK_SIZE]);
+            places.insert(block.as_ptr());
         }
-        assert_eq!(slab.chunks.borrow().len(), 3);
+        assert_eq!(reply, [2; 7][..]);
+        assert_eq!(places.len(), 6);
     }
 }

@@ -1,16 +1,18 @@
 //! Reads of a live disk: the dirty map laid over the last checkpoint.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{maybe_done, poll_immediate};
 use kelpie_env::Wait;
 use kelpie_front::IoError;
 use kelpie_holder::ReadError;
 use kelpie_inode::{Inode, Layer};
 use kelpie_log::Deposed;
-use kelpie_types::Position;
+use kelpie_types::{ObjectId, Position};
 
 use super::session::{Base, Session};
 use super::{Client, RETRY_MAX};
@@ -25,12 +27,14 @@ impl Client {
     pub async fn read(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
         loop {
             let session = self.session().await?;
-            // The keepers are asked while the holders are.
+            // The keepers are asked while the holders are. Holders take longer, so they are asked first.
+            let mut found = pin!(maybe_done(session.read(&self.disk.gateway, blocks.clone())));
+            let _ = poll_immediate(found.as_mut()).await;
             let confirmed = session.writer.confirm();
+            Wait::Holders.during(found.as_mut()).await;
             // A write that is under way is waited for. Showing it early could show what is then lost,
             // and showing the older block could let a write whose client has gone land afterwards.
-            if let Ok((parts, unsaved)) =
-                Wait::Holders.during(session.read(&self.disk.gateway, blocks.clone())).await
+            if let Some(Ok((parts, unsaved))) = found.take_output()
                 && session.writer.commit(unsaved).await.is_ok()
                 && confirmed.await.is_ok()
             {
@@ -170,6 +174,10 @@ impl Image for LiveImage<'_> {
         } else {
             Vintage::Version(layer.version)
         }
+    }
+
+    fn is_inherited(&self, object: ObjectId) -> bool {
+        object.disk != self.base.meta.disk
     }
 
     fn is_current(&self) -> bool {
