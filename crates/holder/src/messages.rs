@@ -29,19 +29,37 @@ fn repair_lane() -> Lane {
     if broken(Rule::UnpacedRecovery) { Lane::Guest } else { Lane::Repair }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Read {
+/// What one read is after.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Wanted {
     pub object: ObjectId,
     pub version: Position,
     pub blocks: BlockMask,
 }
 
+/// Short reads share a message up to this many blocks. Its reply waits for the slowest of them.
+pub(crate) const SHARED_BLOCKS_MAX: usize = 32;
+
+/// One read, or several short ones. The reply has an answer for each, in order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Read(pub Vec<Wanted>);
+
+impl Read {
+    pub fn blocks(&self) -> usize {
+        self.0.iter().map(|wanted| wanted.blocks.len()).sum()
+    }
+}
+
 impl Call for Read {
     const KIND: Kind = Kind::Read;
-    type Reply = Result<Vec<BlockData>, ReadError>;
+    type Reply = Vec<Result<Vec<BlockData>, ReadError>>;
 
     fn lane(&self) -> Lane {
-        Lane::for_guest(self.blocks.len() * kelpie_types::BLOCK_SIZE)
+        Lane::for_guest(self.blocks() * kelpie_types::BLOCK_SIZE)
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.0.len() == 1 || self.0.len().max(self.blocks()) <= SHARED_BLOCKS_MAX
     }
 }
 

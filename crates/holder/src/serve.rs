@@ -4,8 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::yield_now;
-use kelpie_store::{ReadError, Space, WriteError};
-use kelpie_types::{BlockData, BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_peers::Call;
+use kelpie_store::{Space, WriteError};
+use kelpie_types::{BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
     Doubt, Free, Garbage, Inspect, Inspected, Merge, Missed, NotStored, Outrun, Read, Stage,
@@ -24,11 +25,12 @@ impl Holder {
         last.0 != 0 && self.peers.rt().now() - last < GUEST_MEMORY
     }
 
-    pub(crate) async fn read(self: Rc<Self>, _: NodeId, read: Read) -> Result<Vec<BlockData>, ReadError> {
-        if !read.object.slot.is_inode() {
+    pub(crate) async fn read(self: Rc<Self>, _: NodeId, Read(reads): Read) -> <Read as Call>::Reply {
+        if reads.iter().any(|read| !read.object.slot.is_inode()) {
             self.last_guest.set(self.peers.rt().now());
         }
-        self.store.read(read.object, read.version, &read.blocks).await
+        let reads = reads.iter().map(|read| self.store.read(read.object, read.version, &read.blocks));
+        futures::future::join_all(reads).await
     }
 
     pub(crate) async fn merge(self: Rc<Self>, _: NodeId, merge: Merge) -> Result<(), NotStored> {

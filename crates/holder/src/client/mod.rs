@@ -3,7 +3,9 @@
 mod inherited;
 mod inspect;
 mod lateness;
+mod ranking;
 mod read;
+mod reader;
 mod stage;
 mod write_back;
 
@@ -19,6 +21,7 @@ use kelpie_peers::Peers;
 use kelpie_types::{NodeId, ObjectId, Position, codec};
 use lateness::{Lateness, Typical};
 pub use read::ReadError;
+use reader::Reader;
 pub use stage::{Staging, Stagings};
 use tokio::sync::Semaphore;
 pub use write_back::{StoreError, Terms, Urgency};
@@ -39,18 +42,19 @@ pub struct Objects {
     lateness: Rc<Lateness>,
     /// How long after the second copy of a staged object the third is stored.
     last_copy_lag: Rc<Typical>,
-    hedged_reads: Rc<Cell<u64>>,
+    reader: Rc<Reader>,
     hedged_stagings: Rc<Cell<u64>>,
 }
 
 impl Objects {
     pub fn new(peers: Peers) -> Self {
+        let lateness = Lateness::new(peers.clone());
         Self {
-            lateness: Lateness::new(peers.clone()),
+            reader: Reader::new(peers.clone(), lateness.clone()),
+            lateness,
             peers,
             outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)),
             last_copy_lag: Rc::default(),
-            hedged_reads: Rc::default(),
             hedged_stagings: Rc::default(),
         }
     }
@@ -67,7 +71,7 @@ impl Objects {
 
     /// How often a holder was late with a read, and another was asked.
     pub fn hedged_reads(&self) -> u64 {
-        self.hedged_reads.get()
+        self.reader.hedged_reads()
     }
 
     /// Tells the holders what they can free. Any that miss it find out by their own audits.

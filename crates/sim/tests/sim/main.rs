@@ -16,6 +16,7 @@ mod message_loss;
 mod patches;
 mod power_cuts;
 mod racks;
+mod reads;
 mod recovery;
 mod regressions;
 mod reservations;

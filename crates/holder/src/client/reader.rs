@@ -1,0 +1,244 @@
+//! Getting reads to holders: one holder first, and the next when that fails or is late.
+//!
+//! A call costs far more than a block does. So short reads that begin together, on whichever disks, share one
+//! message to each holder, and its task and timers. No read ever waits for others to join it.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::{Rc, Weak};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use kelpie_env::yield_now;
+use kelpie_epoch::Nodes;
+use kelpie_peers::Peers;
+use kelpie_types::{BlockData, NodeId};
+
+use super::ReadError;
+use super::lateness::Lateness;
+use super::ranking::{HEDGE_MAX, Probation, Ranking};
+use crate::messages::{Read, SHARED_BLOCKS_MAX, Wanted};
+
+/// How long the last holder to be asked is waited for before looking elsewhere.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A longer read has a message to itself, so that no short one waits for it.
+const SHORT_READ_BLOCKS: usize = 7;
+/// Checking this many blocks takes under 100 µs.
+const CHECKSUMS_PER_YIELD: usize = 128;
+
+type Outcome = Result<Vec<BlockData>, ReadError>;
+
+pub(super) struct Reader {
+    peers: Peers,
+    lateness: Rc<Lateness>,
+    /// The reads that are about to be sent, to their first node or their next.
+    queue: RefCell<Vec<Weak<Request>>>,
+    under_way: Cell<usize>,
+    probation: Probation,
+    hedged_reads: Cell<u64>,
+}
+
+/// Whom a read has yet to ask.
+pub(super) enum Sources {
+    /// The object's holders, in an order that is chosen as the read is sent.
+    Holders,
+    InOrder(Nodes),
+}
+
+/// One read. Only its caller owns it, so nothing more is done for a read that has ended or been given up.
+struct Request {
+    reader: Rc<Reader>,
+    wanted: Wanted,
+    blocks: usize,
+    untried: RefCell<Sources>,
+    /// How many calls have it and are unanswered.
+    calls: Cell<u8>,
+    is_settled: Cell<bool>,
+    outcome: Cell<Option<Outcome>>,
+    caller: Cell<Option<Waker>>,
+}
+
+/// The reads in one message.
+struct Batch {
+    node: NodeId,
+    blocks: usize,
+    is_open: bool,
+    requests: Vec<Weak<Request>>,
+    message: Vec<Wanted>,
+}
+
+impl Reader {
+    pub fn new(peers: Peers, lateness: Rc<Lateness>) -> Rc<Self> {
+        let (queue, under_way, probation, hedged_reads) = Default::default();
+        Rc::new(Self { peers, lateness, queue, under_way, probation, hedged_reads })
+    }
+
+    pub fn hedged_reads(&self) -> u64 {
+        self.hedged_reads.get()
+    }
+
+    /// Asks the sources in turn, without giving up on those asked before.
+    pub fn read(self: &Rc<Self>, wanted: Wanted, sources: Sources) -> impl Future<Output = Outcome> + use<> {
+        self.under_way.update(|count| count + 1);
+        let request = Rc::new(Request {
+            reader: self.clone(),
+            blocks: wanted.blocks.len(),
+            wanted,
+            untried: RefCell::new(sources),
+            calls: Cell::new(0),
+            is_settled: Cell::new(false),
+            outcome: Cell::new(None),
+            caller: Cell::new(None),
+        });
+        match self.under_way.get() {
+            1 => self.dispatch(vec![Rc::downgrade(&request)]),
+            _ => self.enqueue(&request),
+        }
+        poll_fn(move |context| match request.outcome.take() {
+            Some(outcome) => Poll::Ready(outcome),
+            None => {
+                request.caller.set(Some(context.waker().clone()));
+                Poll::Pending
+            }
+        })
+    }
+
+    /// The queue is sent by a new task, which runs after those that are ready now have added their reads.
+    fn enqueue(self: &Rc<Self>, request: &Rc<Request>) {
+        let mut queue = self.queue.borrow_mut();
+        queue.push(Rc::downgrade(request));
+        if queue.len() == 1 {
+            let this = self.clone();
+            self.peers.rt().spawn(async move { this.dispatch(this.queue.take()) });
+        }
+    }
+
+    fn dispatch(self: &Rc<Self>, requests: Vec<Weak<Request>>) {
+        let mut ranking = Ranking::new(&self.peers, &self.lateness, self.under_way.get());
+        let mut batches: Vec<Batch> = Vec::new();
+        for request in waiting(&requests) {
+            let mut untried = match request.untried.replace(Sources::Holders) {
+                Sources::InOrder(nodes) => nodes,
+                Sources::Holders => ranking.holders(request.wanted.object.partition(), |node| {
+                    batches.iter().any(|batch| batch.takes(node, &request))
+                }),
+            };
+            while !untried.is_empty() {
+                let node = untried.remove(0);
+                Batch::add(&mut batches, node, &request);
+                // If all of them are on probation, asking them all would only add to their load.
+                let has_better = untried.iter().any(|&other| !self.probation.has(other));
+                if !(has_better && self.probation.has(node)) {
+                    break;
+                }
+            }
+            request.untried.replace(Sources::InOrder(untried));
+            if request.calls.get() == 0 {
+                request.settle(Err(ReadError::Unavailable));
+            }
+        }
+        for batch in batches {
+            let hedge_delay = ranking.hedge_delay(batch.node, batch.blocks);
+            self.send(batch, hedge_delay);
+        }
+    }
+
+    fn send(self: &Rc<Self>, Batch { node, blocks, requests, message, .. }: Batch, hedge_delay: Duration) {
+        let (this, began) = (self.clone(), self.peers.rt().now());
+        let call = self.peers.call(node, Read(message), READ_TIMEOUT);
+        self.peers.rt().spawn(async move {
+            let (rt, mut call) = (this.peers.rt(), pin!(call));
+            let is_overtaken = || waiting(&requests).next().is_none();
+            let mut reply = rt.deadline(began + hedge_delay, call.as_mut()).await;
+            if reply.is_err() {
+                waiting(&requests).for_each(|request| this.hedge(&request));
+            }
+            // Even once others have served its reads, it is given a while to show how slow its holder is.
+            while reply.is_err() {
+                reply = rt.timeout(HEDGE_MAX, call.as_mut()).await;
+                if is_overtaken() {
+                    break;
+                }
+            }
+            this.probation.record(node, blocks, rt.now() - began, is_overtaken());
+            let mut answers = reply.into_iter().flatten().flatten();
+            for request in &requests {
+                this.take_answer(request, answers.next()).await;
+            }
+        });
+    }
+
+    fn hedge(self: &Rc<Self>, request: &Rc<Request>) {
+        if matches!(&*request.untried.borrow(), Sources::InOrder(nodes) if !nodes.is_empty()) {
+            self.hedged_reads.update(|count| count + 1);
+            self.enqueue(request);
+        }
+    }
+
+    async fn take_answer(
+        self: &Rc<Self>,
+        request: &Weak<Request>,
+        answer: Option<Result<Vec<BlockData>, kelpie_store::ReadError>>,
+    ) {
+        let Some(request) = request.upgrade().filter(|request| !request.is_settled.get()) else { return };
+        match answer {
+            Some(Ok(data)) if request.is_answered_by(&data).await => request.settle(Ok(data)),
+            Some(Err(kelpie_store::ReadError::Gone)) => request.settle(Err(ReadError::Gone)),
+            _ => self.enqueue(&request),
+        }
+        request.calls.update(|count| count - 1);
+    }
+}
+
+fn waiting(requests: &[Weak<Request>]) -> impl Iterator<Item = Rc<Request>> {
+    requests.iter().filter_map(Weak::upgrade).filter(|request| !request.is_settled.get())
+}
+
+impl Request {
+    async fn is_answered_by(&self, data: &[BlockData]) -> bool {
+        for (count, (index, block)) in (1..).zip(self.wanted.blocks.iter().zip(data)) {
+            if !block.is_intact(self.wanted.object, index) {
+                return false;
+            }
+            if count % CHECKSUMS_PER_YIELD == 0 && count < data.len() {
+                yield_now().await;
+            }
+        }
+        data.len() == self.blocks
+    }
+
+    /// The first outcome stands.
+    fn settle(&self, outcome: Outcome) {
+        if !self.is_settled.replace(true) {
+            self.outcome.set(Some(outcome));
+            self.caller.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.reader.under_way.update(|count| count - 1);
+    }
+}
+
+impl Batch {
+    fn takes(&self, node: NodeId, request: &Request) -> bool {
+        let has_room = self.blocks.max(self.requests.len()) + request.blocks.max(1) <= SHARED_BLOCKS_MAX;
+        self.node == node && self.is_open && has_room && request.blocks <= SHORT_READ_BLOCKS
+    }
+
+    fn add(batches: &mut Vec<Self>, node: NodeId, request: &Rc<Request>) {
+        let index = batches.iter().rposition(|batch| batch.takes(node, request)).unwrap_or_else(|| {
+            let is_open = request.blocks <= SHORT_READ_BLOCKS;
+            batches.push(Self { node, blocks: 0, is_open, requests: Vec::new(), message: Vec::new() });
+            batches.len() - 1
+        });
+        let batch = &mut batches[index];
+        batch.blocks += request.blocks;
+        batch.requests.push(Rc::downgrade(request));
+        batch.message.push(request.wanted.clone());
+        request.calls.update(|count| count + 1);
+    }
+}
