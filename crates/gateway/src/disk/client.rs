@@ -10,6 +10,7 @@ use kelpie_front::{CacheMode, Error, IoError, Refusal};
 use kelpie_inode::{Meta, Op};
 
 use super::attachment::Attachment;
+use super::coalescing::Coalescer;
 use super::reserved::{Pass, admit};
 use super::session::Session;
 use super::takeover::Setback;
@@ -24,6 +25,7 @@ pub(crate) struct Client {
     pub(super) attachment: Rc<Attachment>,
     pub cache: CacheMode,
     size: Cell<u64>,
+    pub(super) reads: Coalescer,
 }
 
 /// Counts a client as arriving, however that ends.
@@ -141,7 +143,7 @@ impl Disk {
 impl Client {
     fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, meta: &Meta) -> Self {
         attachment.clients.update(|clients| clients + 1);
-        Self { disk, attachment, cache: meta.cache, size: Cell::new(meta.size) }
+        Self { disk, attachment, cache: meta.cache, size: Cell::new(meta.size), reads: Coalescer::default() }
     }
 
     /// Another client of the same attachment.
@@ -152,6 +154,7 @@ impl Client {
             attachment: self.attachment.clone(),
             cache: self.cache,
             size: self.size.clone(),
+            reads: Coalescer::default(),
         }
     }
 

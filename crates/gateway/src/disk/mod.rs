@@ -19,6 +19,7 @@ mod brake;
 mod checkpoint;
 mod chores;
 mod client;
+mod coalescing;
 mod commands;
 mod flatten;
 mod handover;

@@ -25,6 +25,7 @@ const RETRY_MIN: Duration = Duration::from_millis(5);
 
 impl Client {
     pub async fn read(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
+        let _counted = self.reads.begin_read().await;
         loop {
             let session = self.session().await?;
             // The keepers are asked while the holders are. Holders take longer, so they are asked first.

@@ -59,7 +59,8 @@ impl<'a> Ranking<'a> {
             true if self.is_queue_deep => expected * 4,
             // Otherwise its own copy saves a call, so it has to be clearly slower to be passed over.
             true => expected / 4,
-            false if is_being_asked => expected / 2,
+            // Sharing a message saves a call too.
+            false if is_being_asked => expected / 4,
             false => expected,
         }
     }
