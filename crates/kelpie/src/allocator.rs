@@ -14,8 +14,10 @@ use mimalloc::MiMalloc;
 /// Anything smaller may be a block map, which would live on among the buffers and keep them from joining.
 const BUFFER_SIZE_MIN: usize = 64 << 10;
 const TICK: Duration = Duration::from_secs(1);
-/// Memory goes back once this much of it has gone unused for a whole tick.
+/// Memory goes back once this much of it has gone unused for this many ticks. Guests surge every few
+/// seconds, and a surge into fresh pages spends more time on faults than on its data.
 const UNUSED_MAX: usize = 48 << 20;
+const UNUSED_TICKS: usize = 60;
 /// A node that has taken no buffer for this many ticks gives back all that it can.
 const QUIET_TICKS: u32 = 5;
 
@@ -126,12 +128,16 @@ mod system {
 /// Keeps freed memory while it is likely to be wanted again, since that would cost a fault for each page.
 pub async fn tend(rt: Rt) {
     system::keep_free_pages();
-    let (mut held, mut quiet_ticks) = (0, 0_u32);
-    loop {
+    let (mut held, mut quiet_ticks, mut needs) = (0, 0_u32, [0; UNUSED_TICKS]);
+    for tick in (0..UNUSED_TICKS).cycle() {
         rt.sleep(TICK).await;
         let peak = PEAK.swap(0, Relaxed);
         quiet_ticks = if peak == 0 { quiet_ticks.saturating_add(1) } else { 0 };
-        let needed = peak.max(USED.load(Relaxed));
+        if quiet_ticks == QUIET_TICKS {
+            needs.fill(0);
+        }
+        needs[tick] = peak.max(USED.load(Relaxed));
+        let needed = needs.into_iter().max().unwrap_or_default();
         held = needed.max(held);
         if held - needed > UNUSED_MAX || quiet_ticks == QUIET_TICKS {
             system::release_free_pages();
