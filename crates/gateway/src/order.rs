@@ -10,15 +10,22 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Signal, Wait};
 
 #[derive(Default)]
 pub(crate) struct Order {
-    queue: RefCell<VecDeque<(u64, Range<u64>)>>,
+    queue: RefCell<VecDeque<Queued>>,
     arrivals: Cell<u64>,
-    left: Signal,
+}
+
+struct Queued {
+    number: u64,
+    blocks: Range<u64>,
+    /// Made once a request waits for this write. A signal for the whole queue would wake them all each time.
+    left: Option<Rc<Signal>>,
 }
 
 /// A place in the queue, given up when dropped.
@@ -35,7 +42,7 @@ pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 impl Order {
     pub fn join(&self, blocks: Range<u64>) -> Turn<'_> {
         let number = self.arrivals.replace(self.arrivals.get() + 1);
-        self.queue.borrow_mut().push_back((number, blocks.clone()));
+        self.queue.borrow_mut().push_back(Queued { number, blocks: blocks.clone(), left: None });
         Turn { order: self, number, blocks }
     }
 
@@ -45,12 +52,17 @@ impl Order {
     }
 
     async fn until_clear(&self, before: u64, blocks: Range<u64>) {
-        let is_clear = || {
-            let queue = self.queue.borrow();
-            let mut earlier = queue.iter().take_while(|(number, _)| *number < before);
-            !earlier.any(|(_, other)| overlap(other, &blocks)) || broken(Rule::IgnoreOverlap)
-        };
-        Wait::Overlap.during(self.left.until(|| is_clear().then_some(()))).await;
+        while let Some(left) = self.last_in_the_way(before, &blocks) {
+            Wait::Overlap.during(left.notified()).await;
+        }
+    }
+
+    /// Gives the signal of the newest earlier write to any of `blocks`, which is likely to leave last.
+    fn last_in_the_way(&self, before: u64, blocks: &Range<u64>) -> Option<Rc<Signal>> {
+        let mut queue = self.queue.borrow_mut();
+        let earlier = queue.partition_point(|queued| queued.number < before);
+        let last = queue.range_mut(..earlier).rfind(|queued| overlap(&queued.blocks, blocks))?;
+        (!broken(Rule::IgnoreOverlap)).then(|| last.left.get_or_insert_default().clone())
     }
 }
 
@@ -63,9 +75,11 @@ impl Turn<'_> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let mut queue = self.order.queue.borrow_mut();
-        if let Ok(index) = queue.binary_search_by_key(&self.number, |(number, _)| *number) {
-            queue.remove(index);
+        let index = queue.binary_search_by_key(&self.number, |queued| queued.number);
+        let queued =
+            index.ok().and_then(|index| queue.remove(index)).expect("a turn has its place until now");
+        if let Some(left) = queued.left {
+            left.notify();
         }
-        self.order.left.notify();
     }
 }
