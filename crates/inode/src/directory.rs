@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use kelpie_types::{DiskId, ObjectId, Slot};
 use serde::{Deserialize, Serialize};
 
-/// A directory maps 16 GiB, and takes up to two blocks.
-const PAGES_PER_DIRECTORY: u32 = 256;
+/// A directory maps 64 GiB, and about fills one block.
+const PAGES_PER_DIRECTORY: u32 = 128;
 const FIRST_DIRECTORY: Slot = Slot(0xc000_0000);
 
 /// A page, or a directory below the root.

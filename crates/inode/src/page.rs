@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::layer::{self, Layer, Layers};
 
-/// A page maps 64 MiB, so that it fits in one block however its slots were written.
-pub const SLOTS_PER_PAGE: u32 = 16;
+/// A page maps 512 MiB.
+pub const SLOTS_PER_PAGE: u32 = 128;
 pub const BLOCKS_PER_PAGE: u64 = SLOTS_PER_PAGE as u64 * BLOCKS_PER_OBJECT as u64;
 
 /// A stored page, or a patch to one.
