@@ -1,4 +1,4 @@
-//! The fold's CPU time for each block, less its checksums, and the longest that it runs without yielding.
+//! The fold's CPU time for each block, less its checksums, and how long it runs without yielding.
 //!
 //!     cargo run --release -p kelpie-inode --example fold
 
@@ -106,16 +106,17 @@ fn main() {
                 let starts = (0..BLOCKS_PER_CHECKPOINT / per_write).map(|_| random());
                 let (written, polls) = disk.fold(starts, &body, nth == CHECKPOINTS_PER_STORE);
                 cost += polls.iter().sum::<Duration>().saturating_sub(checksum * written as u32);
-                all_polls.push(polls.into_iter().max().unwrap());
+                all_polls.extend(polls);
             }
             costs.push(cost / (BLOCKS_PER_CHECKPOINT as u32 * CHECKPOINTS_PER_STORE as u32));
         }
         costs.sort();
         all_polls.sort();
-        let (cost, longest) = (costs[costs.len() / 2], all_polls[all_polls.len() * 3 / 4]);
+        let (cost, longest) =
+            (costs[costs.len() / 2], [990, 999].map(|rank| all_polls[all_polls.len() * rank / 1000]));
         let kind = if is_full { "full" } else { "partly written" };
         println!(
-            "{gib} GiB, {kind}, {} KiB writes: {cost:?} a block; longest poll {longest:?}",
+            "{gib} GiB, {kind}, {} KiB writes: {cost:?} a block; polls' p99 and p99.9 {longest:?}",
             per_write * 4
         );
     }

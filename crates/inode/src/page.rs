@@ -102,8 +102,9 @@ impl Page {
         self.entries().flat_map(|(slot, bytes)| decoded(slot, bytes))
     }
 
-    pub(crate) fn has(&self, slot: Slot) -> bool {
-        self.parts().places.binary_search(&place_in_page(slot)).is_ok()
+    /// The slots that have layers, a bit for each.
+    pub(crate) fn places(&self) -> u128 {
+        self.parts().places.iter().fold(0, |all, place| all | 1 << place)
     }
 
     pub(crate) fn slots(&self) -> impl Iterator<Item = Slot> {

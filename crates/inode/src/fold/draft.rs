@@ -1,18 +1,22 @@
-//! The slots that a fold is editing, and the writes that their objects are to get.
+//! The edits that a fold makes to one page, and the changes that its objects are to get.
+//!
+//! Edits are queued, and then applied a page at a time. Scattered writes would otherwise miss the CPU's cache
+//! at every step.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{
-    BLOCK_SIZE, Block, BlockData, BlockMask, Change, Content, Coverage, DiskId, ObjectId, Position, Slot,
+    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Change, Content, Coverage, MASK_WORDS,
+    ObjectId, Position, Slot,
 };
 use smallvec::SmallVec;
 
 use super::YieldBudget;
 use crate::layer::{self, Layer, Layers};
-use crate::page::place_in_page;
+use crate::page::{blocks_of_page, page_of, place_in_page};
 use crate::{Allocation, Meta, Page, SLOTS_PER_PAGE};
 
 /// What some blocks are to hold.
@@ -27,123 +31,150 @@ pub enum Source<'a> {
     Zeros,
 }
 
-/// One record's part in one object.
-struct Write<'a> {
-    indices: Range<u16>,
-    position: Position,
-    floor: Position,
-    source: Source<'a>,
-}
-
-pub struct SlotDraft<'a> {
-    slot: Slot,
-    /// As the stored page has it, without the patch.
-    stored: Layers,
-    layers: Layers,
-    growth: Allocation,
-    /// The slot's writable object, and its version before `writes`.
-    target: (ObjectId, Position),
-    writes: SmallVec<[Write<'a>; 1]>,
+/// One record's part in one slot.
+#[derive(Clone)]
+pub struct Write<'a> {
+    pub indices: Range<u16>,
+    pub position: Position,
+    pub floor: Position,
+    pub source: Source<'a>,
 }
 
 pub struct PageDraft<'a> {
     stored: Page,
     pub stored_length: u16,
     patch: Page,
-    /// For each of the page's slots, which of `slots` it is.
-    index: [u8; SLOTS_PER_PAGE as usize],
-    slots: Vec<SlotDraft<'a>>,
+    /// The slots that may map something, a bit for each.
+    in_use: u128,
+    /// In log order, each with the index of the next to the same slot, or zero.
+    writes: Vec<(Write<'a>, u32)>,
+    /// For each slot that has some, the indices of its first and last.
+    chains: Box<[Option<(u32, u32)>; SLOTS_PER_PAGE as usize]>,
 }
 
-const UNOPENED: u8 = u8::MAX;
+/// What closing drafts gives, besides their patches.
+#[derive(Default)]
+pub struct Effects {
+    pub data: Vec<Rc<Change>>,
+    pub growth: Allocation,
+    /// The disk's objects that have lost blocks which no snapshot is known to have.
+    pub shrunk: Vec<ObjectId>,
+}
+
+struct SlotDraft<'a> {
+    slot: Slot,
+    layers: Layers,
+    /// The slot's writable object, and its version before `writes`.
+    target: (ObjectId, Position),
+    writes: SmallVec<[Write<'a>; 2]>,
+}
 
 impl<'a> PageDraft<'a> {
     pub fn new(stored: Page, stored_length: u16, patch: Option<&Page>) -> Self {
         let patch = patch.cloned().unwrap_or_else(|| Page::empty(stored.number()));
-        Self { stored, stored_length, patch, index: [UNOPENED; _], slots: Vec::new() }
-    }
-
-    pub fn may_map(&self, slot: Slot) -> bool {
-        self.index[usize::from(place_in_page(slot))] != UNOPENED
-            || self.stored.has(slot)
-            || self.patch.has(slot)
-    }
-
-    pub fn slot(&mut self, slot: Slot) -> &mut SlotDraft<'a> {
-        let nth = &mut self.index[usize::from(place_in_page(slot))];
-        if *nth == UNOPENED {
-            *nth = self.slots.len() as u8;
-            let stored = self.stored.layers_of(slot);
-            let mut layers: Layers = stored.iter().cloned().collect();
-            layer::apply(&mut layers, self.patch.layers_of(slot));
-            let (growth, target, writes) = Default::default();
-            self.slots.push(SlotDraft { slot, stored, layers, growth, target, writes });
+        Self {
+            in_use: stored.places() | patch.places(),
+            stored,
+            stored_length,
+            patch,
+            writes: Vec::new(),
+            chains: Box::new([None; _]),
         }
-        &mut self.slots[usize::from(*nth)]
     }
 
-    /// Adds its objects' changes to `data`, and returns its new patch.
-    pub async fn close(
-        self,
-        disk: DiskId,
-        growth: &mut Allocation,
-        data: &mut Vec<Rc<Change>>,
-        budget: &mut YieldBudget,
-    ) -> Page {
-        let in_order = self.index.iter().filter_map(|&nth| self.slots.get(usize::from(nth)));
-        for draft in in_order.clone() {
-            growth.add(draft.growth.mapped, draft.growth.inherited);
-            if let Some(change) = draft.change(budget).await {
-                assert_eq!(change.object.disk, disk, "an ancestor's object is never written");
-                data.push(Rc::new(change));
+    pub fn push(&mut self, slot: Slot, write: Write<'a>) {
+        let bit = 1 << place_in_page(slot);
+        if self.in_use & bit != 0 || !matches!(write.source, Source::Zeros) {
+            self.in_use |= bit;
+            let nth = self.writes.len() as u32;
+            match &mut self.chains[usize::from(place_in_page(slot))] {
+                Some((_, last)) => self.writes[std::mem::replace(last, nth) as usize].1 = nth,
+                empty => *empty = Some((nth, nth)),
             }
+            self.writes.push((write, 0));
         }
-        budget.spend(1 + self.slots.len() + self.patch.weight() / 256).await;
-        self.patch
-            .with(in_order.map(|draft| (draft.slot, layer::diff(draft.slot, &draft.stored, &draft.layers))))
+    }
+
+    /// Returns its new patch. No snapshot, rollback or freeze lies between its writes and `meta`.
+    pub async fn close(mut self, meta: &Meta, effects: &mut Effects, budget: &mut YieldBudget) -> Page {
+        if broken(Rule::StaleInodeRange) {
+            self.write_stale_range(meta);
+        }
+        let mut edits = Vec::with_capacity(self.writes.len().min(SLOTS_PER_PAGE as usize));
+        for (slot, first) in self.chain_starts() {
+            let next = |(_, next): &&(Write, u32)| self.writes.get(*next as usize).filter(|_| *next != 0);
+            let writes = std::iter::successors(self.writes.get(first as usize), next);
+            let stored = self.stored.layers_of(slot);
+            let layers = stored.iter().cloned().collect();
+            let mut draft = SlotDraft { slot, layers, target: Default::default(), writes: SmallVec::new() };
+            layer::apply(&mut draft.layers, self.patch.layers_of(slot));
+            for (write, _) in writes {
+                draft.edit(meta, write, effects);
+                budget.spend(1).await;
+            }
+            if let Some(change) = draft.change(budget).await {
+                assert_eq!(change.object.disk, meta.disk, "an ancestor's object is never written");
+                effects.data.push(Rc::new(change));
+            }
+            edits.push((slot, layer::diff(slot, &stored, &draft.layers)));
+        }
+        budget.spend(1 + edits.len() / 4 + self.patch.weight() / 256).await;
+        self.patch.with(edits.into_iter())
+    }
+
+    fn chain_starts(&self) -> impl Iterator<Item = (Slot, u32)> {
+        let slots = (Slot::of_block(blocks_of_page(self.stored.number()).start).0..).map(Slot);
+        slots.zip(self.chains.iter()).filter_map(|(slot, chain)| Some((slot, chain.as_ref()?.0)))
     }
 
     /// Sheepdog's bug, on purpose: the last request writes its neighbours' entries too, from an image
     /// taken before they were filled in.
-    pub fn write_stale_range(&mut self, last: Position) {
-        let is_last = |draft: &&SlotDraft| draft.layers.iter().any(|layer| layer.version == last);
-        let Some(slot) = self.slots.iter().find(is_last).map(|draft| draft.slot) else { return };
-        let known: Vec<_> = self.stored.slots().chain(self.patch.slots()).collect();
-        known.into_iter().for_each(|other| _ = self.slot(other));
-        for neighbour in self.slots.iter_mut().filter(|draft| draft.slot.0.abs_diff(slot.0) == 1) {
-            neighbour.layers.retain(|layer| layer.object.birth.0 + 256 <= last.0);
+    fn write_stale_range(&mut self, meta: &Meta) {
+        let is_last = |(write, _): &&(Write, u32)| meta.root.is_some_and(|root| root.birth == write.position);
+        let Some((write, _)) = self.writes.last().filter(is_last).cloned() else { return };
+        let ends_with_it = |slot: &Slot| {
+            self.chains[usize::from(place_in_page(*slot))]
+                .is_some_and(|(_, last)| last as usize + 1 == self.writes.len())
+        };
+        let Some(last) = self.chain_starts().map(|(slot, _)| slot).find(ends_with_it) else { return };
+        let is_recent = |layer: &Layer| layer.object.birth.0 + 256 > write.position.0;
+        for slot in [last.0.wrapping_sub(1), last.0 + 1]
+            .map(Slot)
+            .into_iter()
+            .filter(|&it| page_of(it) == page_of(last))
+        {
+            let layers = [self.stored.layers_of(slot), self.patch.layers_of(slot)];
+            if layers.iter().flatten().all(is_recent) {
+                self.push(
+                    slot,
+                    Write { indices: 0..BLOCKS_PER_OBJECT as u16, source: Source::Zeros, ..write },
+                );
+            }
         }
     }
 }
 
 impl<'a> SlotDraft<'a> {
-    /// Writes or trims some blocks. `shrunk` gets the objects that may have garbage as a result.
-    pub fn edit(
-        &mut self,
-        meta: &Meta,
-        position: Position,
-        indices: Range<u16>,
-        source: Source<'a>,
-        shrunk: &mut BTreeSet<ObjectId>,
-    ) {
-        let (writes, floor) = (!matches!(source, Source::Zeros), meta.floor());
+    /// Writes or trims some blocks.
+    fn edit(&mut self, meta: &Meta, write: &Write<'a>, effects: &mut Effects) {
+        let &Write { ref indices, position, floor, source } = write;
+        let is_trim = matches!(source, Source::Zeros);
         assert!(floor < position, "{position} of {} would replace blocks of a snapshot", meta.disk);
-        if writes && !self.layers.iter().any(|layer| meta.is_writable(layer.object)) {
+        if !is_trim && !self.layers.iter().any(|layer| meta.is_writable(layer.object)) {
             let object = ObjectId { disk: meta.disk, slot: self.slot, birth: position };
             self.layers.push(Layer { object, version: Position::ZERO, blocks: BlockMask::default() });
         }
         for layer in &mut self.layers {
             let (is_own, is_writable) = (layer.object.disk == meta.disk, meta.is_writable(layer.object));
             let had = layer.blocks.count_in(indices.clone()) as i64;
-            let write = |indices| Write { indices, position, floor, source };
             if is_writable && self.writes.is_empty() {
                 self.target = (layer.object, layer.version);
             }
-            if is_writable && writes {
-                self.growth.add(indices.len() as i64 - had, 0);
+            if is_writable && !is_trim {
+                effects.growth.add(indices.len() as i64 - had, 0);
                 layer.blocks.insert(indices.clone());
                 layer.version = position;
-                self.writes.push(write(indices.clone()));
+                self.writes.push(write.clone());
                 continue;
             }
             if had == 0 {
@@ -153,15 +184,16 @@ impl<'a> SlotDraft<'a> {
             if is_writable && lives_on {
                 let trimmed =
                     layer.blocks.runs().map(|run| run.start.max(indices.start)..run.end.min(indices.end));
-                self.writes.extend(trimmed.filter(|run| !run.is_empty()).map(write));
+                self.writes
+                    .extend(trimmed.filter(|run| !run.is_empty()).map(|indices| Write { indices, ..*write }));
                 layer.version = position;
             } else if is_own && layer.version > meta.ancestry.since {
-                shrunk.insert(layer.object);
+                effects.shrunk.extend((effects.shrunk.last() != Some(&layer.object)).then_some(layer.object));
             }
             if is_writable && !lives_on {
                 self.writes.clear();
             }
-            self.growth.add(-had, if is_own { 0 } else { -had });
+            effects.growth.add(-had, if is_own { 0 } else { -had });
             layer.blocks.remove(indices.clone());
         }
         self.layers.retain(|layer| !layer.blocks.is_empty());
@@ -171,8 +203,8 @@ impl<'a> SlotDraft<'a> {
     async fn change(&self, budget: &mut YieldBudget) -> Option<Change> {
         let ((object, from), to) = (self.target, self.writes.last()?.position);
         let count: usize = self.writes.iter().map(|write| write.indices.len()).sum();
-        let mut blocks = Vec::with_capacity(count.min(kelpie_types::BLOCKS_PER_OBJECT));
-        let mut seen = [0u64; kelpie_types::MASK_WORDS];
+        let mut blocks = Vec::with_capacity(count.min(BLOCKS_PER_OBJECT));
+        let mut seen = [0u64; MASK_WORDS];
         for write in self.writes.iter().rev() {
             for index in write.indices.clone().rev() {
                 let (word, bit) = (&mut seen[usize::from(index / 64)], 1 << (index % 64));

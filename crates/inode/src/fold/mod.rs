@@ -10,9 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
-use draft::{PageDraft, Source};
+use draft::{Effects, PageDraft, Source, Write};
 use futures::{StreamExt, stream};
-use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{BLOCK_SIZE, Change, Map, ObjectId, Position, Slot};
 use nodes::Nodes;
 
@@ -21,6 +20,8 @@ use crate::{
     Action, Directory, Inode, Meta, Op, Page, Pages, Retired, Span, Step, Suspect, Unreadable, slot_runs,
 };
 
+/// How far a fold looks ahead for the pages that it will need.
+const RECORDS_PER_RUN: usize = 1024;
 const PAGE_READS_AT_ONCE: usize = 16;
 
 /// What must be stored before `meta` may be committed as a checkpoint, and what to look at afterwards.
@@ -56,8 +57,6 @@ struct Folder<'a, P> {
     nodes: Nodes<'a, P>,
     /// The pages that have been edited since the last call of `close`. No snapshot lies among those edits.
     drafts: BTreeMap<Slot, PageDraft<'a>>,
-    /// The disk's objects that those edits took blocks from, which no snapshot is known to have.
-    shrunk: BTreeSet<ObjectId>,
     data: Vec<Rc<Change>>,
     suspects: Vec<Suspect>,
     retired: Vec<Retired>,
@@ -65,20 +64,25 @@ struct Folder<'a, P> {
 }
 
 pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Folded, Unreadable> {
-    assert!(steps.is_sorted_by(|one, next| one.position < next.position), "records are folded in log order");
     let mut folder = Folder {
         meta: base.clone(),
         nodes: Nodes::new(pages),
         drafts: BTreeMap::new(),
-        shrunk: BTreeSet::new(),
         data: Vec::new(),
         suspects: Vec::new(),
         retired: Vec::new(),
         budget: YieldBudget::default(),
     };
-    for run in steps.split_inclusive(|step| step.op.action().is_some()) {
+    let mut last = Position::ZERO;
+    // A command may change which pages the records after it need.
+    let ends_run = |step: &Step| step.op.action().is_some();
+    for run in steps.chunks(RECORDS_PER_RUN).flat_map(|some| some.split_inclusive(ends_run)) {
         folder.open_pages_written_by(run).await?;
         for step in run {
+            assert!(
+                std::mem::replace(&mut last, step.position) < step.position,
+                "records are folded in log order"
+            );
             match (step.blocks(), &step.op) {
                 (Some(blocks), Op::Zero { .. }) => folder.trim(step.position, blocks).await?,
                 (Some(blocks), _) => folder.write(step, blocks),
@@ -140,7 +144,7 @@ impl<'a, P: Pages> Folder<'a, P> {
             };
             offset += indices.len() * BLOCK_SIZE;
             let page = self.drafts.get_mut(&page_of(slot)).expect("the page was opened");
-            page.slot(slot).edit(&self.meta, step.position, indices, source, &mut self.shrunk);
+            page.push(slot, Write { indices, position: step.position, floor: self.meta.floor(), source });
         }
     }
 
@@ -149,12 +153,11 @@ impl<'a, P: Pages> Folder<'a, P> {
         let last = blocks.end.max(blocks.start + 1) - 1;
         let numbers = page_of(Slot::of_block(blocks.start))..=page_of(Slot::of_block(last));
         self.open(self.meta.inode.page_numbers(&self.nodes, numbers.clone()).await?).await?;
+        let floor = self.meta.floor();
         for (&number, page) in self.drafts.range_mut(numbers) {
             let Range { start, end } = blocks_of_page(number);
             for (slot, indices) in slot_runs(blocks.start.max(start)..blocks.end.min(end)) {
-                if page.may_map(slot) {
-                    page.slot(slot).edit(&self.meta, position, indices, Source::Zeros, &mut self.shrunk);
-                }
+                page.push(slot, Write { indices, position, floor, source: Source::Zeros });
                 self.budget.spend(1).await;
             }
         }
@@ -194,26 +197,25 @@ impl<'a, P: Pages> Folder<'a, P> {
         else {
             return;
         };
-        let (disk, inode) = (self.meta.disk, &mut self.meta.inode);
+        let (mut inode, mut effects) = (std::mem::take(&mut self.meta.inode), Effects::default());
         let mut old = std::mem::take(&mut inode.patches).into_iter().peekable();
-        for (number, mut draft) in std::mem::take(&mut self.drafts) {
-            if broken(Rule::StaleInodeRange) {
-                draft.write_stale_range(last_write);
-            }
+        for (number, draft) in std::mem::take(&mut self.drafts) {
             inode.patches.extend(std::iter::from_fn(|| old.next_if(|patch| patch.number() < number)));
             let was_patched = old.next_if(|patch| patch.number() == number).is_some();
             let length = u64::from(draft.stored_length);
             inode.patched_blocks = inode.patched_blocks.saturating_sub(if was_patched { length } else { 0 });
-            let patch = draft.close(disk, &mut inode.growth, &mut self.data, &mut self.budget).await;
+            let patch = draft.close(&self.meta, &mut effects, &mut self.budget).await;
             if !patch.is_empty() {
                 inode.patched_blocks = inode.patched_blocks.saturating_add(length);
                 inode.patches.push(patch);
             }
         }
         inode.patches.extend(old);
+        inode.growth.add(effects.growth.mapped, effects.growth.inherited);
+        self.meta.inode = inode;
+        self.data.append(&mut effects.data);
         let span = Span { after: self.meta.ancestry.since, until: last_write };
-        self.suspects
-            .extend(std::mem::take(&mut self.shrunk).into_iter().map(|object| Suspect { object, span }));
+        self.suspects.extend(effects.shrunk.into_iter().map(|object| Suspect { object, span }));
     }
 
     /// Turns the patches into stored pages, so that the live root can be named from outside.
