@@ -122,7 +122,7 @@ fn hiccups_that_staging_goes_round_leave_health_ok_and_no_garbage() {
         assert!(metrics(&cluster).await.hedged_stagings >= 10, "few hiccups met a staged write");
         cluster.sleep(QUIET).await;
         let objects: u64 = cluster.until_healthy(RECOVERY).await.nodes.iter().map(|node| node.objects).sum();
-        assert_eq!(objects, 3 * DISKS as u64 * (SLOTS + 2), "only roots, pages and slots should be left");
+        assert_eq!(objects, 3 * DISKS as u64 * (SLOTS + 3), "only inodes and slots should be left");
     });
 }
 
