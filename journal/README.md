@@ -8,6 +8,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [seats-and-moves](seats-and-moves.md) | a keeper that may have forgotten is a stranger to be seated |
 | [silent-keepers](silent-keepers.md) | no timer stands in for a keeper's answer |
 | [snapshots](snapshots.md) | versions of blocks and layers of objects, with no copying |
+| [deleting-snapshots](deleting-snapshots.md) | proofs for a range of the log, and the tree of snapshots |
+| [inode-patches](inode-patches.md) | patches in the checkpoint against small pages; the fold's CPU; the inode cache |
 | [recovery](recovery.md) | pushed by whoever has the data |
 | [lost-data](lost-data.md) | noticing objects that have no copy |
 | [patch-reads](patch-reads.md) | a stand-in's copy is a true third copy |

@@ -71,7 +71,7 @@ fn scattered_writes_at_a_steady_rate_seldom_rewrite_pages() {
                 cluster.sleep(secs(1) / 35).await;
             }
         };
-        // Rewriting the pages at each checkpoint would come to 35%.
+        // Rewriting small pages at each checkpoint came to 92%: see `journal/inode-patches.md`.
         let percent = 100 * cost_of(&cluster, writes).await / (WRITES * BLOCK as u64);
         assert!(percent < 12, "checkpoints and pages came to {percent}% of the data");
     });
