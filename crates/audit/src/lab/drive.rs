@@ -66,6 +66,11 @@ impl Drive {
             self.empty()?;
         }
         copy(&backup, &data)?;
+        self.forget_backup()
+    }
+
+    pub fn forget_backup(&self) -> Result<()> {
+        let backup = self.root.join("backup");
         fs::remove_dir_all(&backup).map_err(at(&backup))
     }
 

@@ -5,6 +5,7 @@
 
 pub mod batch;
 mod cluster;
+mod displaced;
 mod drive;
 mod losses;
 mod mode;

@@ -36,6 +36,12 @@ pub enum Mode {
     Reserved,
     /// Thirty-two small disks, so that any three nodes are likely to be some log's quorum
     Crowd,
+    /// Guests that stay with a gateway for long enough that their logs follow it
+    Residents,
+    /// A third of all requests are of 32 to 256 KiB, which are staged and travel apart from the small
+    Bulk,
+    /// Up to twelve snapshots of each disk, taken, read and deleted in quick succession
+    Snapshots,
     /// The threads I/O engine, in place of io_uring
     Threads,
 }
@@ -73,18 +79,23 @@ impl Mode {
                 (load.disks, load.drowsy_disks, load.disk_mib, load.depth, load.rate) = (32, 0, 8, 2, 100);
             }
             Mode::Chores => load.chores = true,
+            Mode::Residents => (load.disks, load.stay, load.rate) = (8, 14, 500),
+            Mode::Bulk => (load.large_share, load.depth, load.rate) = (33, 16, 400),
+            Mode::Snapshots => (load.snapshots, load.disk_mib) = (12, 12),
         }
     }
 
     /// Tallies that must not be zero, or the trial has missed its point.
     pub fn evidence(self) -> &'static [&'static str] {
         match self {
-            Mode::Staged => &["kelpie_staged_bytes_total"],
+            Mode::Staged | Mode::Bulk => &["kelpie_staged_bytes_total"],
             Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
             Mode::Hogs => &["kelpie_contended_steps_total"],
             Mode::Drowsy => &["kelpie_confirmation_rounds_total"],
             Mode::Reserved => &["disk attach", "disk detach"],
             Mode::Chores => &["disk import"],
+            Mode::Residents => &["logs that followed a gateway"],
+            Mode::Snapshots => &["snapshot delete"],
             _ => &[],
         }
     }

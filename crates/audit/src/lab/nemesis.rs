@@ -12,6 +12,7 @@ use super::cluster::{self, Cluster, MACHINES};
 use super::network;
 use crate::error::Result;
 use crate::history::{Event, Fault, FaultKind, IncidentKind, Micros, SECOND};
+use crate::kelpie::Endpoint;
 use crate::record::Recorder;
 
 /// `health: ok` may lag a fault by a few seconds, so it isn't believed sooner than this after one.
@@ -196,11 +197,11 @@ impl<'a> Nemesis<'a> {
     /// The `holders` or `log_keepers` of a busy place on a busy disk.
     pub fn locate(&mut self, role: &str) -> Vec<usize> {
         let Some(guest) = self.rng.choice(self.recorder.guests()) else { return Vec::new() };
-        let line = format!("disk locate {} --offset {}", guest.disk, self.rng.u64(0..2) << 22);
+        let offset = self.rng.u64(0..2) << 22;
         let asked = self.cluster.trial.endpoint(self.victims(1, Vec::new())[0]);
-        let located = self.recorder.kelpie.query(&asked, &line).unwrap_or_default();
-        let names = located[role].as_array().cloned().unwrap_or_default();
-        (0..MACHINES).filter(|node| names.contains(&cluster::name(*node).into())).collect()
+        let nodes = located(&self.recorder, &asked, &guest.disk, offset, role);
+        self.recorder.tally(if nodes.is_empty() { "faults that found no aim" } else { "faults aimed" });
+        nodes
     }
 
     /// Loses all that `from` sends to `to`, and with `both_ways` the reverse, while `meanwhile` runs.
@@ -217,4 +218,12 @@ impl<'a> Nemesis<'a> {
         meanwhile(self)?;
         to.iter().chain(back).try_for_each(|node| network::deafen(*node, &[]))
     }
+}
+
+/// What `disk locate` says of `role`, or none if it fails.
+pub fn located(recorder: &Recorder, asked: &Endpoint, disk: &str, offset: u64, role: &str) -> Vec<usize> {
+    let answer =
+        recorder.kelpie.query(asked, &format!("disk locate {disk} --offset {offset}")).unwrap_or_default();
+    let names = answer[role].as_array().cloned().unwrap_or_default();
+    (0..MACHINES).filter(|node| names.contains(&cluster::name(*node).into())).collect()
 }

@@ -34,6 +34,10 @@ pub enum Scenario {
     Reservations,
     /// The packets of a VM's connection are held up until after it has closed it and tried again
     Stragglers,
+    /// A gateway dies as its disk's log moves to it, and two of the keepers are emptied or rolled back
+    Moving,
+    /// A holder freezes, so that writes are staged on a stand-in, and then the other two are destroyed
+    StandIns,
     /// All but two gateways are paused for longer than a request may stall
     Eclipse,
     /// A partition heals during repair, and comes back, twice
@@ -117,6 +121,9 @@ impl Scenario {
             Scenario::Drain => Mode::Hogs,
             Scenario::Desertion => Mode::Floods,
             Scenario::Latecomers => Mode::Crowd,
+            Scenario::Moving | Scenario::Keepers => Mode::Residents,
+            Scenario::StandIns => Mode::Bulk,
+            Scenario::Restart => Mode::Snapshots,
             Scenario::Outage | Scenario::Reservations | Scenario::Stragglers => Mode::Reserved,
             _ => Mode::Plain,
         }
@@ -127,6 +134,8 @@ impl Scenario {
         match self {
             Scenario::Ambush | Scenario::Awakening | Scenario::Reservations => &["faults on cue"],
             Scenario::Stragglers => &["fault Withhold"],
+            Scenario::Moving => &["faults on cue"],
+            Scenario::StandIns => &["kelpie_hedged_stagings_total"],
             Scenario::Limp => &["kelpie_hedged_appends_total", "kelpie_hedged_reads_total"],
             Scenario::Detour => &["kelpie_relayed_calls_total"],
             Scenario::Desertion => &["desertions in a stall", "desertions at other times"],
@@ -144,7 +153,7 @@ impl Scenario {
 
     pub fn harms_data(self) -> bool {
         use Scenario::*;
-        matches!(self, Older | Join | Rot | Holders | Keepers | Empty | Relapse)
+        matches!(self, Older | Join | Rot | Holders | Keepers | Empty | Relapse | Moving | StandIns)
             || matches!(self, Latecomers | Casualties | FailedStarts | ThreeHosts | FourHosts)
     }
 }
@@ -171,6 +180,8 @@ impl Nemesis<'_> {
             Scenario::ThreeHosts | Scenario::FourHosts => self.few_hosts(),
             Scenario::Reservations => self.reservations(),
             Scenario::Stragglers => self.stragglers(),
+            Scenario::Moving => self.moving(),
+            Scenario::StandIns => self.stand_ins(),
             Scenario::Eclipse => self.eclipse(),
             Scenario::Tide => self.tide(),
             Scenario::Detour => self.detour(),

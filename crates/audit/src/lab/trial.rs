@@ -94,6 +94,11 @@ impl Trial {
         }
         nemesis.cluster.kill(&nemesis.members);
 
+        let logs = (0..MACHINES).map(|node| nemesis.cluster.log(node)).collect::<String>();
+        let followed =
+            logs.lines().filter(|line| line.contains("moved a log") && line.contains("follows=\"n"));
+        recorder.journal.log(Event::Tally("logs that followed a gateway".into(), followed.count() as u64));
+
         let secret = fs::read_to_string(self.secret_file()).map_err(at(&self.secret_file()))?;
         for node in (0..MACHINES).filter(|node| nemesis.cluster.log(*node).contains(secret.trim())) {
             recorder.journal.incident(IncidentKind::SecretLogged, cluster::name(node));

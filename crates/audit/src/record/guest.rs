@@ -34,7 +34,7 @@ struct Guest<'scope, 'env> {
 
 pub fn run(lane: &Lane, mut rng: Rng) {
     let recorder = &lane.recorder;
-    let workload = Mutex::new(Workload::new(rng.fork(), recorder.first_sectors()));
+    let workload = Mutex::new(Workload::new(rng.fork(), recorder.first_sectors(), recorder.load.large_share));
     thread::scope(|scope| {
         let mut guest = Guest { scope, lane, recorder, workload: &workload, rng, orphaned: false };
         while !recorder.stopping() {
@@ -111,8 +111,9 @@ impl Guest<'_, '_> {
     /// Watches over a visit until it ends. Returns the next one if it ended in a takeover or a migration.
     fn stay(&mut self, volume: &Volume, visit: Visit) -> Option<Visit> {
         let (journal, session) = (&self.recorder.journal, &visit.session);
-        let longest = if self.lane.is_drowsy() { 2 * SECOND } else { 7 * SECOND };
-        let leave_at = journal.now() + self.rng.u64(SECOND..longest);
+        let longest = self.recorder.load.stay * SECOND;
+        let lengths = if self.lane.is_drowsy() { SECOND..2 * SECOND } else { longest / 7..longest };
+        let leave_at = journal.now() + self.rng.u64(lengths);
         let mut intrude_at = journal.now() + self.rng.u64(0..12 * SECOND);
         // Some guests sit a fault out, as a VM would; others act like a scheduler that restarts the VM.
         let patience =

@@ -20,6 +20,15 @@ pub struct Load {
     /// The most requests a second on a disk. They are sent in bursts of the full depth.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
     pub rate: u64,
+    /// The percentage of requests that are of 32 to 256 KiB.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(0..=70))]
+    pub large_share: u32,
+    /// The most seconds for which a busy guest stays with a gateway. The least is a seventh of that.
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..))]
+    pub stay: u64,
+    /// The most snapshots of a disk. The more there may be, the faster they come and go.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
+    pub snapshots: u64,
     /// How many of the disks ignore --depth and --rate, and take all that they can get at depth 256.
     #[arg(long, default_value_t = 0)]
     pub hogs: usize,

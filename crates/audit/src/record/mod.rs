@@ -36,7 +36,7 @@ use lane::Lane;
 pub use load::{Load, UNLIMITED_RATE};
 
 /// Where a lane's guest is now, so that faults can be aimed.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Whereabouts {
     pub disk: String,
     pub gateway: String,

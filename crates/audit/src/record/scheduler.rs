@@ -35,7 +35,8 @@ struct Scheduler<'scope, 'env> {
 
 pub fn run(lane: &Lane, mut rng: Rng) {
     let recorder = &lane.recorder;
-    let workload = &Mutex::new(Workload::new(rng.fork(), recorder.first_sectors()));
+    let workload =
+        &Mutex::new(Workload::new(rng.fork(), recorder.first_sectors(), recorder.load.large_share));
     thread::scope(|scope| {
         let (entitled, started) = Default::default();
         let mut scheduler = Scheduler { scope, lane, recorder, workload, rng, entitled, started };

@@ -20,13 +20,15 @@ const REMEMBERED_WRITES: usize = 400;
 pub struct Workload {
     rng: Rng,
     sectors: u32,
+    /// The percentage of requests that are of 32 to 256 KiB.
+    large_share: u32,
     recent_writes: VecDeque<Op>,
     planned: VecDeque<Op>,
 }
 
 impl Workload {
-    pub fn new(rng: Rng, sectors: u32) -> Workload {
-        Workload { rng, sectors, recent_writes: VecDeque::new(), planned: VecDeque::new() }
+    pub fn new(rng: Rng, sectors: u32, large_share: u32) -> Workload {
+        Workload { rng, sectors, large_share, recent_writes: VecDeque::new(), planned: VecDeque::new() }
     }
 
     /// A session keeps to the size that its disk was known to have before it began.
@@ -72,11 +74,11 @@ impl Workload {
     }
 
     fn place(&mut self, kind: Kind, hot: bool) -> Op {
-        let rng = &mut self.rng;
+        let (rng, large) = (&mut self.rng, self.large_share * 10);
         let mut count = match rng.u32(0..1000) {
             0 if !hot => rng.u32(256..=OBJECT + 256),
-            0..20 => rng.u32(64..=512),
-            20..300 => rng.u32(BLOCK..=64),
+            draw if draw < large => rng.u32(64..=512),
+            draw if draw < large + 280 => rng.u32(BLOCK..=64),
             _ => rng.u32(1..=BLOCK),
         };
         let mut first = if hot {

@@ -11,8 +11,6 @@ use super::session::Session;
 use super::{Recorder, sleep_ms};
 use crate::history::{Event, Id, Snapshot, Target, Volume};
 
-const MOST_SNAPSHOTS: usize = 3;
-
 pub struct Lane {
     pub recorder: Arc<Recorder>,
     pub index: usize,
@@ -105,8 +103,9 @@ impl Lane {
     /// The operator's thread.
     pub fn operate(&self, mut rng: Rng) {
         let rng = &mut rng;
+        let most = self.recorder.load.snapshots;
         while !self.recorder.stopping() {
-            sleep_ms(rng.u64(500..2500));
+            sleep_ms(rng.u64(1500..7500) / most);
             if self.is_drowsy() {
                 // Commands count as use.
                 self.recorder.doze(rng.u64(8000..16_000));
@@ -118,7 +117,7 @@ impl Lane {
                 continue;
             }
             let count = estate.snapshots.len();
-            if count == 0 || (count < MOST_SNAPSHOTS && rng.bool()) {
+            if count == 0 || (count < most as usize && rng.bool()) {
                 estate.snapshots.extend(self.take_snapshot(&volume, rng));
                 continue;
             }
