@@ -55,7 +55,7 @@ impl Call for Read {
     type Reply = Vec<Result<Vec<BlockData>, ReadError>>;
 
     fn lane(&self) -> Lane {
-        if self.0.len() > 1 { Lane::Guest } else { Lane::for_guest(self.blocks() * kelpie_types::BLOCK_SIZE) }
+        Lane::for_guest(self.blocks() * kelpie_types::BLOCK_SIZE)
     }
 
     fn is_well_formed(&self) -> bool {
