@@ -47,6 +47,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [comparisons](comparisons.md) | the runs that the docs no longer show, and how much the machine matters |
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
 | [small-writes](small-writes.md) | wake-ups, syncs, polling, and a busy neighbour |
+| [read-path](read-path.md) | shared messages, boot storms, and slow holders |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
 | [slow-requests](slow-requests.md) | how a node breaks a request's time down, and two rows of the comparison that were wrong at first |
