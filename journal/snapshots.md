@@ -41,8 +41,9 @@ gateway fenced itself: no wrong answer, but a broken guest. Such a snapshot now 
 That only moved the harm to longer cuts, which a reserved VM with `--outage wait` is meant to outlast: the audit broke one with a snapshot 20 s in. A reserved disk's log says
 whether there may be cached writes, so its snapshot is now refused after the wait if there may, and doesn't wait at all otherwise.
 
-That refused a killed node's disk too, where nothing is left to protect. Now the writer asks the node's host, and goes ahead if the connection is refused. A silent host remains, since it looks the same
-whether it has lost its power or its link. For that case these were only thought about:
+That refuses a killed node's disk too, where nothing is left to protect. So for an hour (1b9b2a7) the writer asked the node's host, and went ahead if the connection was refused. The audit then cut a
+running node off with a firewall that answers with resets: the snapshot lacked an answered write, and the VM got errors for good. Nothing but the node's own word shows that it has died, so the refusal is back.
+These were only thought about:
 
 - *Take the snapshot, and let the node save its cached writes after it.* The VM lives, but the snapshot lacks writes that were answered before the command was given. That is a wrong answer.
 - *Take it, and stop the VM if the node returns with such writes,* as for a bare name. A nightly backup would then break a VM that was only cut off.

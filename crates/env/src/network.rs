@@ -109,22 +109,12 @@ impl Message {
 pub enum NetError {
     #[error("the peer can't be reached")]
     Unreachable,
-    /// Unlike silence, this tells a dead process from one that is paused or cut off.
-    #[error("the peer's host says that nothing listens at its port")]
-    NotListening,
     #[error("too much is already queued for the peer")]
     Congested,
     #[error("the peer has another secret, or speaks another protocol version")]
     Rejected,
     #[error("the request or its reply is over the size limit")]
     TooLarge,
-}
-
-impl NetError {
-    /// Whether a connection couldn't be made, or broke.
-    pub fn is_connection_failure(self) -> bool {
-        matches!(self, Self::Unreachable | Self::NotListening)
-    }
 }
 
 pub trait Network {

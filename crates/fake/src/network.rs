@@ -287,8 +287,7 @@ impl Network for Running {
         let waiting = Waiting(interest.clone());
         route.send(&request.clone(), move || {
             let (server, from) = (back.from.process(), (back.to.id, lane));
-            let error = if server.is_some() { NetError::Unreachable } else { NetError::NotListening };
-            let answer = Answer { route: back, promise, reply: Some(Err(error)) };
+            let answer = Answer { route: back, promise, reply: Some(Err(NetError::Unreachable)) };
             if let Some(server) = server {
                 let arrival = server.0.receive_call(from, request);
                 server.rt().spawn(answer.work_out(server.0, arrival, interest));

@@ -69,7 +69,7 @@ fn cuts_and_pauses_are_silent_and_deaths_are_not() {
     assert_eq!(call(&world, &a, "b"), Ok(Err(NetError::Unreachable)));
     assert_eq!(call(&world, &a, "c"), Ok(Ok("3".into())));
     b.kill();
-    assert_eq!(call(&world, &a, "c"), Ok(Err(NetError::NotListening)));
+    assert_eq!(call(&world, &a, "c"), Ok(Err(NetError::Unreachable)));
 }
 
 #[test]

@@ -207,7 +207,7 @@ fn calls_fail_while_a_peer_is_gone_and_work_when_it_returns() {
         });
         assert_eq!(pair.call(Lane::Guest, "!last words").await, Err(NetError::Unreachable));
         doomed.join().unwrap();
-        assert_eq!(pair.call(Lane::Guest, "refused").await, Err(NetError::NotListening));
+        assert_eq!(pair.call(Lane::Guest, "refused").await, Err(NetError::Unreachable));
         pair.serve(PeerListener::bind(pair.address).unwrap());
         while pair.call(Lane::Guest, "again").await.is_err() {}
         assert_eq!(*pair.state.seen.borrow(), ["again"]);

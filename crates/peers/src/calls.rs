@@ -179,7 +179,7 @@ impl Peers {
         if self.has_other_way(to, failed).await {
             return true;
         }
-        if !matches!(error, CallError::Net(cause) if cause.is_connection_failure()) {
+        if error != CallError::Net(NetError::Unreachable) {
             return false;
         }
         // One failure to connect has calls refused for a moment, which is longer than a call's own resending takes.
@@ -240,12 +240,6 @@ impl Peers {
                 let _ = join(self.call(to, Ping, LAST_WORD), self.rt().sleep(LAST_WORD / 4)).await;
             }
         }
-    }
-
-    /// Whether the node's own host says that no process listens at its address.
-    pub async fn is_not_listening(&self, node: NodeId) -> bool {
-        let reply = self.send_repeatedly(Way::Listed, node, &Ping, LAST_WORD).await;
-        reply == Err(NetError::NotListening.into())
     }
 
     /// Ends when the node has answered nothing at all for `silence`, by the way that calls take now.

@@ -148,9 +148,7 @@ impl Peers {
             let lost = self.until_lost(way.clone(), to, &question).map(|()| None);
             let outcome = race(answered, Box::pin(lost)).await;
             match outcome {
-                Some(Err(CallError::Net(cause))) if cause.is_connection_failure() && resets < RESETS_MAX => {
-                    resets += 1
-                }
+                Some(Err(CallError::Net(NetError::Unreachable))) if resets < RESETS_MAX => resets += 1,
                 // The queue may be the caller's own. Giving up would cancel that, and the next try would fill it again.
                 Some(Err(CallError::Net(NetError::Congested))) => self.rt().sleep(CONGESTION_PAUSE).await,
                 Some(outcome) => return outcome,

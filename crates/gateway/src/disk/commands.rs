@@ -182,8 +182,8 @@ impl Disk {
 
     /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks. It is
     /// given time to come back and take the log, and with it the command. If it doesn't, a client of the bare
-    /// name loses them. A VM's are given up only if its host says that the gateway has died. Silence doesn't
-    /// show that, so then this returns a refusal.
+    /// name loses them. A VM's are given up only by force, so then this returns a refusal. Even a refused
+    /// connection doesn't show that the gateway has died, since a firewall can send that.
     async fn wait_for_cached_writes(&self, session: &Session) -> Result<Option<Refusal>, Deposed> {
         let (rt, cache) = (self.gateway.rt(), session.head.borrow().cache);
         let is_overdue = || rt.now() - session.began >= ABSENT_GATEWAY_WAIT;
@@ -193,18 +193,12 @@ impl Disk {
             let may_have_some =
                 if is_reserved { attached.unflushed_since.is_some() } else { cache == CacheMode::Writeback };
             let is_given_up = is_overdue() && !is_reserved;
-            if !may_have_some || is_given_up {
-                return Ok(None);
-            }
-            let absentee = self.defer_to_gateway(session).await?;
-            if absentee == Absentee::None {
+            if !may_have_some || is_given_up || self.defer_to_gateway(session).await? == Absentee::None {
                 return Ok(None);
             }
             if is_reserved && is_overdue() {
-                let (peers, gateway) = (&self.gateway.peers, attached.gateway);
-                let has_died = absentee == Absentee::Silent && peers.is_not_listening(gateway).await;
-                let node = peers.view().name_of(gateway);
-                return Ok((!has_died).then_some(Refusal::CachedWrites { node }));
+                let node = self.gateway.peers.view().name_of(attached.gateway);
+                return Ok(Some(Refusal::CachedWrites { node }));
             }
             rt.sleep(SETTLE_WAIT / 4).await;
         }

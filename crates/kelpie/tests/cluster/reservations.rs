@@ -233,7 +233,7 @@ fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
 }
 
 #[test]
-fn a_snapshot_waits_for_a_paused_nodes_cached_writes_but_not_for_a_dead_ones() {
+fn a_snapshot_waits_for_a_nodes_cached_writes_until_it_says_that_they_are_lost() {
     let mut cluster = Cluster::start(6);
     cluster.run("disk create vm --size 8M --cache writeback");
     let (export, mut image) = (cluster.attach("vm", 1, ""), Image::zeros(SIZE));
@@ -253,9 +253,11 @@ fn a_snapshot_waits_for_a_paused_nodes_cached_writes_but_not_for_a_dead_ones() {
         Err("the snapshot was taken")
     });
     cluster.kill(&[1]);
+    // Its host now refuses connections, just as a firewall might for a node that is running.
+    assert!(cluster.try_run("snapshot create vm@s").stderr.contains("n1 is out of touch"));
+    cluster.revive(&[1]);
     cluster.run("snapshot create vm@s");
     cluster.assert_holds(0, "vm@s", &image);
-    cluster.revive(&[1]);
     assert_only_errors(&mut cluster.connect(1, &export));
 }
 

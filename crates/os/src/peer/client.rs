@@ -115,11 +115,7 @@ impl Links {
             Err(error) => {
                 tracing::debug!(%to, ?lane, %error, "can't connect");
                 let rejected = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
-                link.borrow_mut().fail(match error.kind() {
-                    _ if rejected => NetError::Rejected,
-                    ErrorKind::ConnectionRefused => NetError::NotListening,
-                    _ => NetError::Unreachable,
-                });
+                link.borrow_mut().fail(if rejected { NetError::Rejected } else { NetError::Unreachable });
                 self.rt.sleep(BACK_OFF).await;
             }
         }

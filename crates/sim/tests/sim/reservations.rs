@@ -191,7 +191,7 @@ fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
 }
 
 #[test]
-fn a_snapshot_is_taken_when_the_node_has_died_with_cached_writes() {
+fn a_snapshot_is_taken_once_a_node_that_died_with_cached_writes_is_back() {
     for is_rebooted in [false, true] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
             let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
@@ -207,9 +207,9 @@ fn a_snapshot_is_taken_when_the_node_has_died_with_cached_writes() {
             cluster.sleep(secs(1)).await;
             machine.set_isolated(false);
 
+            restart(&cluster, 0).await;
             snapshot(&cluster, "vm", "s").await;
             assert_eq!(read_number(&open(&cluster, "vm@s").await, 0).await, 1);
-            restart(&cluster, 0).await;
             let again = cluster.server(0).open(&export).await.unwrap();
             assert_eq!(again.flush().await, Err(IoError::WritesLost), "wrong answer");
         });
