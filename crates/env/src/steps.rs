@@ -36,7 +36,26 @@ pub async fn yield_now() {
     .await
 }
 
-/// The same for a hand-written future, which may be polled for other reasons while it waits for its step.
+/// Cuts a long loop into steps of about 150 µs. It goes by a count of the work, so that it yields in the simulator too.
+#[derive(Default)]
+pub struct YieldBudget {
+    spent: usize,
+}
+
+impl YieldBudget {
+    const UNITS_PER_STEP: usize = 1500;
+
+    /// A unit is about 100 ns: a look-up in a map, or a small allocation.
+    pub async fn spend(&mut self, units: usize) {
+        self.spent += units;
+        if self.spent >= Self::UNITS_PER_STEP {
+            self.spent = 0;
+            yield_now().await;
+        }
+    }
+}
+
+/// [`yield_now`] for a hand-written future, which may be polled for other reasons while it waits for its step.
 pub fn poll_again_later(context: &mut Context<'_>) {
     let waker = context.waker().clone();
     enqueue(context, |waiting| !waiting.iter().any(|other| other.will_wake(&waker)));

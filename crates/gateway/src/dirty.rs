@@ -1,7 +1,7 @@
 //! The newest change to each block that the last checkpoint doesn't cover.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use kelpie_types::{BLOCK_SIZE, Position};
@@ -79,9 +79,12 @@ impl DirtyMap {
         }
     }
 
-    /// Forgets what a checkpoint now covers.
-    pub fn clean(&mut self, through: Position) {
-        self.0.retain(|_, run| run.position > through);
+    /// Forgets what a checkpoint now covers, among `count` runs from block `from` on. Gives where to go on.
+    pub fn clean(&mut self, through: Position, from: u64, count: usize) -> Option<u64> {
+        let next = self.0.range(from..).nth(count).map(|(&last, _)| last);
+        let span = (Bound::Included(from), next.map_or(Bound::Unbounded, Bound::Excluded));
+        self.0.extract_if(span, |_, run| run.position <= through).for_each(drop);
+        next
     }
 }
 
@@ -121,7 +124,8 @@ mod tests {
         map.insert(run(9..13, 4));
         let expected = [run(1..4, 1), run(4..6, 3), run(6..9, 1), run(9..13, 4), run(13..14, 2)];
         assert_eq!(map.within(1..20).collect::<Vec<_>>(), expected);
-        map.clean(Position(2));
+        assert_eq!(map.clean(Position(2), 0, 2), Some(8));
+        assert_eq!(map.clean(Position(2), 8, 3), None);
         assert_eq!(map.within(5..10).collect::<Vec<_>>(), [run(5..6, 3), run(9..10, 4)]);
     }
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
-use kelpie_env::{Instant, Signal, yield_now};
+use kelpie_env::{Instant, Signal, YieldBudget, yield_now};
 use kelpie_holder::{Space, Terms, Urgency};
 use kelpie_inode::{Action, Folded, Op, Step, Suspect, fold};
 use kelpie_log::Deposed;
-use kelpie_types::{BLOCK_SIZE, Content, Position};
+use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
 use super::session::{Base, Session, weight};
 use super::sweep::free_early;
@@ -29,8 +29,10 @@ const CACHED_WRITE_BLOCKS: usize = 8;
 /// And only this many bytes a second on one node. More would cost a copy each, and soon be pushed out again.
 const CACHE_FILL_RATE: u64 = 8 << 20;
 const CACHE_FILL_BURST: Duration = Duration::from_secs(2);
-/// How many blocks are cached between chances for other tasks to run.
-const BLOCKS_PER_TURN: usize = 256;
+/// Copying a block into the cache, in the units of a [`YieldBudget`].
+const CACHING_COST: usize = 10;
+/// How many records are copied, or cleaned from the dirty map, between chances for other tasks to run.
+const RECORDS_PER_STEP: usize = 1024;
 /// The records that an empty tail keeps room for.
 const IDLE_TAIL_CAPACITY: usize = 16;
 
@@ -127,11 +129,10 @@ impl Session {
         let began = self.rt.now();
         // Half as long as it took to gather, so that it is done before the next is due.
         let leisure = ((began - self.schedule.dirty_since.replace(began)) / 2).min(LEISURE_MAX);
-        let steps: Vec<_> =
-            self.tail.borrow().iter().take_while(|step| step.position <= through).cloned().collect();
+        let steps = self.steps_to_fold(through).await;
         let Some(folded) = self.store(gateway, &steps, through, leisure).await else { return Ok(()) };
         self.refresh_cache(gateway, &folded).await;
-        let Folded { mut meta, mut suspects, retired, inode, .. } = folded;
+        let Folded { mut meta, data, mut suspects, retired, inode, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
             Position(u64::MAX)
         } else {
@@ -139,39 +140,74 @@ impl Session {
         };
         let spent = self.stager.take_spent(meta.staging_horizon);
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
-        suspects
-            .extend(steps.iter().filter_map(|step| step.inherited_staging(meta.disk)).map(Suspect::whole));
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());
         let written = state.len() + inode.iter().map(|change| change.weight()).sum::<usize>();
         gateway.checkpoint_bytes.update(|total| total + written as u64);
         self.writer.checkpoint(through, garbled(Rule::GarbleDiskCheckpoints, state), has_chores).await?;
 
-        self.move_base(Base { meta, through }, &steps);
         let strays = spent.iter().flat_map(|spent| spent.stand_ins.iter().map(|&node| (node, spent.object)));
         gateway.objects.free_on_stand_ins(strays, through);
         self.sweeper.add(&self.rt, suspects, retired);
+        self.move_base(Base { meta, through }, steps, data).await;
         self.checkpointed.notify();
         Ok(())
     }
 
-    /// Lets go of the `steps` that a committed checkpoint covers.
-    fn move_base(&self, base: Base, steps: &[Step]) {
-        let through = base.through;
+    /// The records up to `through`. Staged ones come without their bytes, which have their checksums already.
+    async fn steps_to_fold(&self, through: Position) -> Vec<Step> {
+        let count = self.tail.borrow().partition_point(|step| step.position <= through);
+        let copy = |step: &Step| match step.op {
+            Op::Staged { .. } => Step { position: step.position, op: step.op.clone(), body: Bytes::new() },
+            _ => step.clone(),
+        };
+        let mut steps = Vec::with_capacity(count);
+        loop {
+            let end = count.min(steps.len() + RECORDS_PER_STEP);
+            steps.extend(self.tail.borrow().range(steps.len()..end).map(copy));
+            if end == count {
+                return steps;
+            }
+            yield_now().await;
+        }
+    }
+
+    /// Lets go of the `steps` that a committed checkpoint covers, and of the `changes` made from them.
+    async fn move_base(&self, base: Base, steps: Vec<Step>, changes: Vec<Rc<Change>>) {
+        let (through, count) = (base.through, steps.len());
         assert!(through <= self.writer.committed(), "only committed records reach objects");
         let old = self.base.replace(Rc::new(base));
         assert!(old.through <= through, "checkpoints never go back");
-        self.dirty.borrow_mut().clean(through);
-        self.stager.stagings.borrow_mut().retain(|&position, _| position > through);
-        let mut tail = self.tail.borrow_mut();
-        tail.drain(..steps.len());
-        let is_exact = tail.front().is_none_or(|next| next.position > through);
+        let covered: Vec<_> = self.tail.borrow_mut().drain(..count).collect();
+        let is_exact = self.tail.borrow().front().is_none_or(|next| next.position > through);
         assert!(is_exact, "a checkpoint takes in every record that it covers");
-        if tail.is_empty() {
-            tail.shrink_to(IDLE_TAIL_CAPACITY);
+        if self.tail.borrow().is_empty() {
+            self.tail.borrow_mut().shrink_to(IDLE_TAIL_CAPACITY);
         }
-        let commands = steps.iter().filter(|step| step.blocks().is_none()).count();
+        let commands = covered.iter().filter(|step| step.blocks().is_none()).count();
         self.pending_commands.update(|count| count - commands);
-        let bytes = steps.iter().map(weight).sum::<u64>() + self.surcharges.borrow_mut().settle(through);
+        let bytes = covered.iter().map(weight).sum::<u64>() + self.surcharges.borrow_mut().settle(through);
+
+        // The dirty map now repeats what the checkpoint says, so it can be cleaned by degrees. Not so
+        // after a rollback, which it knows nothing of.
+        let was_rolled_back = self.base.borrow().meta.rolled_back > old.through;
+        let runs_per_step = if was_rolled_back { usize::MAX } else { RECORDS_PER_STEP };
+        let clean = |from| self.dirty.borrow_mut().clean(through, from, runs_per_step);
+        let mut next = clean(0);
+        while let Some(from) = next {
+            yield_now().await;
+            next = clean(from);
+        }
+        let stagings: Vec<_> = self.stager.stagings.borrow_mut().extract_if(|&at, _| at <= through).collect();
+        let mut budget = YieldBudget::default();
+        for change in changes {
+            budget.spend(1 + change.blocks.len() / 4).await;
+        }
+        for (_, staging) in stagings {
+            budget.spend(1 + staging.blocks() / 4).await;
+        }
+        for _freed in steps.into_iter().chain(covered) {
+            budget.spend(1).await;
+        }
         self.brake.release();
         self.share.give_back(bytes);
     }
@@ -195,17 +231,11 @@ impl Session {
         leisure: Duration,
     ) -> Option<Folded> {
         let base = self.base.borrow().clone();
-        // Staged blocks are folded as references, since they have their checksums already.
-        let without_bytes = |step: &Step| match step.op {
-            Op::Staged { .. } => Step { position: step.position, op: step.op.clone(), body: Bytes::new() },
-            _ => step.clone(),
-        };
-        let records: Vec<_> = steps.iter().map(without_bytes).collect();
         let mut folded = loop {
-            match fold(&base.meta, &records, gateway).await {
+            match fold(&base.meta, steps, gateway).await {
                 Ok(mut folded) => {
                     self.stager.fill_in(&mut folded.data).await;
-                    if self.load_inherited(gateway, steps, &mut folded).await {
+                    if self.load_inherited(gateway, &mut folded.data).await {
                         break folded;
                     }
                 }
@@ -258,7 +288,7 @@ impl Session {
     /// map still hides these blocks, so this needn't happen in one instant.
     async fn refresh_cache(&self, gateway: &Gateway, folded: &Folded) {
         self.cache_round.update(|round| round + 1);
-        let mut work = 0;
+        let mut budget = YieldBudget::default();
         for change in &folded.data {
             for write in change.blocks.chunk_by(|one, next| one.position == next.position) {
                 let is_kept = write.len() <= CACHED_WRITE_BLOCKS && self.may_cache(gateway, write.len());
@@ -269,11 +299,7 @@ impl Session {
                         _ => gateway.cache.drop_block(&key),
                     }
                 }
-            }
-            work += change.blocks.len();
-            if work >= BLOCKS_PER_TURN {
-                work = 0;
-                yield_now().await;
+                budget.spend(write.len() * if is_kept { CACHING_COST } else { 1 }).await;
             }
         }
     }

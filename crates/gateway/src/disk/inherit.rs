@@ -4,10 +4,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::{StreamExt, stream};
-use kelpie_holder::Staging;
-use kelpie_inode::{Folded, Step};
 use kelpie_log::Deposed;
-use kelpie_types::Content;
+use kelpie_types::{Block, Change, Content};
 
 use super::session::Session;
 use crate::Gateway;
@@ -18,25 +16,10 @@ impl Session {
     /// Fetches the bytes of the staged writes that this session inherited, and says whether it got them all.
     ///
     /// Reads may show them at once: the checkpoint may have to wait for room, or for another slot's holders.
-    pub(super) async fn load_inherited(
-        &self,
-        gateway: &Gateway,
-        steps: &[Step],
-        folded: &mut Folded,
-    ) -> bool {
-        let (disk, view, mut inherits) = (folded.meta.disk, gateway.peers.view(), false);
-        for step in steps {
-            if let Some(object) = step.inherited_staging(disk) {
-                // Sent as bytes they would need room a second time, which a full drive hasn't got.
-                let staging = Staging::inherited(object, &view);
-                self.stager.stagings.borrow_mut().insert(step.position, staging);
-                inherits = true;
-            }
-        }
-        if !inherits {
-            return true;
-        }
-        let loads = stream::iter(&mut folded.data).map(async |change| {
+    pub(super) async fn load_inherited(&self, gateway: &Gateway, changes: &mut [Rc<Change>]) -> bool {
+        let is_reference = |block: &Block| matches!(block.content, Content::Staged { .. });
+        let lacking = changes.iter_mut().filter(|change| change.blocks.iter().any(is_reference));
+        let loads = stream::iter(lacking).map(async |change| {
             let is_loaded = gateway.objects.load_staged(Rc::make_mut(change)).await;
             for block in &change.blocks {
                 if let Content::Data(data) = &block.content {

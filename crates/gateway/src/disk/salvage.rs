@@ -30,7 +30,7 @@ impl Session {
         self.writer.commit(self.writer.last()).await?;
         let (base, steps) = (self.base.borrow().clone(), Vec::from(self.tail.borrow().clone()));
         let Ok(mut folded) = fold(&base.meta, &steps, gateway).await else { return Ok(()) };
-        if !self.load_inherited(gateway, &steps, &mut folded).await {
+        if !self.load_inherited(gateway, &mut folded.data).await {
             return Ok(());
         }
         while !self.writer.is_trimmed() {

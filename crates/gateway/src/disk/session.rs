@@ -187,12 +187,13 @@ impl Session {
         self.head.borrow_mut().apply(step.position, &step.op);
         match step.blocks() {
             Some(blocks) => {
-                let absent = matches!(step.op, Op::Staged { .. }) && step.body.is_empty();
-                if absent {
+                let inherited = step.inherited_staging(self.head.borrow().disk);
+                if let Some(object) = inherited {
+                    self.stager.inherit(step.position, object);
                     self.ask_for_checkpoint(step.position);
                 }
                 self.dirty.borrow_mut().insert(Run {
-                    absent,
+                    absent: inherited.is_some(),
                     blocks,
                     position: step.position,
                     acknowledged: answer == Answer::AtOnce,

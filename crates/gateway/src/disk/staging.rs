@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Instant, Pacer, Rt, yield_now};
+use kelpie_env::{Instant, Pacer, Rt, YieldBudget};
 use kelpie_holder::{Staging, Stagings};
 use kelpie_inode::{Op, Step, slot_runs, stored};
 use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Position, Slot};
@@ -24,8 +24,6 @@ const STAGED_BYTES_MAX: usize = 1 << 20;
 const ALWAYS_FROM: u64 = 2;
 /// Staged bytes stay in memory until write-back, which costs little by reference. So it comes after this many.
 const BYTES_PER_CHECKPOINT: u64 = 8 << 20;
-/// How many blocks are filled in between chances for other tasks to run.
-const BLOCKS_PER_YIELD: usize = 2048;
 const BUSY_BURST: Duration = Duration::from_millis(250);
 /// A guest with this many writes under way is waiting for the drives, which staging spares. So each
 /// counts as this many.
@@ -110,6 +108,12 @@ impl Stager {
         self.recent_bytes.set(0);
     }
 
+    /// Takes charge of an object that an earlier writer staged, for the record at `position`.
+    pub fn inherit(&self, position: Position, object: ObjectId) {
+        self.stagings.borrow_mut().insert(position, Staging::inherited(object));
+        self.spent.borrow_mut().push(Spent { object, stand_ins: Vec::new() });
+    }
+
     /// The staged objects that die when a checkpoint with this horizon commits.
     pub fn take_spent(&self, horizon: Position) -> Vec<Spent> {
         self.spent.borrow_mut().extract_if(.., |spent| spent.object.birth < horizon).collect()
@@ -117,7 +121,10 @@ impl Stager {
 
     /// Replaces the references to blocks that this session staged by the blocks.
     pub async fn fill_in(&self, changes: &mut [Rc<Change>]) {
-        let mut work = 0;
+        if self.stagings.borrow().is_empty() {
+            return;
+        }
+        let mut budget = YieldBudget::default();
         for change in changes {
             let Change { object, blocks, .. } = Rc::make_mut(change);
             for run in blocks.chunk_by_mut(|one, next| one.position == next.position) {
@@ -128,11 +135,7 @@ impl Stager {
                     }
                 }
             }
-            work += blocks.len();
-            if work >= BLOCKS_PER_YIELD {
-                work = 0;
-                yield_now().await;
-            }
+            budget.spend(1 + blocks.len()).await;
         }
     }
 

@@ -9,7 +9,6 @@ mod reader;
 mod stage;
 mod write_back;
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,7 +18,7 @@ pub use inspect::{Fault, Inspection, Remains};
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
 use kelpie_types::{NodeId, ObjectId, Position, codec};
-use lateness::{Lateness, Typical};
+use lateness::Lateness;
 pub use read::ReadError;
 use reader::Reader;
 pub use stage::{Staging, Stagings};
@@ -40,10 +39,8 @@ pub struct Objects {
     /// Bounds, in KiB, the write-back that this node has on the network.
     outflow: Rc<Semaphore>,
     lateness: Rc<Lateness>,
-    /// How long after the second copy of a staged object the third is stored.
-    last_copy_lag: Rc<Typical>,
     reader: Rc<Reader>,
-    hedged_stagings: Rc<Cell<u64>>,
+    hedging: Rc<stage::Hedging>,
 }
 
 impl Objects {
@@ -54,8 +51,7 @@ impl Objects {
             lateness,
             peers,
             outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)),
-            last_copy_lag: Rc::default(),
-            hedged_stagings: Rc::default(),
+            hedging: Rc::default(),
         }
     }
 
@@ -66,7 +62,7 @@ impl Objects {
 
     /// How often a holder was late with a staged write, and a stand-in was asked.
     pub fn hedged_stagings(&self) -> u64 {
-        self.hedged_stagings.get()
+        self.hedging.count.get()
     }
 
     /// How often a holder was late with a read, and another was asked.

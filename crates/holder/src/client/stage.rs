@@ -2,7 +2,7 @@
 //!
 //! Any three of an object's holders and their first stand-ins will do, so a late one costs a few milliseconds.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,16 +10,23 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kelpie_env::Instant;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::{Nodes, View};
-use kelpie_types::{Block, BlockData, COPIES, Change, Content, Map, NodeId, ObjectId, Position, readdress};
+use kelpie_epoch::Nodes;
+use kelpie_types::{
+    BLOCK_SIZE, Block, BlockData, COPIES, Change, Content, Map, NodeId, ObjectId, Position, readdress,
+};
 
 use super::Objects;
+use super::lateness::Typical;
 use crate::STAGING_NODES;
 use crate::messages::Stage;
 
 /// The last copy is late after this many times its usual lag behind the second.
 const HEDGE_FACTOR: u32 = 4;
 const HEDGE_MIN: Duration = Duration::from_millis(2);
+/// Early hedges may add one byte for this many staged, and save up this much. Where holders' times vary widely
+/// they would otherwise add load just when there is too much.
+const BYTES_PER_HEDGED_BYTE: usize = 32;
+const HEDGE_CREDIT_MAX: usize = 4 << 20;
 /// A node that has answered nothing for this long isn't tried. With too few others, the log is used instead.
 const SILENCE_MAX: Duration = Duration::from_millis(60);
 /// The same goes for one that has been late for this long.
@@ -27,6 +34,33 @@ const LATENESS_MAX: Duration = Duration::from_millis(250);
 /// How long the nodes that were asked are waited for, once there is nobody else to ask.
 const LAST_WAIT: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Decides when a write that has two copies stops waiting for the third.
+#[derive(Default)]
+pub(super) struct Hedging {
+    /// How long after the second copy the third is stored.
+    lag: Typical,
+    /// The bytes hedged that later writes have yet to make up for.
+    debt: Cell<usize>,
+    pub count: Cell<u64>,
+}
+
+impl Hedging {
+    /// The second copy `took` this long. Queues that made two holders slow have likely made the third slow too.
+    fn delay(&self, took: Duration) -> Option<Duration> {
+        let usual_lag = self.lag.get().unwrap_or_default();
+        (self.debt.get() < HEDGE_CREDIT_MAX).then(|| (usual_lag * HEDGE_FACTOR).max(took).max(HEDGE_MIN))
+    }
+
+    fn note_write(&self, bytes: usize) {
+        self.debt.update(|debt| debt.saturating_sub(bytes / BYTES_PER_HEDGED_BYTE));
+    }
+
+    fn note_hedge(&self, bytes: usize) {
+        self.debt.update(|debt| (debt + bytes).min(HEDGE_CREDIT_MAX + bytes));
+        self.count.update(|count| count + 1);
+    }
+}
 
 /// One staged object, and where it is.
 pub struct Staging {
@@ -47,11 +81,14 @@ impl Staging {
         Rc::new(Self { object, change, stored_on: RefCell::default(), stand_ins: RefCell::default() })
     }
 
-    /// What an earlier writer staged. That it is on its holders is only a guess.
-    pub fn inherited(object: ObjectId, view: &View) -> Rc<Self> {
-        let staging = Self::new(Change { object, coverage: Default::default(), blocks: Vec::new() });
-        staging.stored_on.replace(view.holders(object.partition()));
-        staging
+    /// What an earlier writer staged.
+    pub fn inherited(object: ObjectId) -> Rc<Self> {
+        Self::new(Change { object, coverage: Default::default(), blocks: Vec::new() })
+    }
+
+    /// How many of its blocks this node has in memory.
+    pub fn blocks(&self) -> usize {
+        self.change.blocks.len()
     }
 
     /// The nodes besides its holders that it was sent to, whether or not they answered.
@@ -73,6 +110,12 @@ impl Staging {
         self.stored_on.borrow().contains(&node)
     }
 
+    /// Where an inherited one is, nobody knows. A wrong guess costs a round trip, while sending the bytes
+    /// would need room a second time, which a full drive hasn't got.
+    fn may_be_on(&self, node: NodeId) -> bool {
+        self.change.blocks.is_empty() || self.is_on(node)
+    }
+
     fn copies(&self) -> usize {
         self.stored_on.borrow().len()
     }
@@ -85,6 +128,8 @@ impl Objects {
         let nodes = view.first_up(staging.object.partition(), STAGING_NODES);
         let mut untried = self.prompt_first(&nodes).into_iter();
         let needed = if broken(Rule::StageOnOneCopy) { 1 } else { COPIES };
+        let bytes = staging.blocks() * BLOCK_SIZE;
+        self.hedging.note_write(bytes);
         let mut calls = FuturesUnordered::new();
         // The calls that aren't overdue yet, and when each was made.
         let mut awaited: Vec<(NodeId, Instant)> = Vec::new();
@@ -97,9 +142,11 @@ impl Objects {
                 calls.push(self.stage_on(node, view.number, staging));
             }
             let has_stand_in = untried.len() > 0;
-            let deadline = |&(node, sent_at): &(NodeId, Instant)| match second_copy_at {
-                Some(at) if has_stand_in => sent_at.max(at) + self.hedge_delay(at - began),
-                _ => self.lateness.deadline(node, sent_at),
+            let deadline = |&(node, sent_at): &(NodeId, Instant)| {
+                let early = second_copy_at
+                    .filter(|_| has_stand_in)
+                    .and_then(|at: Instant| Some(sent_at.max(at) + self.hedging.delay(at - began)?));
+                early.unwrap_or_else(|| self.lateness.deadline(node, sent_at))
             };
             let last_wait = || rt.now() + self.lateness.overdue_after() + LAST_WAIT;
             let next_look = awaited.iter().map(deadline).min().unwrap_or_else(last_wait);
@@ -112,13 +159,15 @@ impl Objects {
                 Err(_) => {
                     for (node, _) in awaited.extract_if(.., |call| deadline(call) <= rt.now()) {
                         self.lateness.suspect(node);
-                        self.hedged_stagings.update(|count| count + u64::from(has_stand_in));
+                        if has_stand_in {
+                            self.hedging.note_hedge(bytes);
+                        }
                     }
                 }
             }
         }
         if let Some(at) = second_copy_at {
-            self.last_copy_lag.record(rt.now() - at);
+            self.hedging.lag.record(rt.now() - at);
         }
         // A holder that was merely a little late still gets its copy, so write-back needn't send the bytes again.
         if !calls.is_empty() {
@@ -135,13 +184,6 @@ impl Objects {
         });
         nodes.sort_by_key(|&node| self.is_late(node));
         nodes
-    }
-
-    /// How long the last copy is waited for, when the second `took` this long. Queues that made two
-    /// holders slow have likely made the third slow too, and more copies would only lengthen them.
-    fn hedge_delay(&self, took: Duration) -> Duration {
-        let usual_lag = self.last_copy_lag.get().unwrap_or_default();
-        (usual_lag * HEDGE_FACTOR).max(took).max(HEDGE_MIN)
     }
 
     /// Sends one copy now. Ends with the node, whether or not it stored it.
@@ -171,7 +213,7 @@ impl Objects {
 /// The change as `node` needs it: blocks that are staged there go by reference.
 pub(super) fn by_reference(change: &Rc<Change>, stagings: &Stagings, node: NodeId) -> Rc<Change> {
     let birth_of = |position| {
-        stagings.get(&position).filter(|staging| staging.is_on(node)).map(|staging| staging.object.birth)
+        stagings.get(&position).filter(|staging| staging.may_be_on(node)).map(|staging| staging.object.birth)
     };
     // An inode page has the position of the last write that changed it, but none of its bytes.
     if stagings.is_empty()
@@ -180,12 +222,16 @@ pub(super) fn by_reference(change: &Rc<Change>, stagings: &Stagings, node: NodeI
     {
         return change.clone();
     }
-    let blocks = change.blocks.iter().map(|block| match (&block.content, birth_of(block.position)) {
-        (Content::Data(data), Some(birth)) => {
-            let content = Content::Staged { birth, checksum: data.checksum };
-            Block { content, ..*block }
-        }
-        _ => block.clone(),
-    });
-    Rc::new(Change { object: change.object, coverage: change.coverage.clone(), blocks: blocks.collect() })
+    let writes = change.blocks.chunk_by(|one, next| one.position == next.position);
+    let mut blocks = Vec::with_capacity(change.blocks.len());
+    for write in writes {
+        let birth = birth_of(write[0].position);
+        blocks.extend(write.iter().map(|block| match (&block.content, birth) {
+            (Content::Data(data), Some(birth)) => {
+                Block { content: Content::Staged { birth, checksum: data.checksum }, ..*block }
+            }
+            _ => block.clone(),
+        }));
+    }
+    Rc::new(Change { object: change.object, coverage: change.coverage.clone(), blocks })
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{Pacer, race};
+use kelpie_env::{Pacer, YieldBudget, race};
 use kelpie_epoch::{Nodes, View};
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
@@ -32,6 +32,8 @@ const PACE_MIN: u64 = 32 << 20;
 const PACE_STEP: Duration = Duration::from_millis(2);
 /// How often an overdue message is reconsidered, since the urgency may have changed.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+/// Finding an object's holders, in the units of a [`YieldBudget`].
+const PLACEMENT_COST: usize = 4;
 const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,8 +87,7 @@ impl Terms<'_> {
 /// One change, and the nodes that have it durably.
 struct Progress {
     change: Rc<Change>,
-    /// Its part in the whole checkpoint.
-    share: f64,
+    weight: usize,
     stored: RefCell<Nodes>,
 }
 
@@ -127,8 +128,8 @@ struct Round<'a> {
     terms: &'a Terms<'a>,
     pace: &'a Pace,
     detour: &'a Detour,
-    /// The share of the checkpoint that is on three hosts.
-    done: &'a Cell<f64>,
+    /// Is told the weight of changes that have got onto three hosts.
+    on_stored: &'a dyn Fn(usize),
     /// The epoch by which its targets were chosen.
     epoch: u64,
     patience: Duration,
@@ -137,20 +138,21 @@ struct Round<'a> {
 impl Objects {
     /// Returns when every change is durable on three hosts, however long that takes.
     pub async fn store(&self, changes: &[Rc<Change>], terms: &Terms<'_>) -> Result<(), StoreError> {
+        let (mut all, mut budget) = (Vec::with_capacity(changes.len()), YieldBudget::default());
         for change in changes {
             // A stand-in serves a block on the strength of the coverage that came with it.
             let is_covered = change.blocks.iter().all(|block| change.coverage.contains(block.position));
             assert!(is_covered, "a change to {} has a block that it doesn't cover", change.object);
+            all.push(Progress {
+                change: change.clone(),
+                weight: change.weight(),
+                stored: RefCell::default(),
+            });
+            budget.spend(1 + change.blocks.len() / 4).await;
         }
-        let weight = changes.iter().map(|change| change.weight()).sum::<usize>() as f64;
+        let weight = all.iter().map(|progress| progress.weight).sum::<usize>() as f64;
         let rate = ((weight * COPIES as f64 / terms.leisure.as_secs_f64()) as u64).max(PACE_MIN);
         let pace = Pace { pacer: Mutex::new(Pacer::new(self.peers.rt().clone(), PACE_STEP)), rate };
-        let progress = |change: &Rc<Change>| Progress {
-            change: change.clone(),
-            share: change.weight() as f64 / weight,
-            stored: RefCell::default(),
-        };
-        let all: Vec<_> = changes.iter().map(progress).collect();
         let needed = if broken(Rule::CheckpointOnOneCopy) { 1 } else { COPIES };
         let mut detour = Detour::default();
         for node in self.peers.view().members.iter().map(|member| member.id) {
@@ -160,14 +162,19 @@ impl Objects {
                 detour.passed_over.push(node);
             }
         }
-        let (mut full, mut patience, mut irregular, done) = (false, PATIENCE, false, Cell::new(0.0));
+        let (mut full, mut patience, mut irregular) = (false, PATIENCE, false);
+        let done = Cell::new(0);
+        let on_stored = &|more| {
+            done.update(|done| done + more);
+            (terms.on_progress)(done.get() as f64 / weight);
+        };
         loop {
             let view = self.peers.view();
             irregular |= detour.avoided.iter().chain(&detour.passed_over).any(|&node| view.is_up(node));
             if all.iter().all(|progress| progress.stored.borrow().len() >= needed) {
                 break;
             }
-            let by_node = assign(&view, &all, needed, &detour);
+            let by_node = assign(&view, &all, needed, &detour).await;
             // Every node that could help has been tried.
             if by_node.is_empty() {
                 if full {
@@ -180,7 +187,7 @@ impl Objects {
             }
             let epoch = view.number;
             let round =
-                Round { objects: self, terms, pace: &pace, detour: &detour, done: &done, epoch, patience };
+                Round { objects: self, terms, pace: &pace, detour: &detour, on_stored, epoch, patience };
             let outcomes = join_all(by_node.iter().map(|(&node, batch)| round.send(node, batch))).await;
             for (&node, outcome) in by_node.keys().zip(outcomes) {
                 full |= outcome == Err(Failure::Refused(NotStored::Full));
@@ -222,27 +229,32 @@ impl Objects {
 impl Round<'_> {
     /// Sends a node its changes, and notes each that it stores. Stops at the first failure.
     async fn send(&self, node: NodeId, batch: &[&Progress]) -> Result<(), Failure> {
-        let as_needed = |progress: &Progress| by_reference(&progress.change, self.terms.stagings, node);
-        let batch: Vec<_> = batch.iter().map(|&progress| (progress, as_needed(progress))).collect();
-        let messages = self.objects.peers.batches(&batch, |(_, change)| change.weight());
-        let sends = stream::iter(messages).map(async |message| {
-            match self.merge(node, message.iter().map(|(_, change)| change.clone()).collect()).await {
-                Err(Failure::Refused(NotStored::Unstaged)) => {
-                    for (progress, _) in message {
-                        self.merge(node, vec![progress.change.clone()]).await?;
+        let (mut as_needed, mut budget) = (Vec::with_capacity(batch.len()), YieldBudget::default());
+        for &progress in batch {
+            as_needed.push((progress, by_reference(&progress.change, self.terms.stagings, node)));
+            budget.spend(1 + progress.change.blocks.len() / 2).await;
+        }
+        let peers = &self.objects.peers;
+        let sends =
+            stream::iter(peers.batches(&as_needed, |(_, change)| change.weight())).map(async |message| {
+                match self.merge(node, message.iter().map(|(_, change)| change.clone()).collect()).await {
+                    Err(Failure::Refused(NotStored::Unstaged)) => {
+                        for part in peers.batches(message, |(progress, _)| progress.weight) {
+                            self.merge(
+                                node,
+                                part.iter().map(|(progress, _)| progress.change.clone()).collect(),
+                            )
+                            .await?;
+                        }
                     }
+                    outcome => outcome?,
                 }
-                outcome => outcome?,
-            }
-            for (progress, _) in message {
-                progress.note_stored(node);
-                if progress.stored.borrow().len() == COPIES {
-                    self.done.update(|done| done + progress.share);
-                }
-            }
-            (self.terms.on_progress)(self.done.get());
-            Ok(())
-        });
+                message.iter().for_each(|(progress, _)| progress.note_stored(node));
+                let complete =
+                    message.iter().filter(|(progress, _)| progress.stored.borrow().len() == COPIES);
+                (self.on_stored)(complete.map(|(progress, _)| progress.weight).sum());
+                Ok(())
+            });
         sends.buffer_unordered(MESSAGES_PER_NODE).try_collect().await
     }
 
@@ -316,14 +328,16 @@ impl Round<'_> {
 }
 
 /// What to send to whom, so that each change would be on `needed` hosts as far as there are any left to try.
-fn assign<'a>(
+async fn assign<'a>(
     view: &View,
     all: &'a [Progress],
     needed: usize,
     detour: &Detour,
 ) -> BTreeMap<NodeId, Vec<&'a Progress>> {
     let mut by_node: BTreeMap<NodeId, Vec<&Progress>> = BTreeMap::new();
+    let mut budget = YieldBudget::default();
     for progress in all {
+        budget.spend(PLACEMENT_COST).await;
         let stored = progress.stored.borrow();
         if let missing @ 1.. = needed.saturating_sub(stored.len()) {
             for node in targets(view, progress.change.object.partition(), &stored, detour, missing) {
