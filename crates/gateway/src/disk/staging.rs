@@ -14,8 +14,8 @@ use kelpie_holder::{Staging, Stagings};
 use kelpie_inode::{Op, Step, slot_runs, stored};
 use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Position, Slot};
 
+use super::Disk;
 use super::session::{Answer, Session};
-use super::write::Writes;
 use crate::Gateway;
 
 /// One staged object holds this much.
@@ -166,19 +166,24 @@ impl Stager {
     }
 }
 
-impl Session {
-    /// Whether a write of this many whole blocks' bytes should be staged.
-    pub(super) fn should_stage(&self, bytes: usize, writes: &Writes) -> bool {
+impl Disk {
+    /// The session to stage a write of this many whole blocks' bytes, if it should be staged.
+    pub(super) fn stager_for(&self, bytes: usize) -> Option<Rc<Session>> {
+        let bytes_min = self.gateway.staging.bytes_min.max(1);
+        if (bytes as u64) < bytes_min {
+            return None;
+        }
+        // Until a salvaged log has leapt, its births may be ones that the lost records used.
+        let session = self.live_session().filter(|session| !session.must_leap() && !session.out_of_space.get())?;
+        let now = session.rt.now();
         // A mere burst stays on the log, which answers sooner.
-        let is_deep =
-            writes.under_way.get() >= DEEP_QUEUE && self.rt.now() - writes.since.get() >= BUSY_BURST;
-        let weight = if is_deep { DEEP_QUEUE } else { 1 };
-        let bytes_min = self.stager.policy.bytes_min.max(1);
-        bytes as u64 >= bytes_min
-            && (self.stager.is_busy(weight * bytes, self.rt.now()) || bytes as u64 / ALWAYS_FROM >= bytes_min)
-            && !self.out_of_space.get()
+        let is_deep = self.writes.under_way.get() >= DEEP_QUEUE && now - self.writes.since.get() >= BUSY_BURST;
+        let is_busy = session.stager.is_busy(if is_deep { DEEP_QUEUE * bytes } else { bytes }, now);
+        (is_busy || bytes as u64 / ALWAYS_FROM >= bytes_min).then_some(session)
     }
+}
 
+impl Session {
     /// Stages as much of a write as its holders take promptly. The rest will go through the log.
     pub(super) async fn stage(
         &self,

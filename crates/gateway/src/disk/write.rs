@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join;
 use kelpie_env::{Instant, Wait};
 use kelpie_front::{CacheMode, IoError};
 use kelpie_inode::Op;
@@ -86,42 +87,38 @@ impl Client {
         let _writing = Writing::begin(&self.disk);
         let mut answer =
             if self.cache == CacheMode::Writeback && !fua { Answer::AtOnce } else { Answer::OnCommit };
-        turn.reached().await;
-        let whole = bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK;
-        let mut edges = Vec::new();
-        if !bytes.start.is_multiple_of(BLOCK) || !bytes.end.is_multiple_of(BLOCK) {
-            edges = Wait::PartialBlock.during(Box::pin(self.complete_edges(&bytes, &data, answer))).await?;
-        }
-        let size = data.size();
-        let mut session = self.session_with_room(size, answer).await?;
-        if answer == Answer::AtOnce && !self.may_answer_early(&session) {
-            answer = Answer::OnCommit;
-        }
-        let middle = match data {
+        let (whole, size) = (bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK, data.size());
+        let middle = match &data {
             Data::Bytes(data) if !whole.is_empty() => {
                 let offset = |block: u64| (block * BLOCK - bytes.start) as usize;
                 data.slice(offset(whole.start)..offset(whole.end))
             }
             _ => Bytes::new(),
         };
-        let is_staged = answer == Answer::OnCommit && session.should_stage(middle.len(), &self.disk.writes);
-        // The pieces borrow the session that staged them, which may have to be replaced.
-        let stager = is_staged.then(|| session.clone());
-        let mut pieces = None;
-        if let Some(stager) = &stager {
-            pieces = Some(
-                Wait::Staging
-                    .during(Box::pin(stager.stage(
-                        &self.disk.gateway,
-                        self.disk.id,
-                        whole.start,
-                        middle.clone(),
-                    )))
-                    .await,
-            );
-            if stager.writer.is_deposed() || self.attachment.fenced.get() {
-                (pieces, session) = (None, self.session_with_room(size, answer).await?);
+        let edges_in_turn = async || {
+            turn.reached().await;
+            if bytes.start.is_multiple_of(BLOCK) && bytes.end.is_multiple_of(BLOCK) {
+                return Ok(Vec::new());
             }
+            Wait::PartialBlock.during(Box::pin(self.complete_edges(&bytes, &data, answer))).await
+        };
+        // Whole blocks depend on no earlier write, so a chain of overlapping writes is staged all at once.
+        let stager = if answer == Answer::OnCommit { self.disk.stager_for(middle.len()) } else { None };
+        let (edges, mut pieces) = match &stager {
+            None => (edges_in_turn().await?, None),
+            Some(stager) => {
+                let staging = stager.stage(&self.disk.gateway, self.disk.id, whole.start, middle.clone());
+                let (edges, pieces) = Box::pin(join(edges_in_turn(), Wait::Staging.during(staging))).await;
+                (edges?, Some(pieces))
+            }
+        };
+        let session = self.session_with_room(size, answer).await?;
+        if answer == Answer::AtOnce && !self.may_answer_early(&session) {
+            answer = Answer::OnCommit;
+        }
+        // Another session's checkpoints know nothing of the pieces, and may have declared them dead.
+        if !stager.as_ref().is_some_and(|stager| Rc::ptr_eq(stager, &session)) {
+            pieces = None;
         }
 
         // Nothing waits from here to the last append, so no snapshot can fall within one write.

@@ -82,8 +82,11 @@ impl Lateness {
 
     /// When a call that was made at `sent_at` becomes overdue. A holder that is working through a queue isn't late.
     pub fn deadline(&self, node: NodeId, sent_at: Instant) -> Instant {
-        let last_stored = self.last_stored.borrow().get(&node).copied().unwrap_or_default();
-        sent_at.max(last_stored) + self.overdue_after()
+        sent_at.max(self.last_stored(node)) + self.overdue_after()
+    }
+
+    fn last_stored(&self, node: NodeId) -> Instant {
+        self.last_stored.borrow().get(&node).copied().unwrap_or_default()
     }
 
     pub fn overdue_after(&self) -> Duration {
@@ -105,19 +108,23 @@ impl Lateness {
         let (mut first_failure, mut failing_since, mut probation_end) = (None, None, self.now());
         // Nothing is placed on a node that is down, so it starts afresh when it returns.
         while self.peers.view().is_up(node) {
+            let sent_at = self.now();
             let is_prompt = self.probe(node).await;
             let now = self.now();
             if is_prompt && now >= probation_end {
                 break;
             }
-            let mut late_for = Duration::ZERO;
-            if is_prompt {
-                failing_since = None;
-            } else {
-                late_for = now - *failing_since.get_or_insert(now);
+            if !is_prompt {
                 let troubled_for = now - *first_failure.get_or_insert(now);
                 probation_end = now + (troubled_for * PROBATION_FACTOR).min(PROBATION_MAX);
             }
+            // One that is working through a long queue is only busy.
+            if is_prompt || self.last_stored(node) > sent_at {
+                failing_since = None;
+            } else {
+                failing_since.get_or_insert(now);
+            }
+            let late_for = failing_since.map_or(Duration::ZERO, |since| now - since);
             self.suspects.borrow_mut().insert(node, late_for);
             let interval = if is_prompt { probation_end - now } else { late_for / 4 };
             self.peers.rt().sleep(interval.clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX)).await;

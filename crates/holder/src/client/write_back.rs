@@ -193,7 +193,11 @@ impl Objects {
                 full |= outcome == Err(Failure::Refused(NotStored::Full));
                 match outcome {
                     Ok(()) => {}
-                    Err(Failure::Late) => detour.passed_over.push(node),
+                    Err(Failure::Late) => {
+                        let (late_for, urgency) = (self.lateness.late_for(node), (terms.urgency)());
+                        tracing::warn!(node = view.name_of(node), ?late_for, ?urgency, overdue = ?self.lateness.overdue_after(), "write-back goes round a late holder"); // DEBUG
+                        detour.passed_over.push(node);
+                    }
                     Err(Failure::Refused(_) | Failure::Unanswered) => detour.avoided.push(node),
                 }
             }
