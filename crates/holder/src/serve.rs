@@ -16,6 +16,8 @@ use crate::{Holder, STAGING_NODES};
 
 /// For this long after a guest's request, background work holds back.
 const GUEST_MEMORY: Duration = Duration::from_secs(20);
+const PROBE_LOOK_INTERVAL: Duration = Duration::from_millis(2);
+const PROBE_WAIT_MAX: Duration = Duration::from_secs(1);
 const REMOVALS_PER_TURN: usize = 256;
 
 impl Holder {
@@ -39,8 +41,24 @@ impl Holder {
 
     /// A stand-in doesn't pass a staged object on: it has three copies, and will soon be dead.
     pub(crate) async fn stage(self: Rc<Self>, _: NodeId, stage: Stage) -> Result<(), NotStored> {
+        if stage.changes.is_empty() {
+            return self.answer_probe().await;
+        }
         let merge = Merge { epoch: stage.epoch, changes: stage.changes, space: Space::Normal };
         self.store_changes(merge, STAGING_NODES).await
+    }
+
+    /// Waits for whatever the store was busy with when the probe came, as a write would have to.
+    async fn answer_probe(&self) -> Result<(), NotStored> {
+        let (rt, came_at) = (self.peers.rt(), self.peers.rt().now());
+        self.last_guest.set(came_at);
+        while self.store.stall() > rt.now() - came_at {
+            if rt.now() - came_at >= PROBE_WAIT_MAX {
+                return Err(NotStored::TryAgain);
+            }
+            rt.sleep(PROBE_LOOK_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// The changes may stay here if this is among the first `rightful` nodes that are up.

@@ -174,10 +174,12 @@ impl Disk {
             return None;
         }
         // Until a salvaged log has leapt, its births may be ones that the lost records used.
-        let session = self.live_session().filter(|session| !session.must_leap() && !session.out_of_space.get())?;
+        let session =
+            self.live_session().filter(|session| !session.must_leap() && !session.out_of_space.get())?;
         let now = session.rt.now();
         // A mere burst stays on the log, which answers sooner.
-        let is_deep = self.writes.under_way.get() >= DEEP_QUEUE && now - self.writes.since.get() >= BUSY_BURST;
+        let is_deep =
+            self.writes.under_way.get() >= DEEP_QUEUE && now - self.writes.since.get() >= BUSY_BURST;
         let is_busy = session.stager.is_busy(if is_deep { DEEP_QUEUE * bytes } else { bytes }, now);
         (is_busy || bytes as u64 / ALWAYS_FROM >= bytes_min).then_some(session)
     }

@@ -7,6 +7,7 @@ mod ranking;
 mod read;
 mod reader;
 mod stage;
+mod staged;
 mod write_back;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use kelpie_types::{NodeId, ObjectId, Position, codec};
 use lateness::Lateness;
 pub use read::ReadError;
 use reader::Reader;
-pub use stage::{Staging, Stagings};
+pub use staged::{Staging, Stagings};
 use tokio::sync::Semaphore;
 pub use write_back::{StoreError, Terms, Urgency};
 
@@ -41,6 +42,7 @@ pub struct Objects {
     lateness: Rc<Lateness>,
     reader: Rc<Reader>,
     hedging: Rc<stage::Hedging>,
+    outbox: Rc<stage::Outbox>,
 }
 
 impl Objects {
@@ -52,6 +54,7 @@ impl Objects {
             peers,
             outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)),
             hedging: Rc::default(),
+            outbox: Rc::default(),
         }
     }
 

@@ -14,7 +14,7 @@ use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
 use tokio::sync::Mutex;
 
-use super::stage::by_reference;
+use super::staged::by_reference;
 use super::{Objects, Stagings};
 use crate::NEAR_NODES;
 use crate::messages::{Doubt, Merge, NotStored};
