@@ -60,7 +60,7 @@ impl Share {
 
     /// Whether this disk's writes, or the next surge of any other's, are close to finding no room.
     pub fn is_pressing(&self) -> bool {
-        self.fullness() >= HURRY_AT || self.budget.used.get() >= self.budget.size / 4 * 3
+        self.fullness() >= HURRY_AT || self.budget.used.get() >= self.budget.size / 8 * 5
     }
 
     pub fn take(&self, bytes: u64) {

@@ -242,6 +242,11 @@ impl Peers {
         }
     }
 
+    /// Whether the node answers within `limit`. It does so at once, however busy its drive is.
+    pub async fn ping(&self, node: NodeId, limit: Duration) -> bool {
+        self.call(node, Ping, limit).await.is_ok()
+    }
+
     /// Ends when the node has answered nothing at all for `silence`, by the way that calls take now.
     pub async fn until_silent(&self, node: NodeId, silence: Duration) -> CallError {
         let (way, pause, began) = (self.way_to(node), silence / LOOKS_PER_SILENCE, self.rt().now());

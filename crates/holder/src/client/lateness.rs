@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::Instant;
+use kelpie_env::{Instant, race};
 use kelpie_peers::Peers;
 use kelpie_types::{Map, NodeId};
 
@@ -22,6 +22,13 @@ const OVERDUE_MAX: Duration = Duration::from_secs(1);
 /// A slow drive is quick while it is idle.
 const PROBATION_FACTOR: u32 = 8;
 const PROBATION_MAX: Duration = Duration::from_secs(2);
+/// In a surge every write is slow, and only pings can soon tell a frozen holder from a busy one. They are
+/// counted and not timed, so that a pause of this node's own makes nobody seem silent.
+pub(super) const PING_INTERVAL: Duration = Duration::from_millis(3);
+const UNANSWERED_PINGS_MAX: u32 = 3;
+/// On a long network, the first of them must also have waited this many round trips.
+const ROUND_TRIPS_MAX: u32 = 4;
+const PING_TIMEOUT: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(2);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_millis(100);
 
@@ -48,7 +55,16 @@ pub(super) struct Lateness {
     /// For each, the time from the first to the last of the probes that have failed since one was prompt.
     suspects: RefCell<Map<NodeId, Duration>>,
     last_stored: RefCell<Map<NodeId, Instant>>,
+    unanswered: RefCell<Map<NodeId, Pings>>,
     write_time: Typical,
+    round_trip: Typical,
+}
+
+/// Those that a node has been sent since it last answered one.
+struct Pings {
+    count: u32,
+    first_at: Instant,
+    last_at: Instant,
 }
 
 impl Lateness {
@@ -57,7 +73,9 @@ impl Lateness {
             peers,
             suspects: RefCell::default(),
             last_stored: RefCell::default(),
+            unanswered: RefCell::default(),
             write_time: Typical::default(),
+            round_trip: Typical::default(),
         })
     }
 
@@ -80,9 +98,38 @@ impl Lateness {
         self.write_time.record(now - sent_at);
     }
 
-    /// When a call that was made at `sent_at` becomes overdue. A holder that is working through a queue isn't late.
-    pub fn deadline(&self, node: NodeId, sent_at: Instant) -> Instant {
-        sent_at.max(self.last_stored(node)) + self.overdue_after()
+    /// Whether a call that was made at `sent_at` is overdue. Its caller should ask again every
+    /// [`PING_INTERVAL`] or so. A holder that is working through a queue isn't late.
+    pub fn is_overdue(self: &Rc<Self>, node: NodeId, sent_at: Instant) -> bool {
+        let waited = self.now() - sent_at.max(self.last_stored(node));
+        waited >= PING_INTERVAL && (self.is_silent(node) || waited >= self.overdue_after())
+    }
+
+    /// Whether it has left several pings unanswered. This sends another when one is due.
+    fn is_silent(self: &Rc<Self>, node: NodeId) -> bool {
+        let (now, mut unanswered) = (self.now(), self.unanswered.borrow_mut());
+        let none = || Pings { count: 0, first_at: now, last_at: Instant::default() };
+        let pings = unanswered.entry(node).or_insert_with(none);
+        if now - pings.last_at >= PING_TIMEOUT || pings.count == 0 {
+            (pings.count, pings.first_at) = (0, now);
+        }
+        let round_trips = self.round_trip.get().unwrap_or_default() * ROUND_TRIPS_MAX;
+        // The last needs its time to be answered too.
+        let is_silent = pings.count > UNANSWERED_PINGS_MAX && now - pings.first_at >= round_trips;
+        // A long silence has little more to tell.
+        if now - pings.last_at >= ((now - pings.first_at) / 8).clamp(PING_INTERVAL, PING_TIMEOUT / 4) {
+            (pings.count, pings.last_at) = (pings.count + 1, now);
+            self.peers.rt().spawn(self.clone().ping(node));
+        }
+        is_silent
+    }
+
+    async fn ping(self: Rc<Self>, node: NodeId) {
+        let sent_at = self.now();
+        if self.peers.ping(node, PING_TIMEOUT.max(self.overdue_after())).await {
+            self.round_trip.record(self.now() - sent_at);
+            self.unanswered.borrow_mut().entry(node).and_modify(|pings| pings.count = 0);
+        }
     }
 
     fn last_stored(&self, node: NodeId) -> Instant {
@@ -133,10 +180,19 @@ impl Lateness {
     }
 
     /// Stages nothing, which waits for whatever the holder's drive is busy with but adds no work to it.
-    async fn probe(&self, node: NodeId) -> bool {
-        let probe = Stage { epoch: self.peers.view().number, changes: Vec::new() };
+    async fn probe(self: &Rc<Self>, node: NodeId) -> bool {
+        let (rt, probe) = (self.peers.rt(), Stage { epoch: self.peers.view().number, changes: Vec::new() });
         // The call's own limit is longer, since reaching that would have the link taken for broken.
-        let call = self.peers.call(node, probe, 2 * OVERDUE_MAX);
-        matches!(self.peers.rt().timeout(self.overdue_after(), call).await, Ok(Ok(_)))
+        let answered = async { self.peers.call(node, probe, 2 * OVERDUE_MAX).await == Ok(Ok(())) };
+        let overdue = async {
+            let deadline = rt.now() + self.overdue_after();
+            loop {
+                rt.sleep(PING_INTERVAL).await;
+                if rt.now() >= deadline || self.is_silent(node) {
+                    return false;
+                }
+            }
+        };
+        race(answered, overdue).await
     }
 }

@@ -12,7 +12,7 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::Nodes;
 use kelpie_types::{BLOCK_SIZE, COPIES, NodeId};
 
-use super::lateness::Typical;
+use super::lateness::{PING_INTERVAL, Typical};
 use super::{Objects, Staging};
 use crate::STAGING_NODES;
 use crate::messages::Stage;
@@ -83,20 +83,28 @@ impl Objects {
                 self.enqueue(node, view.number, staging.clone());
             }
             let has_stand_in = untried.len() > 0;
-            let deadline = |&(node, sent_at): &(NodeId, Instant)| {
-                let early = second_copy_at
-                    .filter(|_| has_stand_in)
-                    .and_then(|at: Instant| Some(sent_at.max(at) + self.hedging.delay(at - began)?));
-                early.unwrap_or_else(|| self.lateness.deadline(node, sent_at))
+            let hedge_at = |sent_at: Instant| {
+                let at: Instant = second_copy_at.filter(|_| has_stand_in)?;
+                Some(sent_at.max(at) + self.hedging.delay(at - began)?)
             };
-            let last_wait = || rt.now() + self.lateness.overdue_after() + LAST_WAIT;
-            let next_look = awaited.iter().map(deadline).min().unwrap_or_else(last_wait);
-            let is_overdue = rt.deadline(next_look, staging.answered.notified()).await.is_err();
-            if is_overdue && awaited.is_empty() {
+            let next_look = match awaited.first() {
+                Some(&(_, sent_at)) => {
+                    let next_ping = rt.now() + PING_INTERVAL.max((rt.now() - began) / 8);
+                    hedge_at(sent_at).map_or(next_ping, |at| at.min(next_ping))
+                }
+                None => rt.now() + self.lateness.overdue_after() + LAST_WAIT,
+            };
+            let timed_out = rt.deadline(next_look, staging.answered.notified()).await.is_err();
+            if timed_out && awaited.is_empty() {
                 break;
             }
             awaited.retain(|(node, _)| staging.unanswered().contains(node));
-            for (node, _) in awaited.extract_if(.., |call| is_overdue && deadline(call) <= rt.now()) {
+            let is_overdue = |&mut (node, sent_at): &mut (NodeId, Instant)| {
+                timed_out
+                    && (hedge_at(sent_at).is_some_and(|at| at <= rt.now())
+                        || self.lateness.is_overdue(node, sent_at))
+            };
+            for (node, _) in awaited.extract_if(.., is_overdue) {
                 self.lateness.suspect(node);
                 if has_stand_in {
                     self.hedging.note_hedge(bytes);

@@ -30,8 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
 const PACE_MIN: u64 = 32 << 20;
 const PACE_STEP: Duration = Duration::from_millis(2);
-/// How often an overdue message is reconsidered, since the urgency may have changed.
-const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a message that is waiting for its answer is reconsidered.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// Finding an object's holders, in the units of a [`YieldBudget`].
 const PLACEMENT_COST: usize = 4;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -56,7 +56,7 @@ impl Urgency {
     /// A stand-in's patch makes work for recovery, so a late holder is waited for as long as guests can't tell.
     fn lateness_max(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Nobody => 2000,
+            Self::Nobody => 500,
             Self::Somebody => 250,
             Self::Guests => 40,
         })
@@ -193,11 +193,7 @@ impl Objects {
                 full |= outcome == Err(Failure::Refused(NotStored::Full));
                 match outcome {
                     Ok(()) => {}
-                    Err(Failure::Late) => {
-                        let (late_for, urgency) = (self.lateness.late_for(node), (terms.urgency)());
-                        tracing::warn!(node = view.name_of(node), ?late_for, ?urgency, overdue = ?self.lateness.overdue_after(), "write-back goes round a late holder"); // DEBUG
-                        detour.passed_over.push(node);
-                    }
+                    Err(Failure::Late) => detour.passed_over.push(node),
                     Err(Failure::Refused(_) | Failure::Unanswered) => detour.avoided.push(node),
                 }
             }
@@ -277,37 +273,25 @@ impl Round<'_> {
             Ok(())
         });
         let give_up = async {
-            rt.sleep_until(lateness.deadline(node, began)).await;
             let mut room = Some(room);
-            let watch = async {
-                loop {
-                    let waited = rt.now() - began;
-                    let is_slow = waited >= if terms.is_urgent() { self.patience } else { leisurely };
-                    if is_slow || peers.silence(node) >= terms.silence_max() {
-                        return Err(Failure::Unanswered);
-                    }
-                    if rt.now() >= lateness.deadline(node, began) {
-                        lateness.suspect(node);
-                    }
-                    if !lateness.late_for(node).is_zero() && self.has_stand_in(node, partition) {
-                        // Other disks' write-back, to other nodes, mustn't wait for this one.
-                        drop(room.take());
-                        if self.objects.is_too_late(node, terms) {
-                            return Err(Failure::Late);
-                        }
-                    } else if peers.silence(node) >= SILENCE {
-                        drop(room.take());
-                    }
-                    rt.sleep(LOOK_INTERVAL).await;
+            loop {
+                rt.sleep(LOOK_INTERVAL.max((rt.now() - began) / 16)).await;
+                let is_slow = rt.now() - began >= if terms.is_urgent() { self.patience } else { leisurely };
+                if is_slow || peers.silence(node) >= terms.silence_max() {
+                    return Err(Failure::Unanswered);
                 }
-            };
-            // Only pings show whether it is silent.
-            let ping = async {
-                loop {
-                    peers.until_silent(node, SILENCE).await;
+                if lateness.is_overdue(node, began) {
+                    lateness.suspect(node);
                 }
-            };
-            race(watch, ping).await
+                let can_go_round = !lateness.late_for(node).is_zero() && self.has_stand_in(node, partition);
+                if can_go_round || peers.silence(node) >= SILENCE {
+                    // Other disks' write-back, to other nodes, mustn't wait for this one.
+                    drop(room.take());
+                }
+                if can_go_round && self.objects.is_too_late(node, terms) {
+                    return Err(Failure::Late);
+                }
+            }
         };
         race(stored, give_up).await
     }

@@ -81,6 +81,30 @@ fn a_frozen_holder_is_not_felt() {
     });
 }
 
+/// Writes are slow then on every holder, so their times can't show that one has stopped.
+#[test]
+fn a_holder_that_freezes_during_a_surge_adds_little_to_it() {
+    let surge_time = |freezes: bool| {
+        Cluster::simulate(0, Layout { cache_size: 256 << 20, ..layout() }, async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(200 << 20));
+            let writer = async |first: u64| {
+                for number in (first..160).step_by(32) {
+                    if freezes && number == 80 {
+                        cluster.machine(VICTIM).process().unwrap().pause();
+                    }
+                    guest.write(number * SLOT, block(number).repeat(256)).await.unwrap();
+                }
+            };
+            let began = cluster.rt().now();
+            join_all((0..32).map(writer)).await;
+            cluster.rt().now() - began
+        })
+    };
+    let (healthy, frozen) = (surge_time(false), surge_time(true));
+    assert!(frozen <= healthy * 3 / 2, "it took {frozen:?} and not {healthy:?}");
+}
+
 #[test]
 fn a_slow_drive_is_not_felt_and_is_named_until_it_is_mended() {
     Cluster::simulate(0, layout(), async |cluster| {
