@@ -13,6 +13,7 @@ mod serve;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 pub use client::{
     Fault, Inspection, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms, Urgency,
@@ -52,6 +53,8 @@ pub struct Holder {
     /// This node has been away, and hasn't since been through its copies for ones that died meanwhile.
     may_hold_garbage: Cell<bool>,
     returned: Signal,
+    probed: Signal,
+    write_time: Cell<Duration>,
     scrubbed_bytes: Cell<u64>,
     ruined_copies: Cell<u64>,
 }
@@ -84,6 +87,8 @@ impl Holder {
             last_guest: Cell::default(),
             may_hold_garbage: Cell::new(true),
             returned: Signal::default(),
+            probed: Signal::default(),
+            write_time: Cell::default(),
             scrubbed_bytes: Cell::new(0),
             ruined_copies: Cell::new(0),
             peers: peers.clone(),
@@ -93,6 +98,7 @@ impl Holder {
         peers.serve(&holder, Self::read);
         peers.serve(&holder, Self::merge);
         peers.serve(&holder, Self::stage);
+        peers.serve(&holder, Self::probe_store);
         peers.serve(&holder, Self::free);
         peers.serve(&holder, Self::take_doubts);
         peers.serve(&holder, Self::inspect);

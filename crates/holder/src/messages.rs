@@ -81,13 +81,21 @@ pub(crate) enum NotStored {
     Unstaged,
 }
 
-/// Staged objects, which guests are waiting for. With none, it is a probe.
+/// Staged objects, which guests are waiting for.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stage {
     pub epoch: u64,
     pub changes: Vec<Rc<Change>>,
 }
 call!(Stage -> Result<(), NotStored>, Lane::GuestBulk);
+
+/// Asks whether a write would be stored promptly, without adding work. A yes waits as that write would have to.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbeStore {
+    /// A drive whose small synced writes take longer is too slow, however idle it is.
+    pub write_time_max: Duration,
+}
+call!(ProbeStore -> bool, Lane::GuestBulk);
 
 /// Something proved dead.
 #[derive(Clone, Debug, Serialize, Deserialize)]

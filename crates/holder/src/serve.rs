@@ -9,7 +9,7 @@ use kelpie_store::{Space, WriteError};
 use kelpie_types::{BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
-    Doubt, Free, Garbage, Inspect, Inspected, Merge, Missed, NotStored, Outrun, Read, Stage,
+    Doubt, Free, Garbage, Inspect, Inspected, Merge, Missed, NotStored, Outrun, ProbeStore, Read, Stage,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};
@@ -41,24 +41,36 @@ impl Holder {
 
     /// A stand-in doesn't pass a staged object on: it has three copies, and will soon be dead.
     pub(crate) async fn stage(self: Rc<Self>, _: NodeId, stage: Stage) -> Result<(), NotStored> {
-        if stage.changes.is_empty() {
-            return self.answer_probe().await;
-        }
         let merge = Merge { epoch: stage.epoch, changes: stage.changes, space: Space::Normal };
         self.store_changes(merge, STAGING_NODES).await
     }
 
-    /// Waits for whatever the store was busy with when the probe came, as a write would have to.
-    async fn answer_probe(&self) -> Result<(), NotStored> {
+    pub(crate) async fn probe_store(self: Rc<Self>, _: NodeId, probe: ProbeStore) -> bool {
         let (rt, came_at) = (self.peers.rt(), self.peers.rt().now());
         self.last_guest.set(came_at);
-        while self.store.stall() > rt.now() - came_at {
-            if rt.now() - came_at >= PROBE_WAIT_MAX {
-                return Err(NotStored::TryAgain);
+        self.probed.notify();
+        while self.write_time.get() <= probe.write_time_max && rt.now() - came_at < PROBE_WAIT_MAX {
+            let is_on_earlier_batch = self.store.stall() > rt.now() - came_at;
+            if !is_on_earlier_batch {
+                return true;
             }
             rt.sleep(PROBE_LOOK_INTERVAL).await;
         }
-        Ok(())
+        false
+    }
+
+    /// Ends when a gateway next suspects this holder of being late.
+    pub async fn probed(&self) {
+        self.probed.notified().await;
+    }
+
+    /// How long a small synced write takes on this node's drive, as it was last timed.
+    pub fn write_time(&self) -> Duration {
+        self.write_time.get()
+    }
+
+    pub fn set_write_time(&self, time: Duration) {
+        self.write_time.set(time);
     }
 
     /// The changes may stay here if this is among the first `rightful` nodes that are up.

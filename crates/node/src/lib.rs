@@ -8,6 +8,7 @@ mod check;
 mod cluster;
 mod control;
 mod create;
+mod drive_timing;
 mod drive_watch;
 mod event_loop;
 mod inventory;
@@ -71,7 +72,6 @@ pub struct Node {
     membership: Membership,
     peers: Peers,
     folder: Rc<dyn Folder>,
-    write_times: drive_watch::WriteTimes,
     wal: Wal,
     keeper: Rc<Keeper>,
     logs: Logs,
@@ -123,7 +123,6 @@ impl Node {
         let node = Rc::new(Self {
             keeper: Keeper::start(peers.clone(), identity.life, wal.clone(), recovered),
             folder: env.folder.clone(),
-            write_times: drive_watch::WriteTimes::default(),
             wal,
             holder: Holder::start(peers.clone(), store),
             gateway: Gateway::start(

@@ -81,7 +81,7 @@ impl Node {
             has_unreported_damage: self.has_unreported_damage(),
             writes_lack_space: self.gateway.lacks_space(),
             drive: self.folder.location(),
-            write_time: self.write_times.steady(),
+            write_time: self.holder.write_time(),
             recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
             attached_disks: metrics.attached_disks,
             traffic: metrics.traffic,

@@ -22,6 +22,7 @@ impl Node {
         self.rt().spawn(self.clone().adopt_orphans());
         self.rt().spawn(self.clone().review_logs());
         self.rt().spawn(self.clone().watch_drive());
+        self.rt().spawn(self.clone().time_drive());
         self.rt().spawn(self.clone().measure_recovery());
         self.rt().spawn(self.clone().do_catalog_chores());
         self.rt().spawn(self.clone().account_for_losses());

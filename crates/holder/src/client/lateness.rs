@@ -12,7 +12,7 @@ use kelpie_env::{Instant, race};
 use kelpie_peers::Peers;
 use kelpie_types::{Map, NodeId};
 
-use crate::messages::Stage;
+use crate::messages::ProbeStore;
 
 /// A holder is overdue when it has stored nothing for this many times what a write usually takes.
 const OVERDUE_FACTOR: u32 = 8;
@@ -156,7 +156,8 @@ impl Lateness {
         // Nothing is placed on a node that is down, so it starts afresh when it returns.
         while self.peers.view().is_up(node) {
             let sent_at = self.now();
-            let is_prompt = self.probe(node).await;
+            let answer = self.probe(node).await;
+            let is_prompt = answer == Some(true);
             let now = self.now();
             if is_prompt && now >= probation_end {
                 break;
@@ -166,7 +167,7 @@ impl Lateness {
                 probation_end = now + (troubled_for * PROBATION_FACTOR).min(PROBATION_MAX);
             }
             // One that is working through a long queue is only busy.
-            if is_prompt || self.last_stored(node) > sent_at {
+            if is_prompt || (answer.is_none() && self.last_stored(node) > sent_at) {
                 failing_since = None;
             } else {
                 failing_since.get_or_insert(now);
@@ -179,17 +180,17 @@ impl Lateness {
         self.suspects.borrow_mut().remove(&node);
     }
 
-    /// Stages nothing, which waits for whatever the holder's drive is busy with but adds no work to it.
-    async fn probe(self: &Rc<Self>, node: NodeId) -> bool {
-        let (rt, probe) = (self.peers.rt(), Stage { epoch: self.peers.view().number, changes: Vec::new() });
+    /// The holder's answer, unless that is overdue.
+    async fn probe(self: &Rc<Self>, node: NodeId) -> Option<bool> {
+        let (rt, probe) = (self.peers.rt(), ProbeStore { write_time_max: self.overdue_after() / 2 });
         // The call's own limit is longer, since reaching that would have the link taken for broken.
-        let answered = async { self.peers.call(node, probe, 2 * OVERDUE_MAX).await == Ok(Ok(())) };
+        let answered = async { self.peers.call(node, probe, 2 * OVERDUE_MAX).await.ok() };
         let overdue = async {
             let deadline = rt.now() + self.overdue_after();
             loop {
                 rt.sleep(PING_INTERVAL).await;
                 if rt.now() >= deadline || self.is_silent(node) {
-                    return false;
+                    return None;
                 }
             }
         };

@@ -7,7 +7,7 @@ use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_types::COPIES;
 
 use super::{RollCall, Stranded};
-use crate::drive_watch::SLOW_WRITE;
+use crate::drive_timing::SLOW_WRITE;
 use crate::report::NodeReport;
 
 /// A drive with less than this free is as good as full.
