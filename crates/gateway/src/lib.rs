@@ -22,6 +22,7 @@ mod slab;
 mod slow;
 mod snapshot;
 mod volume;
+mod window;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -54,6 +55,7 @@ pub struct Gateway {
     events: events::Events,
     slow_requests: slow::SlowRequests,
     staging: StagingPolicy,
+    window: window::Window,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     traffic: RefCell<Traffic>,
     staged_bytes: Cell<u64>,
@@ -88,6 +90,7 @@ impl Gateway {
             events: events::Events::new(peers.rt().clone()),
             slow_requests: slow::SlowRequests::new(peers.clone(), slow_request),
             staging,
+            window: window::Window::new(peers.rt().clone()),
             disks: RefCell::default(),
             traffic: RefCell::default(),
             staged_bytes: Cell::new(0),

@@ -17,6 +17,7 @@ use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Positi
 use super::Disk;
 use super::session::{Answer, Session};
 use crate::Gateway;
+use crate::window::Flow;
 
 /// One staged object holds this much.
 const STAGED_BYTES_MAX: usize = 1 << 20;
@@ -52,6 +53,7 @@ pub(super) struct Stager {
     open: RefCell<BTreeSet<Position>>,
     next_birth: Cell<Position>,
     load: Pacer,
+    flow: Flow,
     /// Staged since the last checkpoint began.
     recent_bytes: Cell<u64>,
     /// Of the pointers in the tail.
@@ -93,6 +95,7 @@ impl Stager {
             open: RefCell::default(),
             next_birth: Cell::default(),
             load: Pacer::new(rt.clone(), BUSY_BURST),
+            flow: Flow::default(),
             recent_bytes: Cell::new(0),
             stagings: RefCell::default(),
             spent: RefCell::default(),
@@ -214,8 +217,11 @@ impl Session {
     ) -> Piece<'_> {
         let (block, length) = (slot.block(first), bytes.len() as u64);
         // The scrap that a slot's end cuts off a write is better logged.
-        let is_worthwhile = length >= self.stager.policy.bytes_min / 4;
-        let Some(birth) = is_worthwhile.then(|| self.stager.begin(self.writer.committed())).flatten() else {
+        if length < self.stager.policy.bytes_min / 4 {
+            return Piece { block, bytes, staged: None };
+        }
+        let _permit = gateway.window.admit(&self.stager.flow, bytes.len()).await;
+        let Some(birth) = self.stager.begin(self.writer.committed()) else {
             return Piece { block, bytes, staged: None };
         };
         let object = ObjectId { disk, slot, birth };

@@ -23,7 +23,7 @@ const HEDGE_MIN: Duration = Duration::from_millis(2);
 /// Early hedges may add one byte for this many staged, and save up this much. Where holders' times vary widely
 /// they would otherwise add load just when there is too much.
 const BYTES_PER_HEDGED_BYTE: usize = 32;
-const HEDGE_CREDIT_MAX: usize = 4 << 20;
+const HEDGE_CREDIT_MAX: usize = 8 << 20;
 /// A node that has answered nothing for this long isn't tried. With too few others, the log is used instead.
 const SILENCE_MAX: Duration = Duration::from_millis(60);
 /// The same goes for one that has been late for this long.
