@@ -55,16 +55,19 @@ pub(super) struct Lateness {
     /// For each, the time from the first to the last of the probes that have failed since one was prompt.
     suspects: RefCell<Map<NodeId, Duration>>,
     last_stored: RefCell<Map<NodeId, Instant>>,
-    unanswered: RefCell<Map<NodeId, Pings>>,
+    pings: RefCell<Map<NodeId, Pings>>,
     write_time: Typical,
     round_trip: Typical,
 }
 
-/// Those that a node has been sent since it last answered one.
+/// Those that one node has been sent.
+#[derive(Default)]
 struct Pings {
-    count: u32,
-    first_at: Instant,
-    last_at: Instant,
+    /// When somebody began to wait for it.
+    waiting_since: Instant,
+    last_sent: Instant,
+    unanswered: u32,
+    first_unanswered: Instant,
 }
 
 impl Lateness {
@@ -73,7 +76,7 @@ impl Lateness {
             peers,
             suspects: RefCell::default(),
             last_stored: RefCell::default(),
-            unanswered: RefCell::default(),
+            pings: RefCell::default(),
             write_time: Typical::default(),
             round_trip: Typical::default(),
         })
@@ -107,18 +110,25 @@ impl Lateness {
 
     /// Whether it has left several pings unanswered. This sends another when one is due.
     fn is_silent(self: &Rc<Self>, node: NodeId) -> bool {
-        let (now, mut unanswered) = (self.now(), self.unanswered.borrow_mut());
-        let none = || Pings { count: 0, first_at: now, last_at: Instant::default() };
-        let pings = unanswered.entry(node).or_insert_with(none);
-        if now - pings.last_at >= PING_TIMEOUT || pings.count == 0 {
-            (pings.count, pings.first_at) = (0, now);
+        if node == self.peers.me() {
+            return false;
+        }
+        let (now, mut all) = (self.now(), self.pings.borrow_mut());
+        let pings = all.entry(node).or_default();
+        if now - pings.last_sent >= PING_TIMEOUT {
+            *pings = Pings { waiting_since: now, ..Pings::default() };
         }
         let round_trips = self.round_trip.get().unwrap_or_default() * ROUND_TRIPS_MAX;
         // The last needs its time to be answered too.
-        let is_silent = pings.count > UNANSWERED_PINGS_MAX && now - pings.first_at >= round_trips;
-        // A long silence has little more to tell.
-        if now - pings.last_at >= ((now - pings.first_at) / 8).clamp(PING_INTERVAL, PING_TIMEOUT / 4) {
-            (pings.count, pings.last_at) = (pings.count + 1, now);
+        let is_silent =
+            pings.unanswered > UNANSWERED_PINGS_MAX && now - pings.first_unanswered >= round_trips;
+        // The longer the wait has been, the less a moment more matters.
+        let waited = now - pings.waiting_since.max(self.last_stored(node));
+        if now - pings.last_sent >= (waited / 2).clamp(PING_INTERVAL, PING_TIMEOUT / 2) {
+            if pings.unanswered == 0 {
+                pings.first_unanswered = now;
+            }
+            (pings.unanswered, pings.last_sent) = (pings.unanswered + 1, now);
             self.peers.rt().spawn(self.clone().ping(node));
         }
         is_silent
@@ -128,7 +138,7 @@ impl Lateness {
         let sent_at = self.now();
         if self.peers.ping(node, PING_TIMEOUT.max(self.overdue_after())).await {
             self.round_trip.record(self.now() - sent_at);
-            self.unanswered.borrow_mut().entry(node).and_modify(|pings| pings.count = 0);
+            self.pings.borrow_mut().entry(node).and_modify(|pings| pings.unanswered = 0);
         }
     }
 

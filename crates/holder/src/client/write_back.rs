@@ -56,7 +56,7 @@ impl Urgency {
     /// A stand-in's patch makes work for recovery, so a late holder is waited for as long as guests can't tell.
     fn lateness_max(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Nobody => 500,
+            Self::Nobody => 2000,
             Self::Somebody => 250,
             Self::Guests => 40,
         })

@@ -128,26 +128,29 @@ fn a_slow_drive_is_not_felt_and_is_named_until_it_is_mended() {
 
 #[test]
 fn hiccups_that_staging_goes_round_leave_health_ok_and_no_garbage() {
-    Cluster::simulate(0, Layout { cache_size: 256 << 20, ..layout() }, async |cluster| {
-        let guests = guests(&cluster).await;
-        cluster.until_healthy(RECOVERY).await;
-        let hiccups = async {
-            for round in 0..20 {
-                let process = cluster.machine(1 + round % 5).process().unwrap();
-                process.pause();
-                cluster.sleep(15 * MS).await;
-                process.resume();
-                cluster.sleep(100 * MS).await;
-                let status = cluster.server(0).status().await.unwrap();
-                assert_eq!(status.health, Health::Ok, "{:?}", status.problems);
-            }
-        };
-        futures::join!(load(&cluster, &guests, secs(3)), hiccups);
-        assert!(metrics(&cluster).await.hedged_stagings >= 10, "few hiccups met a staged write");
-        cluster.sleep(QUIET).await;
-        let objects: u64 = cluster.until_healthy(RECOVERY).await.nodes.iter().map(|node| node.objects).sum();
-        assert_eq!(objects, 3 * DISKS as u64 * (SLOTS + 3), "only inodes and slots should be left");
-    });
+    let objects_left = |hiccups: usize| {
+        Cluster::simulate(0, Layout { cache_size: 256 << 20, ..layout() }, async |cluster| {
+            let guests = guests(&cluster).await;
+            cluster.until_healthy(RECOVERY).await;
+            let trouble = async {
+                for round in 0..hiccups {
+                    let process = cluster.machine(1 + round % 5).process().unwrap();
+                    process.pause();
+                    cluster.sleep(15 * MS).await;
+                    process.resume();
+                    cluster.sleep(100 * MS).await;
+                    let status = cluster.server(0).status().await.unwrap();
+                    assert_eq!(status.health, Health::Ok, "{:?}", status.problems);
+                }
+            };
+            futures::join!(load(&cluster, &guests, secs(3)), trouble);
+            let hedges = metrics(&cluster).await.hedged_stagings;
+            assert!(hedges >= hiccups as u64 / 2, "few hiccups met a staged write");
+            cluster.sleep(QUIET).await;
+            cluster.until_healthy(RECOVERY).await.nodes.iter().map(|node| node.objects).sum::<u64>()
+        })
+    };
+    assert_eq!(objects_left(20), objects_left(0));
 }
 
 /// The two holders that have it don't know where the third copy went.
