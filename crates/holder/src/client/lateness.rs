@@ -52,12 +52,19 @@ impl Typical {
 
 pub(super) struct Lateness {
     peers: Peers,
-    /// For each, the time from the first to the last of the probes that have failed since one was prompt.
-    suspects: RefCell<Map<NodeId, Duration>>,
+    suspects: RefCell<Map<NodeId, Suspect>>,
     last_stored: RefCell<Map<NodeId, Instant>>,
     pings: RefCell<Map<NodeId, Pings>>,
     write_time: Typical,
     round_trip: Typical,
+}
+
+#[derive(Default)]
+struct Suspect {
+    /// From the first to the last of the probes that have failed since one was prompt.
+    late_for: Duration,
+    /// Some write-back has gone round it, so recovery has work for it in any case.
+    is_bypassed: bool,
 }
 
 /// Those that one node has been sent.
@@ -91,7 +98,16 @@ impl Lateness {
     }
 
     pub fn late_for(&self, node: NodeId) -> Duration {
-        self.suspects.borrow().get(&node).copied().unwrap_or_default()
+        self.suspects.borrow().get(&node).map_or(Duration::ZERO, |suspect| suspect.late_for)
+    }
+
+    /// Whether write-back that can bear a holder's being late for `limit` should go round this one.
+    /// Once one does, so do all, until the holder is cleared.
+    pub fn bypass(&self, node: NodeId, limit: Duration) -> bool {
+        self.suspects.borrow_mut().get_mut(&node).is_some_and(|suspect| {
+            suspect.is_bypassed |= suspect.late_for >= limit;
+            suspect.is_bypassed
+        })
     }
 
     /// Notes that a holder has stored what it was sent at `sent_at`.
@@ -156,7 +172,7 @@ impl Lateness {
     pub fn suspect(self: &Rc<Self>, node: NodeId) {
         self.suspects.borrow_mut().entry(node).or_insert_with(|| {
             self.peers.rt().spawn(self.clone().probe_until_prompt(node));
-            Duration::ZERO
+            Suspect::default()
         });
     }
 
@@ -183,7 +199,7 @@ impl Lateness {
                 failing_since.get_or_insert(now);
             }
             let late_for = failing_since.map_or(Duration::ZERO, |since| now - since);
-            self.suspects.borrow_mut().insert(node, late_for);
+            self.suspects.borrow_mut().entry(node).or_default().late_for = late_for;
             let interval = if is_prompt { probation_end - now } else { late_for / 4 };
             self.peers.rt().sleep(interval.clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX)).await;
         }

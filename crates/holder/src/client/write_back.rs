@@ -55,11 +55,11 @@ pub enum Urgency {
 impl Urgency {
     /// A stand-in's patch makes work for recovery, so a late holder is waited for as long as guests can't tell.
     fn lateness_max(self) -> Duration {
-        Duration::from_millis(match self {
-            Self::Nobody => 2000,
-            Self::Somebody => 250,
-            Self::Guests => 40,
-        })
+        match self {
+            Self::Nobody => Duration::MAX,
+            Self::Somebody => Duration::from_millis(250),
+            Self::Guests => Duration::from_millis(40),
+        }
     }
 }
 
@@ -158,7 +158,7 @@ impl Objects {
         for node in self.peers.view().members.iter().map(|member| member.id) {
             if self.peers.silence(node) >= terms.silence_max() {
                 detour.avoided.push(node);
-            } else if self.is_too_late(node, terms) {
+            } else if self.should_bypass(node, terms) {
                 detour.passed_over.push(node);
             }
         }
@@ -204,8 +204,8 @@ impl Objects {
         Ok(())
     }
 
-    fn is_too_late(&self, node: NodeId, terms: &Terms) -> bool {
-        self.lateness.late_for(node) >= (terms.urgency)().lateness_max()
+    fn should_bypass(&self, node: NodeId, terms: &Terms) -> bool {
+        self.lateness.bypass(node, (terms.urgency)().lateness_max())
     }
 
     /// A node that stood in for a holder will pass its patch on. In case it dies first, the others
@@ -283,12 +283,12 @@ impl Round<'_> {
                 if lateness.is_overdue(node, began) {
                     lateness.suspect(node);
                 }
-                let can_go_round = !lateness.late_for(node).is_zero() && self.has_stand_in(node, partition);
+                let can_go_round = lateness.is_suspect(node) && self.has_stand_in(node, partition);
                 if can_go_round || peers.silence(node) >= SILENCE {
                     // Other disks' write-back, to other nodes, mustn't wait for this one.
                     drop(room.take());
                 }
-                if can_go_round && self.objects.is_too_late(node, terms) {
+                if can_go_round && self.objects.should_bypass(node, terms) {
                     return Err(Failure::Late);
                 }
             }
