@@ -24,7 +24,7 @@ pub struct SnapshotList {
     slot: Slot,
     birth: Position,
     /// The position of its newest snapshot.
-    last: Position,
+    pub(crate) last: Position,
 }
 
 impl SnapshotList {

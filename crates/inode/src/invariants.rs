@@ -66,6 +66,7 @@ impl Meta {
             && hidden_ones_are_held
             && deletion_hid_them
             && roots_are_roots
+            && self.snapshot_lists.is_sorted_by(|older, newer| older.last < newer.last)
             && self.has_possible_patches()
             && self.reservation.as_ref().is_none_or(|held| (1..=2).contains(&held.parts.len()))
             && self.has_part(self.attached.and_then(|attached| attached.part))

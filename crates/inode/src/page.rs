@@ -236,6 +236,26 @@ mod tests {
     }
 
     #[test]
+    fn a_page_with_any_byte_changed_is_refused_or_can_be_used() {
+        let mut scattered = BlockMask::default();
+        (0..50).for_each(|run| scattered.insert(3 * run + 9..3 * run + 10));
+        let two = vec![layer(1, 1, BlockMask::of_range(2..7)), layer(1, 200, scattered)];
+        let good = codec::encode(&page([two, vec![layer(127, 9, BlockMask::full())]]));
+        let mut refused = 0;
+        for (at, value) in (0..good.len()).flat_map(|at| (0..=u8::MAX).map(move |value| (at, value))) {
+            let mut bytes = good.to_vec();
+            bytes[at] = value;
+            let Ok(page) = codec::decode::<Page>(&bytes) else {
+                refused += 1;
+                continue;
+            };
+            assert!(page.layers().all(|layer| page.layers_of(layer.object.slot).contains(&layer)));
+            assert!(Page::empty(page.number()).patched(&page).is_possible());
+        }
+        assert!(refused > 0);
+    }
+
+    #[test]
     fn a_host_s_full_disks_fit_in_32_mib() {
         // Each has had a hundred million writes.
         let full = page((0..SLOTS_PER_PAGE).map(|slot| vec![layer(slot, 100_000_000, BlockMask::full())]));
