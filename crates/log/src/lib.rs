@@ -5,6 +5,7 @@
 
 mod answers;
 mod appender;
+mod batcher;
 mod confirmer;
 mod create;
 mod hints;
@@ -69,7 +70,7 @@ struct Inner {
     abandoned: Hints<Abandonment>,
     writers: Writers,
     stopped: stopped::StoppedLogs,
-    appender: Rc<Appender>,
+    appender: Appender,
     confirmer: Rc<Confirmer>,
     follow_permits: Semaphore,
     hedges: Cell<u64>,
@@ -79,8 +80,8 @@ struct Inner {
 impl Logs {
     pub fn new(peers: Peers, life: Life) -> Self {
         let inner = Rc::new(Inner {
-            appender: Appender::start(peers.clone()),
-            confirmer: Confirmer::start(peers.clone()),
+            appender: Appender::start(&peers),
+            confirmer: Confirmer::start(&peers),
             writers: Writers::default(),
             stopped: Default::default(),
             peers,

@@ -125,6 +125,7 @@ impl Keeper {
     }
 
     pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Vec<Result<(), Refusal>> {
+        let _permit = self.bulk_limit.admit(&append, self.peers.rt().now()).await;
         let replies: Vec<_> = append.logs.into_iter().map(|log| self.accept(from, log)).collect();
         if replies.iter().any(Result::is_ok) {
             self.wal.sync().await;

@@ -1,6 +1,7 @@
 //! The acceptor: one node's share of all the logs that it keeps.
 
 mod acceptor;
+mod bulk;
 mod contents;
 mod kept;
 mod loading;
@@ -14,6 +15,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use bulk::BulkLimit;
 use bytes::Bytes;
 pub use contents::{KeptLog, Tenure};
 use kelpie_env::Instant;
@@ -35,6 +37,7 @@ pub struct Keeper {
     /// Part of every seat's tenure. Drawing a new one says of all logs at once that some of each may be lost.
     damage_id: u64,
     wal: Wal,
+    bulk_limit: BulkLimit,
     started: Instant,
     logs: RefCell<BTreeMap<LogId, Kept>>,
     /// Logs that may need a writer's attention. All others were in order under `examined_epoch`.
@@ -54,6 +57,7 @@ impl Keeper {
             incarnation,
             damage_id,
             wal,
+            bulk_limit: BulkLimit::new(),
             to_examine: RefCell::new(logs.keys().copied().collect()),
             logs: RefCell::new(logs),
             examined_epoch: Cell::new(0),
