@@ -88,7 +88,7 @@ impl Janitor {
             if shared.rt.now() >= next_tick {
                 next_tick = shared.rt.now() + TICK;
                 self.was_refused = false;
-                shared.state.borrow_mut().demand.tick();
+                shared.state.borrow_mut().demand.tick(shared.folder.free_space());
                 shared.upkeep_due.notify();
             }
             if !shared.or_halt(self.step().await).await {

@@ -33,7 +33,10 @@ const QUEUE_COST_MAX: u64 = 64 * MIB;
 
 pub const TICK: Duration = Duration::from_secs(1);
 /// Logs are trimmed in bursts. Space freed by one is held this long, rather than zeroed all over again.
-const TICKS_PER_WINDOW: u64 = 15;
+const TICKS_PER_WINDOW: u64 = 60;
+/// The same, on a drive with less free space than this many times the files, where the store may need it.
+const TICKS_PER_SHORT_WINDOW: u64 = 15;
+const FREE_PER_HELD_MIN: u64 = 16;
 
 /// The highest value of this window and the last.
 #[derive(Default)]
@@ -55,7 +58,7 @@ impl Peak {
 /// What has been asked of the files lately.
 #[derive(Default)]
 pub struct Demand {
-    ticks: u64,
+    ticks_this_window: u64,
     written_this_tick: u64,
     written_per_tick: Peak,
     live_bytes: Peak,
@@ -70,10 +73,12 @@ impl Demand {
         self.written_per_tick.note(self.written_this_tick);
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, drive_free: u64) {
         self.written_this_tick = 0;
-        self.ticks += 1;
-        if self.ticks.is_multiple_of(TICKS_PER_WINDOW) {
+        self.ticks_this_window += 1;
+        let has_room = drive_free >= FREE_PER_HELD_MIN * self.closed_size.get();
+        if self.ticks_this_window >= if has_room { TICKS_PER_WINDOW } else { TICKS_PER_SHORT_WINDOW } {
+            self.ticks_this_window = 0;
             for peak in [&mut self.written_per_tick, &mut self.live_bytes, &mut self.closed_size] {
                 peak.last_window = std::mem::take(&mut peak.this_window);
             }

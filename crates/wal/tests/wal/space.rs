@@ -8,7 +8,14 @@ use crate::rig::{MIB, Rig, SECOND, key};
 
 #[test]
 fn the_files_start_small_grow_under_load_and_shrink_when_idle() {
+    grow_and_shrink(2048 * MIB, 90 * SECOND);
+    // Where nobody else needs the space, it is held for the next surge.
+    grow_and_shrink(1 << 40, 180 * SECOND);
+}
+
+fn grow_and_shrink(capacity: u64, idleness: Duration) {
     let mut rig = Rig::new(0);
+    rig.drive.set_capacity(capacity);
     assert!(rig.drive.used_space() < 4 * MIB);
     rig.put(key(0, 1), 4096);
     for position in 0..300 {
@@ -17,7 +24,7 @@ fn the_files_start_small_grow_under_load_and_shrink_when_idle() {
     }
     assert!(rig.drive.used_space() > 300 * MIB);
     rig.remove(1, 0, u64::MAX);
-    rig.world.run_for(90 * SECOND);
+    rig.world.run_for(idleness);
     assert!(rig.drive.used_space() < 6 * MIB, "{}", rig.drive.used_space());
 
     let before = rig.drive.counters();
