@@ -42,6 +42,15 @@ pub struct Place {
     pub part: Part,
 }
 
+impl Place {
+    /// How far `next` begins after this ends, if it does so in the same segment.
+    pub fn gap_to(&self, next: &Self) -> Option<u64> {
+        next.offset
+            .checked_sub(self.offset + u64::from(self.part.length))
+            .filter(|_| next.segment == self.segment)
+    }
+}
+
 #[derive(Default)]
 pub struct Index {
     /// The closed segments, oldest first, then the open one, then the spares.
@@ -89,6 +98,11 @@ impl Index {
         let places = self.places.range(parts_up_to(last)).map(|(_, place)| place);
         let sound = places.clone().filter(|place| place.part.checksum.is_some()).count();
         Some((places, sound as u64 == u64::from(last.index) + 1))
+    }
+
+    /// The entry's place, if it is all in one part.
+    pub fn sole_place(&self, key: Key) -> Option<&Place> {
+        self.places.get(self.entries.get(&key).filter(|last| last.index == 0)?)
     }
 
     pub fn heads(&self) -> impl Iterator<Item = (Key, Bytes)> {

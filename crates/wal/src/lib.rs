@@ -161,6 +161,15 @@ impl Wal {
         reader::read(&self.shared, key).await
     }
 
+    /// What [`read`](Self::read) would give for each of a log's positions, in far fewer reads of the drive.
+    pub async fn read_all(
+        &self,
+        log: LogId,
+        positions: &[Position],
+    ) -> Vec<Result<Option<Bytes>, ReadError>> {
+        reader::read_all(&self.shared, log, positions).await
+    }
+
     /// Whether a put with this many bytes of head and body can be taken now.
     pub fn room(&self, bytes: usize) -> Room {
         space::room(&self.shared.state.borrow(), bytes as u64, self.shared.folder.free_space())

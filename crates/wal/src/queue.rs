@@ -87,6 +87,14 @@ impl Queue {
         })
     }
 
+    /// Whether some operation on that log is queued.
+    pub fn touches(&self, log: LogId) -> bool {
+        self.records.iter().any(|(record, _)| match record {
+            Record::Part(part) => part.label.as_ref().is_some_and(|(key, _)| key.log == log),
+            Record::Remove(removed_from, _) => *removed_from == log,
+        })
+    }
+
     fn push(&mut self, record: Record, body: Bytes) {
         self.cost += record.cost();
         self.records.push_back((record, body));

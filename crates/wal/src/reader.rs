@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use kelpie_env::{ALIGNMENT, FileError, Instant, READ_PATIENCE};
+use kelpie_types::{LogId, Position};
 
 use crate::index::Place;
 use crate::state::Shared;
@@ -12,6 +14,8 @@ use crate::{Key, ReadError};
 
 /// Reading through a gap this small is quicker than a second read.
 const GAP_MAX: u64 = 64 << 10;
+/// What is read for a caller stays in memory with its gaps, so those may only be the ends of frames.
+const SHARED_GAP_MAX: u64 = 2 * ALIGNMENT as u64;
 /// No read keeps the drive from an append for long.
 const READ_SIZE_MAX: u64 = 1 << 20;
 /// Failures further apart than this aren't the same trouble.
@@ -50,6 +54,44 @@ pub async fn read(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError>
     outcome
 }
 
+/// Like [`read`] for each position, but entries that lie together share a read.
+pub async fn read_all(
+    shared: &Shared,
+    log: LogId,
+    positions: &[Position],
+) -> Vec<Result<Option<Bytes>, ReadError>> {
+    let entries: Vec<(Key, Option<Place>)> = {
+        let state = shared.state.borrow();
+        let is_changing = state.queue.touches(log);
+        let with_place = |key| (key, state.index.sole_place(key).filter(|_| !is_changing).cloned());
+        positions.iter().map(|&position| with_place(Key { log, position })).collect()
+    };
+    let runs = entries.chunk_by(|(_, first), (_, second)| match (first, second) {
+        (Some(first), Some(second)) => first.gap_to(second).is_some_and(|gap| gap <= SHARED_GAP_MAX),
+        _ => false,
+    });
+    join_all(runs.map(|run| read_run(shared, run))).await.concat()
+}
+
+/// Whatever is amiss is left to [`read`], which tells damage from a passing fault.
+async fn read_run(shared: &Shared, run: &[(Key, Option<Place>)]) -> Vec<Result<Option<Bytes>, ReadError>> {
+    let places: Vec<Place> = run.iter().filter_map(|(_, place)| place.clone()).collect();
+    let fetched = fetch(shared, &places).await.ok().flatten().unwrap_or_default();
+    let mut fetched =
+        places.iter().zip(fetched).map(|(place, bytes)| place.part.is_intact(&bytes).then_some(bytes));
+    let mut bodies = Vec::with_capacity(run.len());
+    for &(key, _) in run {
+        bodies.push(match fetched.next().flatten() {
+            Some(body) => {
+                shared.state.borrow_mut().failures.note(key, false, shared.rt.now());
+                Ok(Some(body))
+            }
+            None => read(shared, key).await,
+        });
+    }
+    bodies
+}
+
 async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError> {
     loop {
         let places: Vec<Place> = {
@@ -86,8 +128,7 @@ pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<B
             continue;
         }
         let is_near = |pair: &&[Place]| {
-            pair[1].segment == first.segment
-                && pair[1].offset.checked_sub(end_of(&pair[0])).is_some_and(|gap| gap <= GAP_MAX)
+            pair[0].gap_to(&pair[1]).is_some_and(|gap| gap <= GAP_MAX)
                 && end_of(&pair[1]) - first.offset <= READ_SIZE_MAX
         };
         let run;

@@ -23,26 +23,24 @@ impl Keeper {
             weight += stub_at(position).map_or(0, |stub| stub.weight as usize);
             fits
         });
-        let reads = fitting.filter(|&&position| stub_at(position).is_some()).map(async |&position| {
-            let stub = stub_at(position)?;
-            let body = self.read(Key { log, position }).await?;
+        let (positions, stubs): (Vec<_>, Vec<_>) =
+            fitting.filter_map(|&position| Some((position, stub_at(position)?))).unzip();
+        let bodies = self.wal.read_all(log, &positions).await;
+        let records = positions.into_iter().zip(stubs).zip(bodies).filter_map(|((position, stub), body)| {
+            let payload = Payload { head: stub.head, body: self.check(Key { log, position }, body)? };
             // The body may be of a record that replaced this one during the read.
-            let payload = Payload { head: stub.head, body };
-            (stub_at(position)?.accepted == stub.accepted).then_some(Record {
-                position,
-                author: stub.author,
-                kind: stub.kind,
-                payload,
-            })
+            let is_unchanged = stub_at(position)?.accepted == stub.accepted;
+            is_unchanged.then_some(Record { position, author: stub.author, kind: stub.kind, payload })
         });
-        futures::future::join_all(reads).await.into_iter().flatten().collect()
+        records.collect()
     }
 
     pub(super) async fn read_mark(self: Rc<Self>, _: NodeId, ReadMark(log): ReadMark) -> Option<Mark> {
         let head_now = || self.logs.borrow().get(&log)?.mark;
         loop {
             let mut head = head_now()?;
-            let state = self.read(Key { log, position: MARK }).await?;
+            let key = Key { log, position: MARK };
+            let state = self.check(key, self.wal.read(key).await)?;
             if head_now()?.through == head.through {
                 if broken(Rule::ReportLastPosition) {
                     head.through.0 = u64::MAX;
@@ -52,8 +50,8 @@ impl Keeper {
         }
     }
 
-    async fn read(&self, key: Key) -> Option<Bytes> {
-        let damage = match self.wal.read(key).await {
+    fn check(&self, key: Key, read: Result<Option<Bytes>, ReadError>) -> Option<Bytes> {
+        let damage = match read {
             Ok(body) => return body,
             Err(damage) => damage,
         };

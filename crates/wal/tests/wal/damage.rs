@@ -1,5 +1,6 @@
 //! Nothing that was synced is lost in silence.
 
+use kelpie_types::{LogId, Position};
 use kelpie_wal::{ReadError, Recovered};
 
 use crate::rig::{MIB, Rig, SECOND, heads, key};
@@ -41,6 +42,25 @@ fn one_flipped_bit_costs_at_most_a_body_and_is_reported_exactly_then() {
         reports += u32::from(recovered.is_damaged());
     }
     assert!((20..280).contains(&reports), "{reports}");
+}
+
+#[test]
+fn a_damaged_body_spoils_none_of_the_others_that_share_its_read() {
+    let mut rig = Rig::new(0);
+    (0..9).for_each(|position| rig.put(key(1, position), 4096));
+    rig.sync();
+    let read_before = rig.drive.counters().bytes_read;
+    rig.check_bodies(1, 9);
+    assert!(rig.drive.counters().bytes_read - read_before <= 10 * 4096, "they were read one by one");
+
+    let body = &rig.model[&key(1, 4)].1;
+    let find =
+        |name: String| Some((rig.drive.read_file(&name)?.windows(4096).position(|it| it == body)?, name));
+    let (offset, name) = rig.drive.files().into_iter().find_map(find).unwrap();
+    rig.drive.flip_bit_at(&name, offset as u64 + 2048);
+    let found = rig.world.run(rig.wal.read_all(LogId(1), &[3, 4, 5].map(Position)));
+    let intact = |position| Ok(Some(rig.model[&key(1, position)].1.clone()));
+    assert!(found == [intact(3), Err(ReadError::Damaged), intact(5)]);
 }
 
 fn vandalise(rig: &Rig) {

@@ -117,6 +117,14 @@ impl Rig {
         assert!(self.read(key) == Ok(expected), "seed {}: the body of {key:?}", self.seed);
     }
 
+    /// The same for all of a log's first `count` positions at once.
+    pub fn check_bodies(&self, log: u64, count: u64) {
+        let positions: Vec<_> = (0..count).map(Position).collect();
+        let expected = (0..count).map(|at| Ok(self.model.get(&key(log, at)).map(|(_, body)| body.clone())));
+        let found = self.world.run(self.wal.read_all(LogId(log), &positions));
+        assert!(found.into_iter().eq(expected), "seed {}: the bodies of log {log}", self.seed);
+    }
+
     /// Keeps the cleaner busy: log 0 is hardly ever removed from, and the others often.
     pub fn work(&mut self, steps: u64) {
         for _ in 0..steps {
@@ -129,7 +137,8 @@ impl Rig {
                     }
                 }
                 10..12 => self.remove(log.max(1), position, position + self.below(24)),
-                12..14 => self.check_body(key(log, position)),
+                12 => self.check_body(key(log, position)),
+                13 => self.check_bodies(log, position),
                 14..16 => drop(self.begin_sync()),
                 16 => self.sync(),
                 _ if self.world.random().chance(0.01) => self.world.run_for(SECOND * self.below(50) as u32),
