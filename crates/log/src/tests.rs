@@ -188,3 +188,38 @@ fn a_pointer_is_dropped_only_once_no_former_peer_is_left_behind_and_never_by_a_h
     assert!(rig.on(straggler.0 as usize, async move { keeper.retire_if_left_out(&logs, LOG).await }));
     assert!(leavers.iter().all(|&id| !keeps_pointer(id)));
 }
+
+/// On a drive of 256 MiB/s, a frame of 4 MiB takes 16 ms.
+#[test]
+fn a_small_append_waits_behind_only_a_little_of_another_logs_bulk() {
+    let (rig, quiet) = Rig::new(0);
+    rig.nodes.iter().for_each(|node| node.machine.drive().set_bandwidth(256 << 20));
+    let (logs, other) = (rig.nodes[0].logs.clone(), LogId(LOG.0 + 1));
+    let (mut waits, bulk_bytes) = rig.on(0, async move {
+        logs.create(other, Bytes::new()).await.unwrap();
+        let (busy, rt) = (logs.take_over(other, async || true).await.unwrap().0, logs.rt());
+        let payload = |length| Payload { head: Bytes::new(), body: vec![0; length].into() };
+        let (large, mut waits) = (payload(128 << 10), Vec::new());
+        let flood = async {
+            loop {
+                let last = (0..64).map(|_| busy.append(large.clone())).last().unwrap();
+                busy.commit(last).await.unwrap();
+                busy.checkpoint(last, Bytes::new(), false).await.unwrap();
+            }
+        };
+        let trickle = async {
+            for _ in 0..200 {
+                let began = rt.now();
+                quiet.commit(quiet.append(payload(4096))).await.unwrap();
+                waits.push(rt.now() - began);
+                rt.sleep(Duration::from_millis(5)).await;
+            }
+        };
+        kelpie_env::race(trickle, flood).await;
+        (waits, busy.committed().0 << 17)
+    });
+    waits.sort();
+    let ninth_decile = waits[180];
+    assert!(ninth_decile < Duration::from_millis(8), "{ninth_decile:?}");
+    assert!(bulk_bytes > 200 << 20, "the busy log got only {bulk_bytes} bytes through");
+}
