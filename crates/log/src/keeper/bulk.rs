@@ -13,8 +13,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::appender::{MESSAGE_BYTES, SMALL_MESSAGE_BYTES};
 use crate::messages::{Append, LogRecords};
 
-/// How much bulk may be waiting for the drive, ahead of a small append.
-const BYTES_AT_ONCE: usize = MESSAGE_BYTES;
+/// How much bulk may be waiting for the drive, ahead of a small append: two full messages, which keep it busy.
+const BYTES_AT_ONCE: usize = 5 * MESSAGE_BYTES / 2;
 /// A log that has had a small append is expected to have more for this long.
 const MEMORY: Duration = Duration::from_millis(500);
 
