@@ -117,6 +117,12 @@ impl Answers {
         self.verdict() == Verdict::Weak && self.roster.iter().flat_map(Roster::all_seats).any(has_dropped_it)
     }
 
+    /// The weight of all the records that a fence's answers list, with repeats.
+    pub fn listed_bytes(&self) -> u64 {
+        let holdings = self.by_node.values().filter_map(|standing| standing.holdings.as_ref());
+        holdings.flat_map(|it| &it.records).map(|held| u64::from(held.weight)).sum()
+    }
+
     /// Whether some node that the highest roster names may still have the log.
     pub fn leads_somewhere(&self) -> bool {
         self.roster.iter().flat_map(Roster::all_seats).any(|seat| self.trust(seat) != Trust::Lost)

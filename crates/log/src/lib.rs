@@ -14,6 +14,7 @@ mod keeper;
 mod messages;
 mod owner;
 mod poll;
+mod recalls;
 mod record;
 mod roster;
 mod stopped;
@@ -36,6 +37,7 @@ use kelpie_epoch::Nodes;
 use kelpie_peers::Peers;
 use kelpie_types::{Life, NodeId};
 pub use owner::Unanswered;
+use recalls::Recalls;
 use record::Generation;
 pub use record::{Mark, Payload};
 pub use stopped::{Stopped, Unreplayable};
@@ -72,6 +74,7 @@ struct Inner {
     stopped: stopped::StoppedLogs,
     appender: Appender,
     confirmer: Rc<Confirmer>,
+    recalls: Recalls,
     follow_permits: Semaphore,
     hedges: Cell<u64>,
     rounds: Cell<u64>,
@@ -90,6 +93,7 @@ impl Logs {
             keeper_hints: Hints::new(),
             owner_hints: Hints::new(),
             abandoned: Hints::new(),
+            recalls: Recalls::new(),
             follow_permits: Semaphore::new(FOLLOWS_AT_ONCE),
             hedges: Cell::new(0),
             rounds: Cell::new(0),

@@ -40,6 +40,8 @@ pub(crate) enum Refusal {
     WrongSeat,
     /// Its drive is full or its queue is long.
     NoRoom,
+    /// It can't accept the records again without their payloads.
+    NeedsPayloads,
 }
 
 /// A probe, or with a generation a fence.
@@ -166,6 +168,8 @@ pub(crate) struct Append {
 pub(crate) struct LogRecords {
     pub authority: Authority,
     pub records: Vec<Record>,
+    /// The keeper told the fence that it has these records, so they come without their payloads.
+    pub are_stubs: bool,
 }
 
 impl LogRecords {

@@ -1,5 +1,7 @@
 //! Finding a log's keepers, and asking them all the same thing.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_epoch::State;
@@ -12,6 +14,9 @@ use crate::{Logs, PATIENCE};
 
 /// How far down a log's placement to look for nodes that may once have kept it.
 const RUNNERS_UP: usize = 3 * KEEPERS;
+/// A fence that finds so long a tail waits this much longer than it must. What a keeper lists needn't be sent to it.
+const LONG_TAIL_BYTES: u64 = 1 << 20;
+const STRAGGLER_WAIT: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -45,13 +50,18 @@ impl Logs {
         // It costs no message, and this node may be a keeper that the homes haven't heard of.
         to_ask.push(self.peers().me());
         let mut wider = [Widening::RunnersUp, Widening::Everybody].into_iter();
-        let mut broadcast = None;
+        let (mut broadcast, mut stop_at) = (None, None);
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
                 let call = self.peers().call_reliably(node, Ask { log, fence, durable }, PATIENCE);
                 calls.push(async move { (node, call.await) });
             }
-            let Some((node, reply)) = calls.next().await else {
+            let next = match stop_at {
+                Some(deadline) => self.rt().deadline(deadline, calls.next()).await,
+                None => Ok(calls.next().await),
+            };
+            let Ok(next) = next else { break };
+            let Some((node, reply)) = next else {
                 if let Some(roster) = &answers.roster {
                     let unasked = |node: &NodeId| !asked.contains(node);
                     to_ask.extend(roster.witnesses(log, &answers.view).into_iter().filter(unasked));
@@ -85,9 +95,10 @@ impl Logs {
                 Purpose::Look => answers.has_trusted_majority(),
                 Purpose::Verify | Purpose::Probe | Purpose::Fence(_) => answers.is_strong(),
             };
-            if is_conclusive {
+            if is_conclusive && stop_at.is_none() && answers.listed_bytes() < LONG_TAIL_BYTES {
                 break;
             }
+            stop_at = is_conclusive.then(|| stop_at.unwrap_or(self.rt().now() + STRAGGLER_WAIT));
         }
         drop(broadcast);
         if let Some(roster) = &answers.roster {

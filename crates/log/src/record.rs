@@ -45,6 +45,11 @@ impl Record {
         64 + self.payload.head.len() + self.payload.body.len()
     }
 
+    /// Enough to identify it, since an author proposes one record for a position.
+    pub fn stub(&self) -> Self {
+        Self { payload: Payload::default(), ..*self }
+    }
+
     /// A keeper with a full drive refuses these, and still takes the records that can free space.
     pub fn carries_bulk(&self) -> bool {
         self.kind == RecordKind::Data && !self.payload.body.is_empty()

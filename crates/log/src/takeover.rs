@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, Sickness};
-use kelpie_peers::Kind;
 use kelpie_types::{LogId, NodeId, Position};
 
 use crate::answers::{Answers, Obstacle, Trust, Verdict};
@@ -17,7 +16,8 @@ use crate::roster::{Roster, Seat, Stamp};
 use crate::writer::{Inheritance, Writer};
 use crate::{Logs, PATIENCE};
 
-const RECALLS_AT_ONCE: usize = 32;
+/// For one log. It leaves room for others, so that a short tail doesn't wait for a long one.
+const RECALLS_AT_ONCE: usize = 16;
 const RECALL_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -160,7 +160,9 @@ impl Logs {
         if let Some(abandonment) = self.0.abandoned.take(log) {
             abandonment.apply(answers, &mut prefix);
         }
-        let records = self.fetch_records(log, prefix).await?;
+        let records = self.fetch_records(log, &prefix).await?;
+        let records =
+            records.into_iter().zip(prefix).map(|(record, wanted)| (record, wanted.sources)).collect();
         let replay = writer.inherit(Inheritance { mark, records, must_store }).await;
         Ok((writer, replay.map_err(|_| TakeoverError::Unavailable)?))
     }
@@ -179,8 +181,8 @@ impl Logs {
         Err(TakeoverError::Unavailable)
     }
 
-    async fn fetch_records(&self, log: LogId, prefix: Vec<Wanted>) -> Result<Vec<Record>, TakeoverError> {
-        let chunks = self.peers().batches(&prefix, |wanted| wanted.held.weight as usize);
+    async fn fetch_records(&self, log: LogId, prefix: &[Wanted]) -> Result<Vec<Record>, TakeoverError> {
+        let chunks = self.peers().batches(prefix, |wanted| wanted.held.weight as usize);
         stream::iter(chunks)
             .map(|chunk| self.fetch_chunk(log, chunk))
             .buffered(RECALLS_AT_ONCE)
@@ -188,14 +190,14 @@ impl Logs {
             .await
     }
 
-    /// Asks the fastest source of the first missing record for all that it has, until none is missing.
+    /// Asks a source of the first missing record for all that it has, until none is missing.
     async fn fetch_chunk(&self, log: LogId, chunk: &[Wanted]) -> Result<Vec<Record>, TakeoverError> {
         let mut found = BTreeMap::new();
         let mut tried = Nodes::new();
         while let Some(first) = chunk.iter().find(|wanted| !found.contains_key(&wanted.held.position)) {
             let untried = first.sources.iter().copied().filter(|node| !tried.contains(node));
-            let source = untried.min_by_key(|&node| self.peers().expected(node, Kind::Recall));
-            let source = source.ok_or(TakeoverError::Unavailable)?;
+            let permit = self.0.recalls.begin(untried).await.ok_or(TakeoverError::Unavailable)?;
+            let source = permit.source;
             tried.push(source);
             let missing =
                 chunk.iter().filter(|w| w.sources.contains(&source) && !found.contains_key(&w.held.position));

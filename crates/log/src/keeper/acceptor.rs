@@ -133,16 +133,16 @@ impl Keeper {
         replies
     }
 
-    fn accept(&self, from: NodeId, LogRecords { authority, records }: LogRecords) -> Result<(), Refusal> {
+    fn accept(&self, from: NodeId, log: LogRecords) -> Result<(), Refusal> {
+        let LogRecords { authority, records, are_stubs } = log;
         if !self.has_room_for(authority, &records) {
             return Err(Refusal::NoRoom);
         }
         let was_empty = self.obey(authority, |kept| {
             let was_empty = kept.records.is_empty();
             kept.promise(&self.wal, authority.generation, from);
-            kept.accept_all(&self.wal, records, authority.generation);
-            was_empty
-        })?;
+            kept.accept_all(&self.wal, records, are_stubs, authority.generation).map(|()| was_empty)
+        })??;
         if was_empty {
             self.touch(authority.log);
         }

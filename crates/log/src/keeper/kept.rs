@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pointers::FormerPeers;
 use super::stranded::Finding;
-use crate::messages::OptionalMove;
+use crate::messages::{OptionalMove, Refusal};
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp};
 
@@ -127,11 +127,20 @@ impl Kept {
         self.records.get(&record.position).is_some_and(|stub| stub.author == record.author)
     }
 
-    pub fn accept_all(&mut self, wal: &Wal, records: Vec<Record>, accepted: Generation) {
-        let mut noted = false;
+    /// Stubs are refused unless all can be noted. Those that could are accepted all the same.
+    pub fn accept_all(
+        &mut self,
+        wal: &Wal,
+        records: Vec<Record>,
+        are_stubs: bool,
+        accepted: Generation,
+    ) -> Result<(), Refusal> {
+        let (mut noted, mut outcome) = (false, Ok(()));
         for record in records {
             if self.holds(&record) && self.duty.reaccepted.len() < REACCEPTED_MAX {
                 noted |= self.reaccept(record.position, accepted);
+            } else if are_stubs {
+                outcome = Err(Refusal::NeedsPayloads);
             } else {
                 self.accept(wal, record, accepted);
             }
@@ -139,6 +148,7 @@ impl Kept {
         if noted {
             self.save_duty(wal);
         }
+        outcome
     }
 
     /// Says whether that changed anything.
@@ -286,7 +296,9 @@ mod tests {
         let [replaced, replacement, _] =
             [(first, first), (second, second), (second, third)].map(|(author, accepted)| {
                 let record = Record { position, author, kind: RecordKind::Data, payload: Payload::default() };
-                kept.accept_all(&wal, vec![record], accepted);
+                let refusal = kept.accept_all(&wal, vec![record.stub()], true, accepted).err();
+                assert_eq!(refusal, (author == accepted).then_some(Refusal::NeedsPayloads));
+                kept.accept_all(&wal, vec![record], false, accepted).unwrap();
                 codec::encode(&kept.records[&position])
             });
         let accepted_after_restart = |stub| {

@@ -20,10 +20,13 @@ use crate::roster::Seat;
 
 /// The most that one log has sent and not yet committed.
 const WINDOW: usize = 8 << 20;
+const STUBS_MAX: usize = 1024;
 /// A record is late after this many times what the slowest of its quorum usually takes.
 const HEDGE_FACTOR: u32 = 3;
 const HEDGE_MIN: Duration = Duration::from_millis(2);
 const HEDGE_MAX: Duration = Duration::from_millis(250);
+/// A takeover sends a whole window at once, as may many others, so earlier calls say little of how long it takes.
+const INHERITED_BYTES_PER_SECOND: f64 = 50e6;
 /// How long a member is left alone after an append to it has failed.
 const SHUNNED_FOR: Duration = Duration::from_millis(50);
 /// When nothing has committed for this long, the keepers are asked whether they are there at all.
@@ -48,7 +51,7 @@ impl Ranking {
     }
 
     pub fn fastest_quorum(&self, quorum: &Quorum, members: &Members) -> Bits {
-        self.choose(Situation { counted_on: 0, tried: 0 }, quorum, members)
+        self.choose(Situation { counted_on: 0, tried: 0, had: 0 }, quorum, members)
     }
 
     /// With too few racks, the three fastest keepers tend to share one, and its loss would take the newest
@@ -67,10 +70,10 @@ impl Ranking {
     fn choose(&self, situation: Situation, quorum: &Quorum, members: &Members) -> Bits {
         let shortfall = |with: Bits| quorum.shortfall(situation.counted_on | with, members);
         let untried = self.0.iter().map(|candidate| candidate.bit).filter(|bit| bit & situation.tried == 0);
-        untried.fold(
-            0,
-            |chosen, bit| if shortfall(chosen | bit) < shortfall(chosen) { chosen | bit } else { chosen },
-        )
+        let had = untried.clone().filter(|bit| bit & situation.had != 0);
+        had.chain(untried).fold(0, |chosen, bit| {
+            if shortfall(chosen | bit) < shortfall(chosen) { chosen | bit } else { chosen }
+        })
     }
 }
 
@@ -80,6 +83,8 @@ struct Situation {
     counted_on: Bits,
     /// They have the record, or it is on its way to them.
     tried: Bits,
+    /// They come first, since they needn't store it again.
+    had: Bits,
 }
 
 /// The records for one member that haven't filled a message yet.
@@ -87,14 +92,22 @@ struct Situation {
 struct Batch {
     records: Vec<Record>,
     weight: usize,
+    stubs: Vec<Record>,
 }
 
 impl Batch {
     /// Gives the records once they fill a message.
-    fn push(&mut self, record: &Record) -> Option<Vec<Record>> {
+    fn push(&mut self, record: &Record, as_stub: bool) -> Option<Vec<Record>> {
+        if as_stub {
+            self.stubs.push(record.stub());
+            return (self.stubs.len() >= STUBS_MAX).then(|| std::mem::take(&mut self.stubs));
+        }
         self.records.push(record.clone());
         self.weight += record.weight();
-        (self.weight >= MESSAGE_BYTES).then(|| std::mem::take(self).records)
+        (self.weight >= MESSAGE_BYTES).then(|| {
+            self.weight = 0;
+            std::mem::take(&mut self.records)
+        })
     }
 }
 
@@ -141,7 +154,10 @@ impl Shared {
         loop {
             let oldest = |state: &State| {
                 let entry = state.tail.get(state.tail.committed().next())?;
-                Some((entry.sent_at, self.ranking(state).hedge_delay()))
+                let is_inherited = entry.record.author != self.generation;
+                let backlog = if is_inherited { state.tail.in_flight() } else { 0 };
+                let allowance = Duration::from_secs_f64(backlog as f64 / INHERITED_BYTES_PER_SECOND);
+                Some((entry.sent_at, self.ranking(state).hedge_delay() + allowance))
             };
             let Some((sent_at, delay)) = oldest(&self.state.borrow()) else {
                 // Most records commit in time, so look again when one could first be late.
@@ -190,12 +206,13 @@ impl Shared {
         }
         let (ranking, now) = (self.ranking(state), self.rt().now());
         let mut batches: SmallVec<[Batch; 8]> = ranking.0.iter().map(|_| Batch::default()).collect();
-        let mut messages = SmallVec::<[(Seat, Vec<Record>); 8]>::new();
+        let mut messages = SmallVec::<[(Seat, Vec<Record>, bool); 8]>::new();
         // Neighbouring records are nearly always in the same situation, so a choice serves for many.
         let mut last_choice = None;
         for position in positions {
             let Some(entry) = state.tail.get_mut(Position(position)) else { continue };
-            let situation = Situation { counted_on: count_on(entry), tried: entry.held | entry.sent };
+            let situation =
+                Situation { counted_on: count_on(entry), tried: entry.held | entry.sent, had: entry.had };
             let chosen = match last_choice {
                 Some((same, chosen)) if same == situation => chosen,
                 _ => ranking.choose(situation, &state.quorum, &state.members),
@@ -206,16 +223,23 @@ impl Shared {
                 entry.sent_at = now;
             }
             for (to, batch) in ranking.0.iter().zip(&mut batches).filter(|(to, _)| chosen & to.bit != 0) {
-                if let Some(records) = batch.push(&entry.record) {
-                    messages.push((to.seat, records));
+                let as_stub = entry.had & to.bit != 0;
+                if let Some(records) = batch.push(&entry.record, as_stub) {
+                    messages.push((to.seat, records, as_stub));
                 }
             }
         }
-        messages.extend(ranking.0.iter().zip(batches).map(|(to, batch)| (to.seat, batch.records)));
-        for (seat, records) in messages.into_iter().filter(|(_, records)| !records.is_empty()) {
+        let rest = ranking
+            .0
+            .iter()
+            .zip(batches)
+            .flat_map(|(to, batch)| [(to.seat, batch.records, false), (to.seat, batch.stubs, true)]);
+        for (seat, records, are_stubs) in
+            messages.into_iter().chain(rest.filter(|(_, records, _)| !records.is_empty()))
+        {
             let submission = Submission {
                 writer: Rc::downgrade(self),
-                records: LogRecords { authority: self.authority(seat), records },
+                records: LogRecords { authority: self.authority(seat), records, are_stubs },
                 question: state.question(now),
                 must_arrive: ranking.0.len() <= COPIES,
             };
@@ -256,6 +280,7 @@ impl Shared {
         for &position in positions {
             if let Some(entry) = state.tail.get_mut(position) {
                 entry.sent &= !bit;
+                entry.had &= !bit;
                 entry.held |= if stored { bit } else { 0 };
             }
         }

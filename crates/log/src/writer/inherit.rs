@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kelpie_epoch::Nodes;
 use kelpie_types::Position;
 
 use super::tail::Tail;
@@ -16,7 +17,8 @@ const TAKEOVER_STALL_MAX: Duration = Duration::from_secs(4);
 /// What a takeover found.
 pub(crate) struct Inheritance {
     pub mark: Mark,
-    pub records: Vec<Record>,
+    /// Each with the nodes that have it.
+    pub records: Vec<(Record, Nodes)>,
     /// The seats that must store the new roster, besides a majority.
     pub must_store: Vec<Seat>,
 }
@@ -47,9 +49,12 @@ impl Writer {
     }
 
     /// Step 6.
-    async fn commit_prefix(&self, records: Vec<Record>) -> Result<(), Deposed> {
+    async fn commit_prefix(&self, records: Vec<(Record, Nodes)>) -> Result<(), Deposed> {
         let (shared, rt) = (&self.shared, self.shared.rt());
-        records.into_iter().for_each(|record| shared.state.borrow_mut().tail.push(record));
+        for (record, sources) in records {
+            let state = &mut *shared.state.borrow_mut();
+            state.tail.push(record, state.members.those(|member| sources.contains(&member.seat.node)));
+        }
         self.tasks.borrow_mut().extend([
             rt.task(shared.clone().send_new_records()),
             rt.task(shared.clone().hedge_late_records()),

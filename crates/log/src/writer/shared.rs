@@ -104,7 +104,7 @@ impl Shared {
     pub(super) fn append(&self, kind: RecordKind, payload: Payload) -> Position {
         let mut state = self.state.borrow_mut();
         let position = state.tail.last().next();
-        state.tail.push(Record { position, author: self.generation, kind, payload });
+        state.tail.push(Record { position, author: self.generation, kind, payload }, 0);
         self.work.notify();
         position
     }
@@ -121,7 +121,7 @@ impl Shared {
                 self.resign_without_quorum();
                 self.seating.notify();
             }
-            Refusal::NoRoom => {}
+            Refusal::NoRoom | Refusal::NeedsPayloads => {}
         }
     }
 

@@ -19,6 +19,8 @@ pub(super) struct Entry {
     /// Members that it is on its way to.
     pub sent: Bits,
     pub sent_at: Instant,
+    /// Members that had it at the takeover, and so need only accept it again.
+    pub had: Bits,
 }
 
 /// Positions run: `base` (trimmed) ≤ `committed` ≤ `dispatched` ≤ `last`.
@@ -61,9 +63,9 @@ impl Tail {
         self.entries.get_mut(position.0.checked_sub(self.base.0 + 1)? as usize)
     }
 
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, record: Record, had: Bits) {
         assert_eq!(record.position, self.last().next(), "a log has no gaps");
-        self.entries.push_back(Entry { record, held: 0, sent: 0, sent_at: Instant::default() });
+        self.entries.push_back(Entry { record, held: 0, sent: 0, sent_at: Instant::default(), had });
     }
 
     pub fn trim(&mut self, through: Position) {
@@ -80,6 +82,7 @@ impl Tail {
         for entry in &mut self.entries {
             entry.held &= !members;
             entry.sent &= !members;
+            entry.had &= !members;
         }
     }
 
@@ -93,6 +96,10 @@ impl Tail {
             self.dispatched = self.dispatched.next();
         }
         first.0..=self.dispatched.0
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
     }
 
     pub fn has_undispatched(&self) -> bool {
