@@ -89,8 +89,13 @@ impl Logs {
                 to_ask.extend(roster.nodes());
                 answers.roster = Some(roster.clone());
             }
+            let is_refused = fence.is_some_and(|generation| standing.promised > generation);
             answers.by_node.insert(node, standing);
             answers.view = self.peers().view();
+            // That ends the takeover whatever the rest say, and one of them may be the dead writer.
+            if is_refused {
+                break;
+            }
             let is_conclusive = match purpose {
                 Purpose::Look => answers.has_trusted_majority(),
                 Purpose::Verify | Purpose::Probe | Purpose::Fence(_) => answers.is_strong(),

@@ -21,6 +21,8 @@ const GRACE: Duration = Duration::from_secs(3);
 const ASK_WRITER_AFTER: Duration = Duration::from_secs(8);
 /// The same, for a log with nothing in it to write back. Its writer may stay idle for months.
 const ASK_IDLE_WRITER_AFTER: Duration = Duration::from_secs(120);
+/// Nothing is at risk in such a log, so its guest gets this much longer to come back, here or elsewhere.
+const HOMECOMING_DELAY: Duration = Duration::from_secs(5);
 /// Each keeper waits this much longer than the one before it, so that they don't all step in.
 const STAGGER: Duration = Duration::from_millis(1500);
 
@@ -133,7 +135,8 @@ impl Keeper {
             let Some(rank) = self.adoption_rank(kept, &view) else { return };
             // A writer that is alive sees the same epochs, and puts its log in order by itself.
             let head_start = if self.epoch_vouches_for_writer(kept, &view) { GRACE } else { Duration::ZERO };
-            if now - since >= head_start + STAGGER * rank as u32 {
+            let delay = if need == Need::Pointers { HOMECOMING_DELAY } else { Duration::ZERO };
+            if now - since >= head_start + delay + STAGGER * rank as u32 {
                 orphans.push(kept.log);
             }
         });

@@ -209,7 +209,7 @@ fn all_of_a_hosts_disks_are_taken_over_within_five_seconds() {
         ("deaf to the keepers", |cluster| cut_one_way(cluster, 2..8, 0..1)),
         ("mute to the keepers", |cluster| cut_one_way(cluster, 0..1, 2..8)),
     ];
-    for (seed, (name, blow)) in (0..).zip(blows) {
+    for ((seed, (name, blow)), logs_have_moved) in (0..).zip(blows).flat_map(|it| [(it, false), (it, true)]) {
         Cluster::simulate(seed, Layout::of(8), async |cluster| {
             let names: Vec<_> = (0..67).map(|number| format!("disk{number}")).collect();
             let mut old = Vec::new();
@@ -218,6 +218,10 @@ fn all_of_a_hosts_disks_are_taken_over_within_five_seconds() {
                 old.push(create(&cluster, name, cache, 0).await);
             }
             join_all(old.iter().map(|guest| guest.write_fua(0, block(1)))).await;
+            if logs_have_moved {
+                cluster.sleep(QUIET).await;
+                join_all(old.iter().map(|guest| guest.write_fua(0, block(1)))).await;
+            }
             // Half are idle, and half have a tail to replay.
             cluster.sleep(QUIET).await;
             join_all(old[..33].iter().map(|guest| guest.write_fua(0, block(1)))).await;

@@ -75,7 +75,8 @@ fn one_command_brings_back_every_disk_of_600_hosts_when_six_never_return_from_a_
         let lost = choose_lost(&cluster, &catalog_keepers, &cluster.until_healthy(RECOVERY).await);
         let writers = stream::iter(cluster.nodes()).map(|index| keep_writing(&cluster, index));
         let saved: Vec<_> = writers.buffered(DISKS_AT_ONCE).collect().await;
-        cluster.sleep(secs(1)).await;
+        // Long enough for the logs to follow their gateways.
+        cluster.sleep(STAY + secs(1)).await;
 
         cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
         cluster.nodes().filter(|index| !lost.contains(index)).for_each(|index| cluster.start(index));
