@@ -4,6 +4,7 @@
 //! was sent. A request is confirmed once a commit quorum has answered messages that cover it.
 //! `confirmer` sends the messages, for all of a node's writers together.
 
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -73,10 +74,10 @@ impl Writer {
     /// The keepers are asked from the call on, and not only from the first poll, so other work can overlap.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> {
         let request = if broken(Rule::SkipConfirmation) { 0 } else { self.shared.request_confirmation() };
-        Wait::Confirmation.during(
-            self.shared
-                .until(&self.shared.confirmation, move |state| state.confirmations.confirmed >= request),
-        )
+        Wait::Confirmation.during(poll_fn(move |context| {
+            let state = &mut *self.shared.state.borrow_mut();
+            state.confirmation_waiters.poll(context, request, state.confirmations.confirmed, state.deposed)
+        }))
     }
 
     /// Whether a quorum has confirmed this writer within [`RECENT`]. That goes by a clock, so it proves
@@ -196,7 +197,7 @@ impl Shared {
             .filter(|&request| state.quorum.is_met(state.confirmers_of(request), &state.members));
         let Some(confirmed) = reached.max().filter(|_| !state.deposed) else { return };
         state.confirmations.confirmed = confirmed;
-        self.confirmation.notify();
+        state.confirmation_waiters.wake_through(confirmed);
         let round_is_over = state.confirmations.round.take_if(|round| round.covers <= confirmed).is_some();
         if round_is_over && confirmed < state.confirmations.requested {
             self.enqueue(state);

@@ -290,7 +290,7 @@ impl Shared {
     /// Commits as many records as are now on a quorum.
     pub(super) fn advance(&self, state: &mut State) {
         if !state.deposed && state.tail.advance(|held| state.quorum.is_met(held, &state.members)) {
-            state.waiters.wake_through(state.tail.committed());
+            state.commit_waiters.wake_through(state.tail.committed().0);
             self.progress.notify();
             if state.tail.has_undispatched() {
                 self.work.notify();

@@ -30,7 +30,6 @@ mod waiters;
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
 
 pub(crate) use confirming::{CONFIRM_TIMEOUT, Question};
 pub(crate) use inherit::Inheritance;
@@ -86,15 +85,8 @@ impl Writer {
     /// Waits until `position` is committed.
     pub async fn commit(&self, position: Position) -> Result<(), Deposed> {
         let committed = poll_fn(|context| {
-            let mut state = self.shared.state.borrow_mut();
-            if state.tail.committed() >= position {
-                return Poll::Ready(Ok(()));
-            }
-            if state.deposed {
-                return Poll::Ready(Err(Deposed));
-            }
-            state.waiters.add(position, context.waker());
-            Poll::Pending
+            let state = &mut *self.shared.state.borrow_mut();
+            state.commit_waiters.poll(context, position.0, state.tail.committed().0, state.deposed)
         });
         Wait::Commit.during(committed).await
     }

@@ -31,8 +31,6 @@ pub(crate) struct Shared {
     pub(super) progress: Signal,
     /// The roster, the mark, or what some seat knows of them, has changed.
     pub(super) seating: Signal,
-    /// More requests are confirmed, or the turn is over.
-    pub(super) confirmation: Signal,
     pub(super) round_began: Signal,
     /// Held while the writer tries whether it reaches its keepers.
     pub(super) checking: tokio::sync::Mutex<()>,
@@ -45,7 +43,8 @@ pub(super) struct State {
     pub quorum: Quorum,
     pub mark: Mark,
     pub tail: Tail,
-    pub waiters: Waiters,
+    pub commit_waiters: Waiters,
+    pub confirmation_waiters: Waiters,
     /// Where this generation's START is, once there is one.
     pub start: Option<Position>,
     pub confirmations: Confirmations,
@@ -67,7 +66,7 @@ pub(super) struct State {
 
 impl Shared {
     pub(super) fn new(logs: Logs, log: LogId, generation: Generation, state: State) -> Rc<Self> {
-        let (work, progress, seating, confirmation, round_began, checking) = Default::default();
+        let (work, progress, seating, round_began, checking) = Default::default();
         let state = RefCell::new(state);
         Rc::new(Self {
             logs,
@@ -78,7 +77,6 @@ impl Shared {
             work,
             progress,
             seating,
-            confirmation,
             round_began,
             checking,
         })
@@ -150,10 +148,11 @@ impl Shared {
     }
 
     fn end(&self) {
-        self.state.borrow_mut().deposed = true;
-        self.state.borrow_mut().waiters.wake_through(Position(u64::MAX));
+        let state = &mut *self.state.borrow_mut();
+        state.deposed = true;
+        state.commit_waiters.wake_through(u64::MAX);
+        state.confirmation_waiters.wake_through(u64::MAX);
         self.progress.notify();
-        self.confirmation.notify();
         self.seating.notify();
     }
 
@@ -178,7 +177,8 @@ impl State {
             members,
             mark: Mark::default(),
             tail: Tail::default(),
-            waiters: Waiters::default(),
+            commit_waiters: Waiters::default(),
+            confirmation_waiters: Waiters::default(),
             start: None,
             confirmations: Confirmations::default(),
             placed: false,
