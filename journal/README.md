@@ -7,6 +7,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [write-path](write-path.md) | a log on any three of five keepers, then write-back |
 | [seats-and-moves](seats-and-moves.md) | a keeper that may have forgotten is a stranger to be seated |
 | [silent-keepers](silent-keepers.md) | no timer stands in for a keeper's answer |
+| [where-logs-live](where-logs-live.md) | following the gateway against hashing; shared appends; 67 takeovers at once |
 | [snapshots](snapshots.md) | versions of blocks and layers of objects, with no copying |
 | [deleting-snapshots](deleting-snapshots.md) | proofs for a range of the log, and the tree of snapshots |
 | [inode-patches](inode-patches.md) | patches in the checkpoint against small pages; the fold's CPU; the inode cache |
