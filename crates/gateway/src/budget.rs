@@ -11,7 +11,7 @@ use std::rc::Rc;
 use kelpie_env::Signal;
 
 /// A takeover reads and rewrites a log's whole tail, so this bounds how long one takes.
-const TAIL_MAX: u64 = 512 << 20;
+const TAIL_MAX: u64 = 64 << 20;
 /// At this share of its allowance a disk starts a checkpoint, and at this it writes back as fast as it can.
 const CHECKPOINT_AT: f64 = 0.4;
 const HURRY_AT: f64 = 0.65;

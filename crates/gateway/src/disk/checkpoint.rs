@@ -20,8 +20,8 @@ use crate::budget::Share;
 use crate::cache::Vintage;
 
 /// Waiting lets overwrites merge. A checkpoint comes this long after the last write, or the first.
-const QUIET: Duration = Duration::from_secs(10);
-const AGE_MAX: Duration = Duration::from_secs(60);
+const QUIET: Duration = Duration::from_secs(2);
+const AGE_MAX: Duration = Duration::from_secs(15);
 const LEISURE_MAX: Duration = Duration::from_secs(1);
 pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// Written blocks stay cached if they came in writes of at most this many.

@@ -24,7 +24,7 @@ const STAGED_BYTES_MAX: usize = 1 << 20;
 /// A write this many times the smallest that is staged always is, however slowly they come.
 const ALWAYS_FROM: u64 = 2;
 /// Staged bytes stay in memory until write-back, which costs little by reference. So it comes after this many.
-const BYTES_PER_CHECKPOINT: u64 = 128 << 20;
+const BYTES_PER_CHECKPOINT: u64 = 8 << 20;
 const BUSY_BURST: Duration = Duration::from_millis(250);
 /// A guest with this many writes under way is waiting for the drives, which staging spares. So each
 /// counts as this many.
@@ -43,7 +43,7 @@ pub struct StagingPolicy {
 
 impl Default for StagingPolicy {
     fn default() -> Self {
-        Self { bytes_min: 512 << 10, logged_rate: 24 << 20 }
+        Self { bytes_min: 32 << 10, logged_rate: 24 << 20 }
     }
 }
 
