@@ -15,6 +15,7 @@ mod run_dir;
 mod runtime;
 pub mod sabotage;
 mod steps;
+mod threads;
 mod waits;
 
 use std::rc::Rc;
@@ -30,6 +31,7 @@ pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
 pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task};
 pub use steps::{YieldBudget, contended_steps, poll_again_later, schedule_steps, yield_now};
+pub use threads::{Remote, Thread, Threads};
 pub use waits::{Breakdown, Labelled, Timed, Wait};
 
 /// A boxed future that stays on its thread.
@@ -42,4 +44,5 @@ pub struct Env {
     pub network: Rc<dyn Network>,
     pub folder: Rc<dyn Folder>,
     pub run_dir: Rc<dyn RunDir>,
+    pub threads: Rc<dyn Threads>,
 }

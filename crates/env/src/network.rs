@@ -40,6 +40,10 @@ pub enum Lane {
     Guest,
     /// The same, where the request or its reply is large.
     GuestBulk,
+    /// A guest's read, from a holder.
+    Read,
+    /// A guest's large read, or staged write.
+    HolderBulk,
     /// Write-back.
     Bulk,
     /// Recovery and scrubbing.
@@ -52,6 +56,16 @@ pub enum Lane {
 const GUEST_BULK_SIZE_MIN: usize = 32 << 10;
 
 impl Lane {
+    /// Whether its connections end on the holder's thread. Either thread passes on calls that are for the other.
+    pub fn is_for_holder(self) -> bool {
+        matches!(self, Self::Read | Self::HolderBulk | Self::Bulk | Self::Repair)
+    }
+
+    /// Like [`for_guest`](Self::for_guest), for a call to a holder.
+    pub fn for_holder(bytes: usize) -> Self {
+        if bytes < GUEST_BULK_SIZE_MIN { Self::Read } else { Self::HolderBulk }
+    }
+
     /// For a call that a guest is waiting for, and that moves this many bytes.
     pub fn for_guest(bytes: usize) -> Self {
         if bytes < GUEST_BULK_SIZE_MIN { Self::Guest } else { Self::GuestBulk }
@@ -61,7 +75,7 @@ impl Lane {
     pub(crate) fn work_limit(self) -> usize {
         match self {
             Self::Control | Self::Repair | Self::Probe => 16 << 20,
-            Self::Guest | Self::GuestBulk | Self::Bulk => 32 << 20,
+            Self::Read | Self::HolderBulk | Self::Guest | Self::GuestBulk | Self::Bulk => 32 << 20,
         }
     }
 
@@ -69,7 +83,7 @@ impl Lane {
     pub(crate) fn queue_limit(self) -> usize {
         match self {
             Self::Control => 4 << 20,
-            Self::Guest | Self::GuestBulk => 32 << 20,
+            Self::Read | Self::HolderBulk | Self::Guest | Self::GuestBulk => 32 << 20,
             Self::Bulk => 16 << 20,
             Self::Repair | Self::Probe => 8 << 20,
         }

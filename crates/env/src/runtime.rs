@@ -43,6 +43,11 @@ pub trait Runtime {
     /// failed fsync. A simulated node ends when the calling task next waits.
     fn halt(&self, reason: &str);
 
+    /// What a message between threads must wait for. A real machine delays it without being asked.
+    fn thread_delay(&self) -> Option<Local<'static, ()>> {
+        None
+    }
+
     fn bounds(&self) -> Bounds;
 
     /// Counts one meeting with a limit.
@@ -110,6 +115,12 @@ impl Rt {
         let (future, handle) = abortable(future);
         self.spawn(future.map(drop));
         Task(handle)
+    }
+
+    pub(crate) async fn cross_threads(&self) {
+        if let Some(delay) = self.0.thread_delay() {
+            delay.await;
+        }
     }
 
     pub fn sleep(&self, duration: Duration) -> Local<'static, ()> {

@@ -5,9 +5,12 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Bound, BoundCounts, Bounds, Datagrams, Env, Instant, Local, Rt, Runtime, Service, Signal};
+use kelpie_env::{
+    Bound, BoundCounts, Bounds, Datagrams, Env, Instant, Local, Rt, Runtime, Service, Signal, Thread, Threads,
+};
 
 use crate::executor::{Executor, Group};
 use crate::machine::Host;
@@ -21,6 +24,7 @@ pub(crate) struct Running {
     pub host: Rc<Host>,
     pub group: Rc<Group>,
     pub service: RefCell<Option<Rc<dyn Service>>>,
+    pub holder_service: RefCell<Option<Rc<dyn Service>>>,
     pub server: Server,
     pub inbox: RefCell<VecDeque<Bytes>>,
     pub inbox_filled: Signal,
@@ -40,8 +44,8 @@ impl Running {
             self.host.drive.abandon_operations();
             self.inbox.take();
             // Dropped by the event loop, as the caller may be inside it.
-            let service = self.service.take();
-            self.executor().after(std::time::Duration::ZERO, || drop(service));
+            let service = (self.service.take(), self.holder_service.take());
+            self.executor().after(Duration::ZERO, || drop(service));
         }
     }
 }
@@ -65,6 +69,15 @@ impl Runtime for Running {
 
     fn sleep_until(&self, deadline: Instant) -> Local<'static, ()> {
         Box::pin(self.host.clock.sleep_until(deadline))
+    }
+
+    /// Mostly a wake-up's worth, but now and then a thread waits for a core.
+    fn thread_delay(&self) -> Option<Local<'static, ()>> {
+        let (random, (promise, delay)) = (&self.executor().random, Promise::new());
+        let micros_max = if random.below(1000) == 0 { 4000 } else { 40 };
+        // In true time, since the machine's clock may have stopped.
+        self.executor().after(Duration::from_micros(random.below(micros_max)), move || promise.keep(()));
+        Some(delay)
     }
 
     fn bounds(&self) -> Bounds {
@@ -92,6 +105,15 @@ impl Runtime for Running {
 #[derive(Clone)]
 pub struct Process(pub(crate) Rc<Running>);
 
+/// The thread's tasks run among the process's others, and only its messages are delayed.
+impl Threads for Process {
+    fn spawn_holder(&self, main: Box<dyn FnOnce(Thread) -> Local<'static, ()> + Send>) {
+        let (Env { rt, network, folder, .. }, running) = (self.env(), self.0.clone());
+        let serve = Box::new(move |service| drop(running.holder_service.replace(Some(service))));
+        self.0.spawn(main(Thread { rt, network, folder, serve }));
+    }
+}
+
 /// Tells the joiner when a task is dropped unfinished.
 struct Joined<T: 'static>(Rc<Promise<Option<T>>>);
 
@@ -107,6 +129,7 @@ impl Process {
             host,
             group: Rc::default(),
             service: RefCell::default(),
+            holder_service: RefCell::default(),
             server: Server::default(),
             inbox: RefCell::default(),
             inbox_filled: Signal::default(),
@@ -116,7 +139,13 @@ impl Process {
 
     pub fn env(&self) -> Env {
         let folder = self.0.host.drive.folder(self.0.group.clone());
-        Env { rt: self.rt(), network: self.0.clone(), folder, run_dir: Rc::new(self.clone()) }
+        Env {
+            rt: self.rt(),
+            network: self.0.clone(),
+            folder,
+            run_dir: Rc::new(self.clone()),
+            threads: Rc::new(self.clone()),
+        }
     }
 
     pub fn rt(&self) -> Rt {

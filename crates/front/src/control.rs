@@ -229,5 +229,5 @@ pub trait Control: 'static {
     /// Has every node look for copies that no inode names.
     async fn check_leaks(&self, repair: bool) -> Result<CheckReport, Error>;
     /// This node's own counters.
-    fn metrics(&self) -> NodeMetrics;
+    async fn metrics(&self) -> NodeMetrics;
 }

@@ -55,7 +55,7 @@ impl Call for Read {
     type Reply = Vec<Result<Vec<BlockData>, ReadError>>;
 
     fn lane(&self) -> Lane {
-        Lane::for_guest(self.blocks() * kelpie_types::BLOCK_SIZE)
+        Lane::for_holder(self.blocks() * kelpie_types::BLOCK_SIZE)
     }
 
     fn is_well_formed(&self) -> bool {
@@ -87,7 +87,7 @@ pub(crate) struct Stage {
     pub epoch: u64,
     pub changes: Vec<Rc<Change>>,
 }
-call!(Stage -> Result<(), NotStored>, Lane::GuestBulk);
+call!(Stage -> Result<(), NotStored>, Lane::HolderBulk);
 
 /// Asks whether a write would be stored promptly, without adding work. A yes waits as that write would have to.
 #[derive(Serialize, Deserialize)]
@@ -95,7 +95,7 @@ pub(crate) struct ProbeStore {
     /// A drive whose small synced writes take longer is too slow, however idle it is.
     pub write_time_max: Duration,
 }
-call!(ProbeStore -> bool, Lane::GuestBulk);
+call!(ProbeStore -> bool, Lane::HolderBulk);
 
 /// Something proved dead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -219,7 +219,7 @@ impl Call for Fetch {
     type Reply = Option<u64>;
 
     fn lane(&self) -> Lane {
-        if self.urgent { Lane::Guest } else { Lane::Repair }
+        if self.urgent { Lane::Read } else { Lane::Repair }
     }
 }
 

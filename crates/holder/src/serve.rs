@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::yield_now;
+use kelpie_env::{Instant, yield_now};
 use kelpie_peers::Call;
 use kelpie_store::{Space, WriteError};
 use kelpie_types::{BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
@@ -21,9 +21,14 @@ const PROBE_WAIT_MAX: Duration = Duration::from_secs(1);
 const REMOVALS_PER_TURN: usize = 256;
 
 impl Holder {
+    /// A guest needed this node then, as a gateway or a keeper.
+    pub fn note_guest(&self, at: Instant) {
+        self.last_guest.update(|last| last.max(at));
+    }
+
     /// Whether guests have lately needed this node, as a holder, a gateway or a keeper.
     pub fn has_guests(&self) -> bool {
-        let last = self.last_guest.get().max(self.peers.last_append());
+        let last = self.last_guest.get();
         last.0 != 0 && self.peers.rt().now() - last < GUEST_MEMORY
     }
 

@@ -29,6 +29,7 @@ mod start;
 mod verdict;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -100,7 +101,7 @@ impl Membership {
 
     /// Returns if this node's cluster turns out to have been founded by mistake. The process must then be
     /// started again, and will join the real cluster as a new node.
-    pub async fn until_abandoned(&self, holds_nothing: impl Fn() -> bool) {
+    pub async fn until_abandoned(&self, holds_nothing: impl AsyncFn() -> bool) {
         self.0.until_abandoned(holds_nothing).await
     }
 
@@ -152,6 +153,11 @@ impl Membership {
     /// Where the node was last met, if that isn't its address in the epoch. It may have left again.
     pub fn moved_to(&self, node: NodeId) -> Option<Address> {
         self.0.moved.borrow().get(&node).cloned()
+    }
+
+    /// All the nodes that [`moved_to`](Self::moved_to) knows of.
+    pub fn moved(&self) -> BTreeMap<NodeId, Address> {
+        self.0.moved.borrow().clone()
     }
 
     /// The neighbours that are up, but don't answer this node's heartbeats.

@@ -39,12 +39,13 @@ pub async fn open_folder(
 
 impl Node {
     /// Returns only if this node has durably given up its cluster.
-    pub async fn until_abandoned(self: &Rc<Self>, holds_nothing: impl Fn() -> bool) {
+    pub async fn until_abandoned(self: &Rc<Self>, holds_nothing: impl AsyncFn() -> bool) {
         while !self.ledger().is_established {
             let found = self.find_established_cluster().await;
+            let holds_nothing = found.is_some() && holds_nothing().await;
             // A proposal that this node has accepted may be the one that admits a third host.
             let is_unused = !self.ledger().is_established && self.acceptor.borrow().accepted.is_none();
-            if let Some(address) = found.filter(|_| is_unused && holds_nothing()) {
+            if let Some(address) = found.filter(|_| is_unused && holds_nothing) {
                 tracing::warn!(
                     %address,
                     "this node's cluster holds nothing, and was founded while another was out of reach; joining that"

@@ -196,8 +196,8 @@ impl Control for Node {
         Ok(self.check_all_for_leaks(repair).await)
     }
 
-    fn metrics(&self) -> NodeMetrics {
-        self.own_metrics()
+    async fn metrics(&self) -> NodeMetrics {
+        self.own_metrics().await
     }
 }
 

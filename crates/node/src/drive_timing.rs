@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, FileError};
 
-use crate::Node;
 use crate::drive_watch::PROBE_FILE;
+use crate::holder_thread::HolderThread;
 
 /// A drive that is limited to so many operations a second lets the first few through at once.
 const WRITES_PER_TIMING: u32 = 16;
@@ -18,7 +18,7 @@ const INTERVAL_MIN: Duration = Duration::from_millis(500);
 /// A drive whose synced writes take less than this is never called slow.
 pub(crate) const SLOW_WRITE: Duration = Duration::from_millis(8);
 
-impl Node {
+impl HolderThread {
     /// An idle node leaves a good drive alone.
     pub(crate) async fn time_drive(self: Rc<Self>) {
         let rt = self.rt();

@@ -39,7 +39,8 @@ impl Node {
             rt.sleep(STALL).await;
             let probe_stall = probing_since.get().map_or(Duration::ZERO, |since| rt.now() - since);
             // Both files, because gateways send no write-back to a node that has left an append unanswered.
-            let stall = self.wal.stall().max(self.holder.store().stall()).max(probe_stall);
+            let store_stall = self.holder.read(|there| there.holder.store().stall()).await;
+            let stall = self.wal.stall().max(store_stall).max(probe_stall);
             // A drive is fit again only by a probe that has ended before the next look.
             let awaits_proof = has_stalled && !begins_probe;
             stalled_looks = if stall >= STALL || awaits_proof { stalled_looks + 1 } else { 0 };

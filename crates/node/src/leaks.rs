@@ -4,16 +4,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_env::Local;
 use kelpie_epoch::State;
 use kelpie_front::CheckReport;
-use kelpie_holder::{Auditor, Garbage};
+use kelpie_holder::{Garbage, Holder};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::check::note;
+use crate::holder_thread::HolderThread;
 
 const COPIES_PER_CALL: usize = 512;
 const NODES_AT_ONCE: usize = 64;
@@ -40,13 +40,11 @@ pub(crate) struct Leaks {
     next: Option<ObjectId>,
 }
 
-impl Auditor for Node {
-    fn audit(&self, objects: Vec<ObjectId>) -> Local<'_, ()> {
-        Box::pin(async move { drop(self.leaks_among(&objects, true).await) })
-    }
-}
-
 impl Node {
+    pub(crate) async fn audit(&self, objects: Vec<ObjectId>) {
+        self.leaks_among(&objects, true).await;
+    }
+
     pub(crate) async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
         let view = self.peers.view();
         let up = view.members.iter().filter(|member| member.state == State::Up);
@@ -86,41 +84,54 @@ impl Node {
     }
 
     pub(crate) async fn find_leaks(self: Rc<Self>, _: NodeId, request: FindLeaks) -> Leaks {
-        let objects = self.holder.copies_after(request.after, COPIES_PER_CALL);
+        let objects =
+            self.holder.read(move |there| there.holder.copies_after(request.after, COPIES_PER_CALL)).await;
         Leaks { found: self.leaks_among(&objects, request.repair).await, next: objects.last().copied() }
     }
 
     /// Which of this node's copies, given in id order, hold something that no inode names. With
     /// `repair`, that is freed.
     async fn leaks_among(&self, objects: &[ObjectId], repair: bool) -> Vec<ObjectId> {
-        let (store, mut leaks) = (self.holder.store(), Vec::new());
+        let mut leaks = Vec::new();
         let mut rest = objects;
         while let Some(objects) = rest.chunk_by(|a, b| a.disk == b.disk).next() {
             let judged = self.gateway.judge(objects[0].disk, objects).await;
             let (all_garbage, count) = judged.unwrap_or((Vec::new(), objects.len()));
             rest = &rest[count..];
-            for garbage in all_garbage {
-                match &garbage {
-                    Garbage::Disk(_) => {
-                        leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some()))
-                    }
-                    Garbage::Blocks { object, after, pins, .. }
-                        if pins.is_empty() && *after < object.birth =>
-                    {
-                        leaks.extend(store.info(*object).map(|_| object))
-                    }
-                    Garbage::Blocks { object, after, as_of, pins } => {
-                        match store.unpinned(*object, *after, *as_of, pins).await {
-                            Ok(1..) => leaks.push(*object),
-                            _ => continue,
-                        }
-                    }
-                }
-                if repair {
-                    self.holder.discard(garbage).await;
-                }
-            }
+            let objects = objects.to_vec();
+            let find = move |there: Rc<HolderThread>| async move {
+                leaks_in(&there.holder, &objects, all_garbage, repair).await
+            };
+            leaks.extend(self.holder.ask(find).await);
         }
         leaks
     }
+}
+
+/// Which of one disk's `objects` hold some of this garbage. It runs on the holder's thread.
+async fn leaks_in(
+    holder: &Holder,
+    objects: &[ObjectId],
+    all_garbage: Vec<Garbage>,
+    repair: bool,
+) -> Vec<ObjectId> {
+    let (store, mut leaks) = (holder.store(), Vec::new());
+    for garbage in all_garbage {
+        match &garbage {
+            Garbage::Disk(_) => leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some())),
+            Garbage::Blocks { object, after, pins, .. } if pins.is_empty() && *after < object.birth => {
+                leaks.extend(store.info(*object).map(|_| object))
+            }
+            Garbage::Blocks { object, after, as_of, pins } => {
+                match store.unpinned(*object, *after, *as_of, pins).await {
+                    Ok(1..) => leaks.push(*object),
+                    _ => continue,
+                }
+            }
+        }
+        if repair {
+            holder.discard(garbage).await;
+        }
+    }
+    leaks
 }

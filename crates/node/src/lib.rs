@@ -11,6 +11,7 @@ mod create;
 mod drive_timing;
 mod drive_watch;
 mod event_loop;
+mod holder_thread;
 mod inventory;
 mod leaks;
 mod nameless;
@@ -29,16 +30,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use holder_thread::HolderThread;
 use kelpie_catalog::Catalog;
-use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Rt, Service};
+use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service};
+use kelpie_epoch::Epoch;
 use kelpie_front::{Histogram, PATIENCE};
 use kelpie_gateway::Gateway;
 pub use kelpie_gateway::{Handle, StagingPolicy};
-use kelpie_holder::Holder;
 use kelpie_log::{Keeper, Logs};
 use kelpie_membership::{Heartbeats, Membership};
 use kelpie_peers::Peers;
-use kelpie_store::Store;
 use kelpie_types::NodeId;
 use kelpie_wal::Wal;
 
@@ -75,7 +76,7 @@ pub struct Node {
     wal: Wal,
     keeper: Rc<Keeper>,
     logs: Logs,
-    holder: Rc<Holder>,
+    holder: Remote<HolderThread>,
     catalog: Rc<Catalog>,
     gateway: Rc<Gateway>,
     sockets: sockets::Sockets,
@@ -112,9 +113,9 @@ impl Node {
         let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
         let (wal, store) = futures::join!(
             Wal::open(env.rt.clone(), env.folder.clone(), marker),
-            Store::open(env.rt.clone(), env.folder.clone())
+            HolderThread::start(&env, &membership)
         );
-        let ((wal, recovered), store) = (wal?, store?);
+        let ((wal, recovered), (holder, sibling)) = (wal?, store?);
         membership.set_keeper_incarnation(recovered.incarnation);
         let (identity, views) = (membership.identity().clone(), membership.views());
         let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
@@ -124,7 +125,7 @@ impl Node {
             keeper: Keeper::start(peers.clone(), identity.life, wal.clone(), recovered),
             folder: env.folder.clone(),
             wal,
-            holder: Holder::start(peers.clone(), store),
+            holder,
             gateway: Gateway::start(
                 peers.clone(),
                 logs.clone(),
@@ -152,6 +153,9 @@ impl Node {
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::update_socket);
         node.serve_stakes();
+        peers.meet(sibling);
+        let sibling = peers.introduce();
+        node.holder.read(|there| there.meet(sibling)).await;
         Ok((Opening(node), heartbeats))
     }
 
@@ -165,10 +169,11 @@ impl Node {
     /// Returns if this node's cluster was founded by mistake, and holds nothing. The process must then be
     /// started again, and will join the real cluster.
     pub async fn until_abandoned(&self) {
-        let holds_nothing = || {
+        let holds_nothing = async || {
+            let objects = self.holder.read(HolderThread::state).await.report.objects;
             let keeper = self.keeper.report(&[]);
             let keeps_only_the_catalog = keeper.logs == keeper.shards.len() as u64;
-            keeps_only_the_catalog && self.holder.report().objects == 0
+            keeps_only_the_catalog && objects == 0
         };
         self.membership.until_abandoned(holds_nothing).await
     }
@@ -211,7 +216,8 @@ impl Opening {
     pub async fn join(self) -> Result<Rc<Node>, StartError> {
         let node = self.0;
         node.membership.join(async || node.keeper.found(Catalog::founding_logs()).await).await?;
-        node.holder.run(node.clone());
+        let (remote, epoch) = (Remote::new(node.rt(), node.clone()), Epoch::clone(&node.peers.view()));
+        node.holder.post(|there| there.run(remote, epoch));
         node.start_upkeep();
         Ok(node)
     }

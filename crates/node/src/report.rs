@@ -13,6 +13,7 @@ use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::holder_thread::{HolderState, HolderThread};
 
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// What is left of a status's two seconds for asking again which logs the silent nodes have stranded.
@@ -59,6 +60,7 @@ pub(crate) struct NodeReport {
 
 impl Node {
     pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
+        let holder = self.holder.read(HolderThread::state).await;
         let mut metrics = NodeMetrics::default();
         self.gateway.measure(&mut metrics);
         let (view, relayed, mut problems) =
@@ -70,18 +72,18 @@ impl Node {
             problems.push(format!("{me} gets no answer from {suspect}"));
         }
         NodeReport {
-            epoch: self.holder.epoch(),
-            holder: self.holder.report(),
+            epoch: holder.epoch,
+            holder: holder.report,
             keeper: self.keeper_report(&request.absent),
             shards: self.catalog.served(),
             stopped: self.logs.list_stopped(STOPPED_MAX),
             problems,
             relayed,
             harmed_disks: self.harmed_disks.borrow().clone(),
-            has_unreported_damage: self.has_unreported_damage(),
+            has_unreported_damage: self.is_unreported(holder.ruined_copies),
             writes_lack_space: self.gateway.lacks_space(),
             drive: self.folder.location(),
-            write_time: self.holder.write_time(),
+            write_time: holder.write_time,
             recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
             attached_disks: metrics.attached_disks,
             traffic: metrics.traffic,
@@ -115,8 +117,10 @@ impl Node {
         join_all(view.members.iter().map(report)).await
     }
 
-    pub(crate) fn own_metrics(&self) -> NodeMetrics {
-        let (view, holder, keeper) = (self.peers.view(), self.holder.report(), self.keeper_report(&[]));
+    pub(crate) async fn own_metrics(&self) -> NodeMetrics {
+        let HolderState { report: holder, sent, .. } = self.holder.read(HolderThread::state).await;
+        let sent = sent + self.peers.sent();
+        let (view, keeper) = (self.peers.view(), self.keeper_report(&[]));
         let count = |state| view.members.iter().filter(|member| member.state == state).count() as u64;
         let mut metrics = NodeMetrics {
             epoch: view.number,
@@ -133,12 +137,12 @@ impl Node {
             recovery_objects_left: holder.objects_left,
             recovery_bytes_copied: holder.bytes_copied,
             scrubbed_bytes: holder.scrubbed_bytes,
-            peer_bytes_sent: self.peers.bytes_sent(),
-            relayed_calls: self.peers.calls_relayed(),
+            peer_bytes_sent: sent.bytes,
+            relayed_calls: sent.relayed_calls,
             contended_steps: kelpie_env::contended_steps(),
             hedged_appends: self.logs.hedges(),
             confirmation_rounds: self.logs.confirmation_rounds(),
-            peer_calls: self.peers.calls_sent(),
+            peer_calls: sent.calls_by_name(),
             bounds_reached: self
                 .rt()
                 .bounds_reached()

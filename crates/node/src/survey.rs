@@ -79,17 +79,18 @@ impl Node {
         }
     }
 
-    pub(crate) fn has_unreported_damage(&self) -> bool {
-        self.holder.ruined_copies() > self.ruined_copies_reported.get()
+    /// Whether the holder has found more copies ruined than the epoch's losses account for.
+    pub(crate) fn is_unreported(&self, ruined_copies: u64) -> bool {
+        ruined_copies > self.ruined_copies_reported.get()
     }
 
     /// A copy that is dropped as ruined leaves no trace, so the same on three hosts would go unnoticed.
     pub(crate) async fn report_damage(self: Rc<Self>) {
         loop {
             self.rt().sleep(INTERVAL).await;
-            let (ruined, request) =
-                (self.holder.ruined_copies(), Request::ReportDamage { node: self.peers.me() });
-            if self.has_unreported_damage() && self.membership.request(request).await.is_ok() {
+            let ruined = self.holder.read(|there| there.holder.ruined_copies()).await;
+            let request = Request::ReportDamage { node: self.peers.me() };
+            if self.is_unreported(ruined) && self.membership.request(request).await.is_ok() {
                 self.ruined_copies_reported.set(ruined);
             }
         }

@@ -22,16 +22,21 @@ impl Node {
         self.rt().spawn(self.clone().adopt_orphans());
         self.rt().spawn(self.clone().review_logs());
         self.rt().spawn(self.clone().watch_drive());
-        self.rt().spawn(self.clone().time_drive());
-        self.rt().spawn(self.clone().measure_recovery());
+        self.rt().spawn(self.clone().keep_in_touch_with_holder());
         self.rt().spawn(self.clone().do_catalog_chores());
         self.rt().spawn(self.clone().account_for_losses());
         self.rt().spawn(self.clone().report_damage());
     }
 
-    async fn measure_recovery(self: Rc<Self>) {
+    async fn keep_in_touch_with_holder(self: Rc<Self>) {
         loop {
-            self.recovery_speed.borrow_mut().sample(self.rt().now(), self.holder.bytes_copied());
+            let (last_append, moved) = (self.peers.last_append(), self.membership.moved());
+            let exchange = self.holder.read(move |there| {
+                there.learn(last_append, moved);
+                there.holder.bytes_copied()
+            });
+            let copied = exchange.await;
+            self.recovery_speed.borrow_mut().sample(self.rt().now(), copied);
             self.rt().sleep(TICK).await;
         }
     }

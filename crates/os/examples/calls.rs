@@ -16,7 +16,7 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use common::{measure, print_heading};
 use kelpie_env::{Address, Lane, Local, Message, Network, Rt, Service};
-use kelpie_os::{PeerListener, PeerNetwork, Secret, run};
+use kelpie_os::{Destination, PeerListener, PeerNetwork, Secret, run};
 
 const REPLY: [u8; 16] = [0; 16];
 const TLS_RECORD_SIZE: usize = 16 << 10;
@@ -35,8 +35,8 @@ fn main() {
     let to = Address::from(listener.local_addr().to_string().as_str());
     let server_secret = secret.clone();
     thread::spawn(move || {
-        run(async |_| {
-            listener.serve(&server_secret, Rc::new(Acknowledge));
+        run(async |rt| {
+            listener.serve(&server_secret, Destination::new(&rt, Rc::new(Acknowledge)), None);
             std::future::pending::<()>().await;
         })
     });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use kelpie_env::{Address, Lane, Local, MESSAGE_SIZE_MAX, Message, NetError, Network, Rt, Service, Signal};
-use kelpie_os::{BindError, PeerListener, PeerNetwork, Secret, frame, run};
+use kelpie_os::{BindError, Destination, PeerListener, PeerNetwork, Secret, frame, run};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
@@ -68,6 +68,7 @@ impl Service for Echo {
 }
 
 struct Pair {
+    rt: Rt,
     secret: Secret,
     address: SocketAddr,
     state: Rc<State>,
@@ -83,11 +84,14 @@ impl Pair {
     fn frozen(rt: &Rt) -> (Self, PeerListener) {
         let (secret, listener) = (Secret::generate(), listen());
         let network = PeerNetwork::new(rt.clone(), &secret);
-        (Self { secret, address: listener.local_addr(), state: Rc::default(), network }, listener)
+        (
+            Self { rt: rt.clone(), secret, address: listener.local_addr(), state: Rc::default(), network },
+            listener,
+        )
     }
 
     fn serve(&self, listener: PeerListener) {
-        listener.serve(&self.secret, Rc::new(Echo(self.state.clone())));
+        listener.serve(&self.secret, Destination::new(&self.rt, Rc::new(Echo(self.state.clone()))), None);
     }
 
     fn new(rt: &Rt) -> Self {
@@ -199,9 +203,9 @@ fn calls_fail_while_a_peer_is_gone_and_work_when_it_returns() {
         let pair = Pair { address: listener.local_addr(), ..Pair::frozen(&rt).0 };
         let secret = pair.secret.clone();
         let doomed = std::thread::spawn(move || {
-            run(async |_| {
+            run(async |rt| {
                 let state = Rc::<State>::default();
-                listener.serve(&secret, Rc::new(Echo(state.clone())));
+                listener.serve(&secret, Destination::new(&rt, Rc::new(Echo(state.clone()))), None);
                 state.changed.until(|| state.seen.borrow().first().map(drop)).await;
             })
         });

@@ -14,9 +14,11 @@ mod promptness;
 mod resending;
 mod sending;
 mod serving;
+mod sibling;
 mod slow_calls;
 mod traffic;
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -30,7 +32,9 @@ use kelpie_types::NodeId;
 use promptness::Promptness;
 use resending::LongCalls;
 use serving::Handlers;
+pub use sibling::Sibling;
 use tokio::sync::{Semaphore, SemaphorePermit};
+pub use traffic::Sent;
 use traffic::Traffic;
 
 /// How many searches of the whole cluster a node makes at once.
@@ -59,6 +63,7 @@ struct Inner {
     relay_admission: Admission,
     detours: Detours,
     handlers: Handlers,
+    sibling: OnceCell<Sibling>,
     long_calls: Rc<LongCalls>,
     promptness: Promptness,
     broadcasts: Semaphore,
@@ -85,6 +90,7 @@ impl Peers {
             relay_admission: Admission::default(),
             detours: Detours::new(),
             handlers: Handlers::default(),
+            sibling: OnceCell::new(),
             long_calls: Rc::default(),
             broadcasts: Semaphore::new(BROADCASTS_MAX),
             traffic: Traffic::default(),

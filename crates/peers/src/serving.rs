@@ -42,11 +42,11 @@ impl Handlers {
         self.0.borrow().get(&(C::KIND as u8))?.typed.downcast_ref().cloned()
     }
 
-    fn handling(&self, kind: u8) -> Handling {
-        self.0.borrow().get(&kind).map_or(Handling::Short, |handler| handler.handling)
+    pub fn kinds(&self) -> Map<u8, Handling> {
+        self.0.borrow().iter().map(|(&kind, handler)| (kind, handler.handling)).collect()
     }
 
-    fn wire(&self, kind: u8) -> Option<WireHandler> {
+    pub fn wire(&self, kind: u8) -> Option<WireHandler> {
         self.0.borrow().get(&kind).map(|handler| handler.wire.clone())
     }
 }
@@ -84,10 +84,15 @@ impl Peers {
         self.0.handlers.0.borrow_mut().insert(C::KIND as u8, handler);
     }
 
+    fn handling(&self, kind: u8) -> Handling {
+        let own = self.0.handlers.0.borrow().get(&kind).map(|handler| handler.handling);
+        own.or_else(|| self.sibling_for(kind).map(|sibling| sibling.kinds[&kind])).unwrap_or(Handling::Short)
+    }
+
     /// See [`kelpie_env::Service::is_cancellable`]. A relay that is cancelled passes that on.
     pub fn is_cancellable(&self, request: &[u8]) -> bool {
         let Some(&kind) = request.first() else { return false };
-        kind == Kind::Relay as u8 || self.0.handlers.handling(kind) == Handling::Cancellable
+        kind == Kind::Relay as u8 || self.handling(kind) == Handling::Cancellable
     }
 
     /// Answers a request from the network.
@@ -105,12 +110,15 @@ impl Peers {
             self.count_relay();
             return self.relay(request.slice_ref(body));
         }
-        let Some(handler) = self.0.handlers.wire(header.kind) else {
-            return envelope::reject(Rejection::Unreadable);
+        let body = request.slice_ref(body);
+        let reply = match (self.0.handlers.wire(header.kind), self.sibling_for(header.kind)) {
+            (Some(handler), _) => handler(header.from, body),
+            (None, Some(sibling)) => sibling.forward(header.kind, header.from, body.into()),
+            (None, None) => return envelope::reject(Rejection::Unreadable),
         };
         let this = self.clone();
         let running = header.call.map(|call| self.0.long_calls.begin(header.from, call));
-        Box::pin(handler(header.from, request.slice_ref(body)).inspect(move |reply| {
+        Box::pin(reply.inspect(move |reply| {
             drop(running);
             this.count_bytes(reply.size());
         }))
@@ -126,7 +134,7 @@ impl Peers {
         };
         let Some(address) = self.address(header.to) else { return envelope::reject(Rejection::NoWay) };
         // Pings and the like must get through, or a way that is merely busy would be taken for broken.
-        let is_long = self.0.handlers.handling(header.kind) != Handling::Short;
+        let is_long = self.handling(header.kind) != Handling::Short;
         // Kind by kind, since a call's handler may make one of another kind that comes back this way.
         let permit = is_long.then(|| self.0.relay_admission.admit(self.rt(), header.kind, lane));
         if let Some(None) = permit {
@@ -165,10 +173,25 @@ impl Peers {
     pub(crate) fn call_myself<C: Call>(&self, request: C) -> impl Future<Output = Outcome<C>> + use<C> {
         let (sender, receiver) = oneshot::channel();
         let mut task = None;
-        if let Some(handler) = self.0.handlers.typed::<C>() {
-            // In a task of its own, so that it ends as a call from outside would.
-            let me = self.me();
-            let work = async move { drop(sender.send(handler(me, request).await)) };
+        let me = self.me();
+        let work: Option<Local<()>> = match (self.0.handlers.typed::<C>(), self.sibling_for(C::KIND as u8)) {
+            (Some(handler), _) => {
+                Some(Box::pin(async move { drop(sender.send(handler(me, request).await)) }))
+            }
+            (None, Some(sibling)) => {
+                let reply = sibling.forward(C::KIND as u8, me, Message(codec::encode_in_parts(&request)));
+                Some(Box::pin(async move {
+                    let reply =
+                        codec::decode_shared::<Result<(u64, C::Reply), Rejection>>(&reply.await.joined());
+                    if let Ok(Ok((_, reply))) = reply {
+                        drop(sender.send(reply));
+                    }
+                }))
+            }
+            (None, None) => None,
+        };
+        // In a task of its own, so that it ends as a call from outside would.
+        if let Some(work) = work {
             match C::HANDLING {
                 Handling::Cancellable => task = Some(self.rt().task(work)),
                 Handling::Short | Handling::Long => self.rt().spawn(work),

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Add;
 
 use kelpie_env::Instant;
 use kelpie_types::Map;
@@ -10,27 +11,40 @@ use crate::{Kind, Peers};
 
 #[derive(Default)]
 pub(crate) struct Traffic {
-    bytes_sent: Cell<u64>,
-    calls_sent: RefCell<Map<Kind, u64>>,
-    calls_relayed: Cell<u64>,
+    sent: RefCell<Sent>,
     last_append: Cell<Instant>,
 }
 
-impl Peers {
+/// What has gone to other nodes.
+#[derive(Clone, Default)]
+pub struct Sent {
     /// Of requests and replies alike, including those relayed for others.
-    pub fn bytes_sent(&self) -> u64 {
-        self.0.traffic.bytes_sent.get()
-    }
+    pub bytes: u64,
+    /// Passed on for others.
+    pub relayed_calls: u64,
+    calls: Map<Kind, u64>,
+}
 
-    /// How many calls of each kind this node has made to others.
-    pub fn calls_sent(&self) -> BTreeMap<String, u64> {
-        let calls = self.0.traffic.calls_sent.borrow();
-        calls.iter().map(|(kind, &count)| (format!("{kind:?}").to_lowercase(), count)).collect()
+impl Sent {
+    pub fn calls_by_name(&self) -> BTreeMap<String, u64> {
+        self.calls.iter().map(|(kind, &count)| (format!("{kind:?}").to_lowercase(), count)).collect()
     }
+}
 
-    /// How many calls this node has passed on for others.
-    pub fn calls_relayed(&self) -> u64 {
-        self.0.traffic.calls_relayed.get()
+impl Add for Sent {
+    type Output = Self;
+
+    fn add(mut self, other: Self) -> Self {
+        self.bytes += other.bytes;
+        self.relayed_calls += other.relayed_calls;
+        other.calls.into_iter().for_each(|(kind, count)| *self.calls.entry(kind).or_default() += count);
+        self
+    }
+}
+
+impl Peers {
+    pub fn sent(&self) -> Sent {
+        self.0.traffic.sent.borrow().clone()
     }
 
     /// When this node last sent or received a log's records, which background work should yield to.
@@ -39,15 +53,15 @@ impl Peers {
     }
 
     pub(crate) fn count_bytes(&self, bytes: usize) {
-        self.0.traffic.bytes_sent.update(|sent| sent + bytes as u64);
+        self.0.traffic.sent.borrow_mut().bytes += bytes as u64;
     }
 
     pub(crate) fn count_call(&self, kind: Kind) {
-        *self.0.traffic.calls_sent.borrow_mut().entry(kind).or_default() += 1;
+        *self.0.traffic.sent.borrow_mut().calls.entry(kind).or_default() += 1;
     }
 
     pub(crate) fn count_relay(&self) {
-        self.0.traffic.calls_relayed.update(|count| count + 1);
+        self.0.traffic.sent.borrow_mut().relayed_calls += 1;
     }
 
     pub(crate) fn notice_kind(&self, kind: u8) {

@@ -89,7 +89,7 @@ impl Control for Pretend {
         Ok(CheckReport { leaked: self.state().report.leaked, ..CheckReport::default() })
     }
 
-    fn metrics(&self) -> NodeMetrics {
+    async fn metrics(&self) -> NodeMetrics {
         NodeMetrics { traffic: self.state().status.traffic.clone(), ..NodeMetrics::default() }
     }
 }

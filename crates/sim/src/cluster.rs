@@ -131,7 +131,7 @@ impl Server {
 
     /// Gives a command on the cluster, as of the node's epoch. `None` if the node dies meanwhile.
     pub async fn administer(&self, command: kelpie_front::ClusterCommand) -> Option<Result<(), Error>> {
-        self.call(async |node| node.administer(command, node.metrics().epoch).await).await
+        self.call(async |node| node.administer(command, node.metrics().await.epoch).await).await
     }
 
     /// What SIGTERM does.

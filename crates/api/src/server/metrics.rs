@@ -15,7 +15,7 @@ use crate::Fault;
 #[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
 pub(super) async fn scrape<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Fault> {
     let _turn = link.scrapes.acquire().await;
-    let metrics = match link.ask(|node| async move { node.metrics() }).await {
+    let metrics = match link.ask(|node| async move { node.metrics().await }).await {
         Err(Fault::Joining) => None,
         metrics => Some(metrics?),
     };

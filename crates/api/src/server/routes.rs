@@ -112,7 +112,7 @@ async fn about<N: Control>(State(link): Node<N>) -> Json<About> {
 #[utoipa::path(get, path = "/v1/node/counters",
     responses((status = 200, body = NodeMetrics), (status = "default", body = Failure)))]
 async fn counters<N: Control>(State(link): Node<N>) -> Answer<NodeMetrics> {
-    Ok(Json(link.ask(|node| async move { node.metrics() }).await?))
+    Ok(Json(link.ask(|node| async move { node.metrics().await }).await?))
 }
 
 /// The cluster's health, nodes, repairs and traffic.

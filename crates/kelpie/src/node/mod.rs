@@ -18,7 +18,7 @@ use std::rc::Rc;
 use futures::future::{try_join, try_join_all, try_maybe_done};
 use kelpie_env::{Env, Rt};
 use kelpie_node::{Config, Node};
-use kelpie_os::{PeerNetwork, RunDirectory};
+use kelpie_os::{Destination, HolderThread, PeerNetwork, RunDirectory};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use settings::Flags;
@@ -68,7 +68,9 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     }
 
     let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
-    let env = Env { rt: rt.clone(), network: PeerNetwork::new(rt.clone(), &secret), folder, run_dir };
+    let holder_thread = HolderThread::new(&secret, folder.clone());
+    let network = PeerNetwork::new(rt.clone(), &secret);
+    let env = Env { rt: rt.clone(), network, folder, run_dir, threads: holder_thread.clone() };
     let joining = async {
         if settings.rejoin {
             Node::prepare_to_rejoin(&env).await.on("rejoin with", &settings.data)?;
@@ -77,7 +79,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
             Node::open(env, config(&settings)).await.on("start on", &settings.data)?;
         let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
         std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
-        peers.serve(&secret, opening.service());
+        peers.serve(&secret, Destination::new(&rt, opening.service()), holder_thread.destination());
         let node = match opening.join().await {
             // It has only now heard of its removal, and is already running under its old identity.
             Err(error) if settings.rejoin && error.is_removal() => return start_again(),

@@ -130,7 +130,7 @@ impl Cluster {
             let Ok(mut views) = outcome else { return process.rt().halt("it couldn't join").await };
             let (membership, rt) = (start.borrow().membership.clone().expect("it has joined"), process.rt());
             process.rt().spawn(async move {
-                membership.until_abandoned(|| true).await;
+                membership.until_abandoned(async || true).await;
                 rt.halt(ABANDONED).await
             });
             let mut number = 0;

@@ -12,6 +12,7 @@ use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::holder_thread::{HolderState, HolderThread};
 
 /// A busy disk frees objects while it is looked at, so a copy counts as missing only if it is so twice running.
 const LOOKS_MAX: usize = 4;
@@ -67,7 +68,8 @@ pub(super) enum Verdict {
 
 impl Node {
     pub(super) async fn list_holdings(self: Rc<Self>, _: NodeId, _: ListHoldings) -> Holdings {
-        let (logs, holder, view) = (self.keeper.kept_logs(), self.holder.report(), self.peers.view());
+        let HolderState { report: holder, ruined_copies, .. } = self.holder.read(HolderThread::state).await;
+        let (logs, view) = (self.keeper.kept_logs(), self.peers.view());
         let life = self.membership.identity().life;
         let has_unreported_restart = view.member(self.peers.me()).is_none_or(|me| me.life != life);
         Holdings {
@@ -86,7 +88,7 @@ impl Node {
             in_use: self.gateway.disks_in_use(),
             may_have_lost_copies: has_unreported_restart
                 || holder.damaged > 0
-                || self.has_unreported_damage(),
+                || self.is_unreported(ruined_copies),
         }
     }
 

@@ -76,6 +76,7 @@ pub struct DataFolder {
     directory: Arc<Directory>,
     pool: Pool,
     ring: Option<Rc<Rings>>,
+    polling: Polling,
     free_space: Cell<u64>,
     location: String,
 }
@@ -101,26 +102,39 @@ impl DataFolder {
             _ => FolderError::Failed(path.to_owned(), error),
         })?;
         let free_space =
-            directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?.into();
+            directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?;
+        let location = match directory.device_name() {
+            Some(device) => format!("{} on {device}", path.display()),
+            None => path.display().to_string(),
+        };
+        Ok(Self::start(rt, Arc::new(directory), location, free_space, engine, polling))
+    }
+
+    fn start(
+        rt: Rt,
+        directory: Arc<Directory>,
+        location: String,
+        free_space: u64,
+        engine: Engine,
+        polling: Polling,
+    ) -> Rc<Self> {
         let ring = match engine {
             Engine::Threads => None,
             Engine::Uring => Rings::start(&rt, polling)
                 .inspect_err(|error| tracing::info!(%error, "no io_uring, so using threads"))
                 .ok(),
         };
-        let location = match directory.device_name() {
-            Some(device) => format!("{} on {device}", path.display()),
-            None => path.display().to_string(),
-        };
-        let folder = Rc::new(Self {
-            directory: Arc::new(directory),
-            pool: Pool::default(),
-            ring,
-            free_space,
-            location,
-        });
+        let free_space = free_space.into();
+        let folder = Rc::new(Self { directory, pool: Pool::default(), ring, polling, free_space, location });
         rt.spawn(watch_free_space(rt.clone(), Rc::downgrade(&folder)));
-        Ok(folder)
+        folder
+    }
+
+    /// Gives the same folder, under the same lock, to the thread that calls the result.
+    pub(crate) fn for_another_thread(&self) -> impl FnOnce(Rt) -> Rc<Self> + Send + use<> {
+        let (directory, free_space) = (self.directory.clone(), self.free_space.get());
+        let (engine, polling, location) = (self.engine(), self.polling, self.location.clone());
+        move |rt| Self::start(rt, directory, location, free_space, engine, polling)
     }
 
     /// The engine in use, which is threads if io_uring was asked for but forbidden.

@@ -1,44 +1,18 @@
-//! Getting a request from the thread that has read it to the thread that has the node's [`Service`].
+//! Getting a request from the thread that has read it to the thread that has its [`Service`].
 
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, AbortRegistration, Abortable};
-use kelpie_env::{Local, Message, Service};
-use tokio::sync::{mpsc, oneshot};
+use kelpie_env::{Local, Message, Remote, Service};
+use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 
 /// Where a thread's connections take their requests.
 pub enum Handler {
     Here(Rc<dyn Service>),
-    Elsewhere(Mailbox),
-}
-
-/// Leads to a service on another thread. A request keeps its room in its lane until it is answered, and
-/// that is what bounds this queue.
-#[derive(Clone)]
-pub struct Mailbox(mpsc::UnboundedSender<Letter>);
-
-struct Letter {
-    request: Bytes,
-    cancellation: AbortRegistration,
-    /// Dropped if the request is cancelled.
-    reply: oneshot::Sender<Message>,
-}
-
-impl Mailbox {
-    /// Serves its requests on this thread.
-    pub fn open(service: Rc<dyn Service>) -> Self {
-        let (sender, mut letters) = mpsc::unbounded_channel();
-        spawn_local(async move {
-            while let Some(Letter { request, cancellation, reply }) = letters.recv().await {
-                let cancellation = service.is_cancellable(&request).then_some(cancellation);
-                let work = run(service.clone(), request, cancellation);
-                spawn_local(async move { work.await.map(|message| reply.send(message)) });
-            }
-        });
-        Self(sender)
-    }
+    /// A request keeps its room in its lane until it is answered, which bounds the queue between the threads.
+    Elsewhere(Remote<Rc<dyn Service>>),
 }
 
 impl Handler {
@@ -51,9 +25,13 @@ impl Handler {
                 (Box::pin(run(service.clone(), request, cancellation)), handle)
             }
             // Only the service's own thread can tell whether it is cancellable.
-            Self::Elsewhere(mailbox) => {
+            Self::Elsewhere(remote) => {
                 let ((handle, cancellation), (reply, answer)) = (AbortHandle::new_pair(), oneshot::channel());
-                let _ = mailbox.0.send(Letter { request, cancellation, reply });
+                remote.post(|service| {
+                    let cancellation = service.is_cancellable(&request).then_some(cancellation);
+                    let work = run(Rc::clone(service), request, cancellation);
+                    spawn_local(async { work.await.map(|message| reply.send(message)) });
+                });
                 (Box::pin(async { answer.await.ok() }), Some(handle))
             }
         }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kelpie_env::{Lane, Service};
+use kelpie_env::{Lane, Remote, Rt, Service};
 use rustls::ServerConnection;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
@@ -14,7 +14,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::dispatch::{Handler, Mailbox};
+use super::dispatch::Handler;
 use super::handshakes::Handshakes;
 use super::server::Server;
 use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, is_bulky, protocol_name, tcp};
@@ -29,12 +29,40 @@ pub struct PeerListener {
     address: SocketAddr,
 }
 
+/// A thread that answers calls, as other threads can reach it.
+#[derive(Clone)]
+pub struct Destination {
+    server: Remote<Server>,
+    service: Remote<Rc<dyn Service>>,
+}
+
+impl Destination {
+    /// To be called on that thread.
+    pub fn new(rt: &Rt, service: Rc<dyn Service>) -> Self {
+        let server = Remote::new(rt, Server::new(Handler::Here(service.clone())));
+        Self { server, service: Remote::new(rt, Rc::new(service)) }
+    }
+}
+
+/// The threads that read one destination's connections.
+struct Readers {
+    own: Remote<Server>,
+    /// For the lanes that carry bulk. Each has all its connections on one thread, which keeps its limits.
+    workers: Workers<Rc<Server>>,
+}
+
+impl Readers {
+    fn new(Destination { server, service }: Destination) -> Self {
+        let make_server = move |_| Server::new(Handler::Elsewhere(service.clone()));
+        Self { own: server, workers: Workers::new("kelpie-receive", thread_count(), make_server) }
+    }
+}
+
 struct Acceptor {
     tls: TlsAcceptor,
     handshakes: Handshakes,
-    server: Rc<Server>,
-    /// For the lanes that carry bulk. Each has all its connections on one thread, which keeps its limits.
-    workers: Workers<Rc<Server>>,
+    node: Readers,
+    holder: Option<Readers>,
 }
 
 /// A connection whose caller has proved itself.
@@ -61,17 +89,16 @@ impl PeerListener {
         self.address
     }
 
-    /// Answers calls in the background, until this thread's event loop ends.
-    pub fn serve(self, secret: &Secret, service: Rc<dyn Service>) {
+    /// Accepts calls in the background, until this thread's event loop ends. The holder's lanes go to
+    /// `holder` if there is one, and all others to `node`.
+    pub fn serve(self, secret: &Secret, node: Destination, holder: Option<Destination>) {
         let mut config = secret.tls_server(TLS_PURPOSE);
         config.alpn_protocols = LANES.map(|lane| protocol_name(lane).to_vec()).into();
-        let mailbox = Mailbox::open(service.clone());
-        let make_server = move |_| Server::new(Handler::Elsewhere(mailbox.clone()));
         let acceptor = Acceptor {
             tls: Arc::new(config).into(),
             handshakes: Handshakes::default(),
-            server: Server::new(Handler::Here(service)),
-            workers: Workers::new("kelpie-receive", thread_count(), make_server),
+            node: Readers::new(node),
+            holder: holder.map(Readers::new),
         };
         let listener = TcpListener::from_std(self.socket).expect("the event loop takes a listening socket");
         spawn_local(Rc::new(acceptor).accept(listener));
@@ -99,10 +126,11 @@ impl Acceptor {
         match handshake.unwrap_or_else(|| Err(io::Error::other("too many unfinished handshakes"))) {
             Ok(Accepted { socket, tls, lane }) => {
                 let serve = move |server: &Rc<Server>| server.serve(socket, tls, lane, from);
-                if is_bulky(lane) {
-                    self.workers.post(lane as usize, serve);
+                let readers = self.holder.as_ref().filter(|_| lane.is_for_holder()).unwrap_or(&self.node);
+                if is_bulky(lane) && (super::layout() == "both" || !lane.is_for_holder()) {
+                    readers.workers.post(lane as usize, serve);
                 } else {
-                    serve(&self.server);
+                    readers.own.post(serve);
                 }
             }
             Err(error) => tracing::debug!(%from, %error, "a caller's handshake failed"),

@@ -237,7 +237,7 @@ impl Run {
 
     async fn metrics(&self, index: usize) -> NodeMetrics {
         let Some(server) = self.cluster.try_server(index) else { return NodeMetrics::default() };
-        server.call(async |node| node.metrics()).await.unwrap_or_default()
+        server.call(async |node| node.metrics().await).await.unwrap_or_default()
     }
 
     async fn bytes_copied(&self) -> u64 {

@@ -107,7 +107,8 @@ fn small_writes_far_apart_are_charged_for_their_inode_pages() {
         execute(&cluster, "vm", DiskCommand::Create { size: WRITES * PAGE, cache: CacheMode::Writeback })
             .await;
         let guest = cluster.server(0).open("vm").await.unwrap();
-        let charged = async || cluster.server(0).call(async |node| node.metrics().dirty_bytes).await.unwrap();
+        let charged =
+            async || cluster.server(0).call(async |node| node.metrics().await.dirty_bytes).await.unwrap();
         let mut charges = Vec::new();
         for stride in [BLOCK as u64, PAGE] {
             for number in 0..WRITES {

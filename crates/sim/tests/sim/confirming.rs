@@ -13,7 +13,7 @@ const PROMPT: Duration = Duration::from_millis(10);
 
 /// How many calls of this kind the node has sent over the network.
 pub async fn calls(cluster: &Cluster, node: usize, kind: &str) -> u64 {
-    let metrics = cluster.server(node).call(async |node| node.metrics()).await.unwrap();
+    let metrics = cluster.server(node).call(async |node| node.metrics().await).await.unwrap();
     metrics.peer_calls.get(kind).copied().unwrap_or(0)
 }
 

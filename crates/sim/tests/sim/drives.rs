@@ -215,7 +215,7 @@ fn write_backs_that_wait_for_one_node_share_their_pings() {
         futures::future::join_all(guests.iter().map(|guest| write_slots(guest, 1, 1))).await;
         drives(&cluster).for_each(|drive| drive.set_latency(secs(1) / 4..=secs(1) / 2));
         cluster.sleep(secs(20)).await;
-        let calls = cluster.server(0).call(async |node| node.metrics()).await.unwrap().peer_calls;
+        let calls = cluster.server(0).call(async |node| node.metrics().await).await.unwrap().peer_calls;
         // A single call that waited all that time for each of the two others would ping it 16 times a second.
         assert!(calls["merge"] >= 80 && calls["ping"] <= 2 * 16 * 20, "{calls:?}");
     });

@@ -117,7 +117,7 @@ fn a_healthy_cluster_needs_no_agreement_on_epochs() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         cluster.halt_agreement(true);
         let change = async |node: std::rc::Rc<kelpie_node::Node>| {
-            node.administer(ClusterCommand::ScrubRate { rate: Some(1) }, node.metrics().epoch).await
+            node.administer(ClusterCommand::ScrubRate { rate: Some(1) }, node.metrics().await.epoch).await
         };
         assert!(cluster.server(0).call(change).await.unwrap().is_err(), "agreement goes on");
 

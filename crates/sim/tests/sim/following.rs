@@ -36,7 +36,8 @@ async fn move_log(cluster: &Cluster, guest: &Guest, gateway: usize) -> BTreeSet<
 
 /// Of all logs, on all nodes.
 async fn seats(cluster: &Cluster) -> u64 {
-    let count = async |index| cluster.server(index).call(async |node| node.metrics().logs).await.unwrap();
+    let count =
+        async |index| cluster.server(index).call(async |node| node.metrics().await.logs).await.unwrap();
     join_all(cluster.nodes().map(count)).await.into_iter().sum()
 }
 
@@ -124,7 +125,7 @@ fn new_homes_lead_to_the_log_without_a_search_of_the_cluster() {
         }
         let emptied = cluster.server(*homes.difference(&near).next().unwrap());
         let asks = async || {
-            let calls = emptied.call(async |node| node.metrics()).await.unwrap().peer_calls;
+            let calls = emptied.call(async |node| node.metrics().await).await.unwrap().peer_calls;
             calls.get("ask").copied().unwrap_or(0)
         };
         let locate = async || emptied.call(async |node| node.locate("disk", 0).await).await.unwrap().unwrap();
@@ -176,7 +177,7 @@ fn costs_of_a_busy_host(nodes: usize) -> Costs {
         let guests = stream::iter(&names).map(|name| create(&cluster, name, CacheMode::Writethrough, 0));
         let guests: Vec<_> = guests.buffered(8).collect().await;
         let totals = async || {
-            let calls = cluster.server(0).call(async |node| node.metrics()).await.unwrap().peer_calls;
+            let calls = cluster.server(0).call(async |node| node.metrics().await).await.unwrap().peer_calls;
             let machines = || cluster.nodes().map(|index| cluster.machine(index));
             let messages = machines().map(|machine| machine.sent().messages).sum();
             let syncs = machines().map(|machine| machine.drive().counters().syncs).sum();
@@ -242,8 +243,9 @@ fn a_keeper_that_freezes_or_slows_costs_a_few_writes_a_few_milliseconds() {
                 };
                 join_all(guests.iter().map(write)).await.concat()
             };
-            let hedges =
-                async || cluster.server(0).call(async |node| node.metrics()).await.unwrap().hedged_appends;
+            let hedges = async || {
+                cluster.server(0).call(async |node| node.metrics().await).await.unwrap().hedged_appends
+            };
             waits_during(2 * STAY).await;
             let before = hedges().await;
             match only_drive {

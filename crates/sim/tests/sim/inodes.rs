@@ -9,7 +9,7 @@ use crate::rig::*;
 const PAGE: u64 = 128 * SLOT;
 
 async fn checkpoint_bytes(cluster: &Cluster) -> u64 {
-    cluster.server(0).call(async |node| node.metrics().checkpoint_bytes).await.unwrap()
+    cluster.server(0).call(async |node| node.metrics().await.checkpoint_bytes).await.unwrap()
 }
 
 /// What node 0 writes for `work`, apart from data.

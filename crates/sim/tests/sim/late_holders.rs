@@ -53,7 +53,7 @@ fn p99(waits: &[Duration]) -> Duration {
 }
 
 async fn metrics(cluster: &Cluster) -> NodeMetrics {
-    cluster.server(0).call(async |node| node.metrics()).await.unwrap()
+    cluster.server(0).call(async |node| node.metrics().await).await.unwrap()
 }
 
 /// Runs the load before and after a fault, and checks that guests can't tell.

@@ -40,8 +40,9 @@ fn idle_disks_cost_their_gateway_no_messages() {
             join_all(names.iter().map(async |name| cluster.server(0).open(name).await.unwrap())).await;
         let attached = sent_in_ten_seconds().await;
         assert!(attached < 2 * detached + 2000, "{attached} bytes when attached, and {detached} when not");
-        let rounds =
-            async || cluster.server(0).call(async |node| node.metrics()).await.unwrap().confirmation_rounds;
+        let rounds = async || {
+            cluster.server(0).call(async |node| node.metrics().await).await.unwrap().confirmation_rounds
+        };
         let before = rounds().await;
         for guest in &guests {
             expect_slots(guest, 1, 1).await;

@@ -1,0 +1,90 @@
+//! Protocol logic on a second thread. The two share messages and immutable buffers, and nothing else.
+
+use std::rc::Rc;
+
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Folder, Local, Network, Rt, Service, race};
+
+/// What a new thread can touch. It has connections of its own.
+pub struct Thread {
+    pub rt: Rt,
+    pub network: Rc<dyn Network>,
+    pub folder: Rc<dyn Folder>,
+    /// Names the service for the lanes that are [the holder's](crate::Lane::is_for_holder).
+    pub serve: Box<dyn FnOnce(Rc<dyn Service>)>,
+}
+
+pub trait Threads {
+    /// The thread lasts for as long as the process, even after `main` has ended.
+    fn spawn_holder(&self, main: Box<dyn FnOnce(Thread) -> Local<'static, ()> + Send>);
+}
+
+type Job<S> = Box<dyn FnOnce(&Rc<S>, &Rt) + Send>;
+
+/// A way to something that lives on another thread. Jobs reach it in order, after any delay.
+pub struct Remote<S>(mpsc::UnboundedSender<Job<S>>);
+
+impl<S> Clone for Remote<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S: 'static> Remote<S> {
+    /// To be called on the thread that `state` lives on.
+    pub fn new(rt: &Rt, state: Rc<S>) -> Self {
+        let ((sender, mut jobs), here) = (mpsc::unbounded_channel::<Job<S>>(), rt.clone());
+        rt.spawn(async move {
+            while let Some(job) = jobs.recv().await {
+                here.cross_threads().await;
+                job(&state, &here);
+            }
+        });
+        Self(sender)
+    }
+
+    /// The queue has no limit of its own, so callers must have one.
+    pub fn post(&self, job: impl FnOnce(&Rc<S>) + Send + 'static) {
+        let _ = self.0.send(Box::new(|state, _| job(state)));
+    }
+
+    /// The job's future is dropped soon after the one returned is.
+    pub fn ask<T, F, J>(&self, job: J) -> impl Future<Output = T> + use<S, T, F, J>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + 'static,
+        J: FnOnce(Rc<S>) -> F + Send + 'static,
+    {
+        let (mut sender, outcome) = oneshot::channel();
+        let _ = self.0.send(Box::new(|state, rt| {
+            let (work, there) = (job(state.clone()), rt.clone());
+            rt.spawn(async move {
+                let abandoned = async {
+                    sender.closed().await;
+                    None
+                };
+                if let Some(outcome) = race(async { Some(work.await) }, abandoned).await {
+                    there.cross_threads().await;
+                    let _ = sender.send(outcome);
+                }
+            });
+        }));
+        async {
+            match outcome.await {
+                Ok(outcome) => outcome,
+                // The other thread ends only with the process.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Like [`ask`](Self::ask), for a job that doesn't wait.
+    pub fn read<T, J>(&self, look: J) -> impl Future<Output = T> + use<S, T, J>
+    where
+        T: Send + 'static,
+        J: FnOnce(&S) -> T + Send + 'static,
+    {
+        self.ask(|state| std::future::ready(look(&state)))
+    }
+}
