@@ -124,7 +124,7 @@ impl Pair {
     }
 
     async fn authenticated(&self) -> TlsStream<TcpStream> {
-        self.raw(self.secret.tls_client("peer"), "kelpie/5/guest").await.unwrap()
+        self.raw(self.secret.tls_client("peer"), "kelpie/6/guest").await.unwrap()
     }
 }
 
@@ -235,7 +235,7 @@ fn a_client_that_trusts_the_server_still_needs_the_secret() {
         for other in [Secret::generate().tls_client("peer"), pair.secret.tls_client("api")] {
             let mut config = pair.secret.tls_client("peer");
             config.client_auth_cert_resolver = other.client_auth_cert_resolver;
-            let mut stream = pair.raw(config, "kelpie/5/guest").await.unwrap();
+            let mut stream = pair.raw(config, "kelpie/6/guest").await.unwrap();
             let _ = stream.write_all(&frame::header(1, 0)).await;
             assert_eq!(closed(stream).await, 0);
         }

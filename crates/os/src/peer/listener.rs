@@ -127,7 +127,7 @@ impl Acceptor {
             Ok(Accepted { socket, tls, lane }) => {
                 let serve = move |server: &Rc<Server>| server.serve(socket, tls, lane, from);
                 let readers = self.holder.as_ref().filter(|_| lane.is_for_holder()).unwrap_or(&self.node);
-                if is_bulky(lane) && (super::layout() == "both" || !lane.is_for_holder()) {
+                if is_bulky(lane) {
                     readers.workers.post(lane as usize, serve);
                 } else {
                     readers.own.post(serve);

@@ -35,29 +35,21 @@ const LANES: [Lane; 8] = [
     Lane::Probe,
 ];
 
-/// For comparing ways to use threads. With `roles` there are no workers for the network, with `direct` the
-/// holder's thread reads its own sockets, and with `both` workers read its bulk for it.
-fn layout() -> &'static str {
-    static LAYOUT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("KELPIE_THREADS").unwrap_or_else(|_| "both".into()));
-    &LAYOUT
-}
-
 /// Whether the lane's connections are left to worker threads.
 fn is_bulky(lane: Lane) -> bool {
-    layout() != "roles" && matches!(lane, Lane::GuestBulk | Lane::HolderBulk | Lane::Bulk | Lane::Repair)
+    matches!(lane, Lane::GuestBulk | Lane::HolderBulk | Lane::Bulk | Lane::Repair)
 }
 
 /// The ALPN name, which tells the server the wire version and the lane.
 fn protocol_name(lane: Lane) -> &'static [u8] {
     match lane {
-        Lane::Control => b"kelpie/5/control",
-        Lane::Guest => b"kelpie/5/guest",
-        Lane::GuestBulk => b"kelpie/5/guest-bulk",
-        Lane::Read => b"kelpie/5/read",
-        Lane::HolderBulk => b"kelpie/5/holder-bulk",
-        Lane::Bulk => b"kelpie/5/bulk",
-        Lane::Repair => b"kelpie/5/repair",
-        Lane::Probe => b"kelpie/5/probe",
+        Lane::Control => b"kelpie/6/control",
+        Lane::Guest => b"kelpie/6/guest",
+        Lane::GuestBulk => b"kelpie/6/guest-bulk",
+        Lane::Read => b"kelpie/6/read",
+        Lane::HolderBulk => b"kelpie/6/holder-bulk",
+        Lane::Bulk => b"kelpie/6/bulk",
+        Lane::Repair => b"kelpie/6/repair",
+        Lane::Probe => b"kelpie/6/probe",
     }
 }
