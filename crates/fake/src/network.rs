@@ -91,6 +91,7 @@ pub(crate) struct Fabric {
     pub executor: Rc<Executor>,
     pub conditions: RefCell<Conditions>,
     pub bounds: Cell<Bounds>,
+    pub thread_stall_max: Cell<Duration>,
     pub bounds_reached: RefCell<BoundCounts>,
     pub addresses: RefCell<FxHashMap<Address, Rc<Host>>>,
     /// The ids of sender and receiver.
@@ -106,6 +107,7 @@ impl Fabric {
             executor,
             conditions,
             bounds: Cell::new(Bounds::STANDARD),
+            thread_stall_max: Cell::default(),
             bounds_reached,
             addresses,
             cuts,

@@ -19,6 +19,8 @@ use crate::server::Server;
 
 /// When every world begins: the start of 2030.
 const UNIX_TIME_AT_START: u64 = 1_893_456_000;
+/// A message to another thread takes up to this long, even on an idle machine.
+const WAKE_UP_MAX: Duration = Duration::from_micros(40);
 
 pub(crate) struct Running {
     pub host: Rc<Host>,
@@ -71,12 +73,13 @@ impl Runtime for Running {
         Box::pin(self.host.clock.sleep_until(deadline))
     }
 
-    /// Mostly a wake-up's worth, but now and then a thread waits for a core.
     fn thread_delay(&self) -> Option<Local<'static, ()>> {
         let (random, (promise, delay)) = (&self.executor().random, Promise::new());
-        let micros_max = if random.below(1000) == 0 { 4000 } else { 40 };
+        let stall_max =
+            if random.below(100) == 0 { self.host.fabric.thread_stall_max.get() } else { Duration::ZERO };
+        let wait = Duration::from_nanos(random.below((WAKE_UP_MAX + stall_max).as_nanos() as u64));
         // In true time, since the machine's clock may have stopped.
-        self.executor().after(Duration::from_micros(random.below(micros_max)), move || promise.keep(()));
+        self.executor().after(wait, move || promise.keep(()));
         Some(delay)
     }
 

@@ -80,6 +80,11 @@ impl World {
         self.fabric.bounds.set(bounds);
     }
 
+    /// Has one message in a hundred between a process's threads wait up to this long, as for a core.
+    pub fn set_thread_stalls(&self, longest: Duration) {
+        self.fabric.thread_stall_max.set(longest);
+    }
+
     pub fn set_conditions(&self, conditions: Conditions) {
         self.fabric.conditions.replace(conditions);
     }

@@ -29,6 +29,8 @@ pub struct Layout {
     pub staging: StagingPolicy,
     pub repair_after: Duration,
     pub bounds: Bounds,
+    /// The longest that a message between a node's threads is now and then held up.
+    pub thread_stall_max: Duration,
 }
 
 impl Layout {
@@ -42,6 +44,7 @@ impl Layout {
             staging: StagingPolicy::default(),
             repair_after: Duration::from_secs(600),
             bounds: Bounds::STANDARD,
+            thread_stall_max: Duration::ZERO,
         }
     }
 }
@@ -147,6 +150,7 @@ impl Cluster {
     pub fn simulate<T>(seed: u64, layout: Layout, script: impl AsyncFnOnce(Rc<Self>) -> T) -> T {
         let world = World::new(seed);
         world.set_bounds(layout.bounds);
+        world.set_thread_stalls(layout.thread_stall_max);
         logging::follow(Some(world.clone()));
         let (members, agreement_halted) = Default::default();
         let cluster = Rc::new(Self { world: world.clone(), layout, members, agreement_halted });

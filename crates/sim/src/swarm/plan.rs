@@ -99,6 +99,7 @@ impl Plan {
         let random = Random::new(!seed);
         let nodes: usize = *random.pick(&[3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9]);
         let layout = Layout {
+            thread_stall_max: Duration::from_millis([0, 1, 8, 50][seed as usize % 4]),
             nodes,
             hosts: if random.chance(0.2) { 3 + random.below(nodes as u64 - 2) as usize } else { nodes },
             racks: *random.pick(&[1, 1, 2, 3]),

@@ -93,7 +93,7 @@ fn clones_that_boot_together_fetch_each_block_once() {
             clones.push(cluster.server(GATEWAY).open(&name).await.unwrap());
         }
         cluster.sleep(QUIET).await;
-        let received = || cluster.machine(GATEWAY).received().lane_bytes(Lane::GuestBulk);
+        let received = || cluster.machine(GATEWAY).received().lane_bytes(Lane::HolderBulk);
         let before = received();
         let boot = async |(clone, blocks_per_read): (&Guest, u64)| {
             for slot in 0..SLOTS {
