@@ -84,8 +84,8 @@ Three parts of this still went by time, and each let a dead client's write land.
 - **A connection that had kept up was trusted,** on the guess that its end would have come by then. A write that the network holds up beats that. Now every overtaken write over TCP needs an acknowledged byte. So the guesses
   about much unread data and a thread that was away are gone.
 - **A vhost-user guest or an export was kept clear only of a queue that had stood still for a second.** Now the gateway counts such clients, and each new one overtakes all bytes on every NBD connection.
-- **A request gave way to a waiting write for only 500 ms,** and an acknowledgment that came later still counted. Now the wait begins again. There are only four bytes to send early, so a write that this happens to twice,
-  with no reply in between, fails after 25 s.
+- **A request gave way to a waiting write for only 500 ms,** and an acknowledgment that came later still counted. Now the wait begins again. There are only four bytes to send early, so a write that this happened to twice,
+  with no reply in between, [failed after 25 s](#when-the-challenges-run-out).
 
 The price, with `examples/null.rs` at `opt-level` 1 and four fio jobs of 4 KiB writes; thousands a second, 2 s a run, old and new in turn, at a load average of 110:
 
@@ -97,3 +97,13 @@ The price, with `examples/null.rs` at `opt-level` 1 and four fio jobs of 4 KiB w
 | 16 | the same 1 MiB | 197, 163 | 90, 87 |
 
 So connections that keep writing the same blocks lose up to half of the front end's speed. A single connection, and so any reserved disk, is never overtaken.
+
+## When the challenges run out
+
+A live client whose acknowledgments took a second had its write overtaken after both challenges, and nothing was left to ask with. It got an error, with no fault anywhere.
+
+Now the last challenge keeps its right of way until the write starts or fails. So that a silent host can't hold others up that way, it is sent only once the client has acknowledged all that went before.
+The write then succeeds with acknowledgments that take 1, 4 and 10 s, and a client that acknowledges nothing still delays others by 500 ms, once. Only one that goes silent between the two can
+hold up requests for its own bytes, for under 25 s.
+
+A vhost-user guest or an export has no lane, and can't give way. One that first uses the disk during the last challenge still fails the write.

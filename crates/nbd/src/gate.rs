@@ -103,13 +103,18 @@ impl Gate {
         }
         let waited = wait.began.elapsed();
         let may_challenge = lane.is_waiting() && (is_whole || waited >= TAKING_TIME_MAX);
-        // The end of the magic number is kept for a whole write. So unless its wait has had to begin again, it
-        // runs out only when a reply is on its way.
-        let reserve = if is_whole { 0 } else { CHALLENGE_BYTES };
-        if may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && outbox.push_early_byte(reserve) {
+        // The end of the magic number is the last challenge until there is a reply, so others give way to it for
+        // as long as it takes. It is kept for a whole write, whose client has shown that it isn't silent.
+        let may_finish = || is_whole && (wait.challenge_bytes > 0 || lane.is_acknowledged_up_to_mark());
+        let wants_byte =
+            may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && !outbox.is_out_of_early_bytes();
+        if wants_byte
+            && (outbox.push_early_byte(CHALLENGE_BYTES) || (may_finish() && outbox.push_early_byte(0)))
+        {
             wait.challenge_bytes += 1;
             yield_turn(cx);
         }
+        lane.note_last_challenge(outbox.is_out_of_early_bytes());
         while wait.next_look.as_mut().poll(cx).is_ready() {
             wait.next_look
                 .as_mut()

@@ -112,6 +112,11 @@ impl Outbox {
         true
     }
 
+    /// Whether nothing more can be sent until there is a reply.
+    pub fn is_out_of_early_bytes(&self) -> bool {
+        self.early_bytes == size_of_val(&SIMPLE_REPLY_MAGIC)
+    }
+
     fn push_success_head(&mut self, piece: &Piece, data: &[Bytes], last: bool) {
         let request = &piece.request;
         let offset = piece.offset.to_be_bytes();

@@ -60,6 +60,8 @@ struct Waiting {
     mark: Mark,
     /// When the first byte beyond `mark` was written.
     challenged: Option<Instant>,
+    /// There is nothing left to challenge with, so the wait can't begin again, and its right of way doesn't lapse.
+    is_last_challenge: bool,
 }
 
 impl Waiting {
@@ -151,6 +153,15 @@ impl Lane<'_> {
         self.own.waiting.borrow().as_ref().map(|waiting| waiting.mark)
     }
 
+    /// Whether the client has acknowledged all that it was sent before the present wait.
+    pub fn is_acknowledged_up_to_mark(&self) -> bool {
+        self.awaited_mark().zip(self.own.last_seen()).is_some_and(|(mark, seen)| mark <= seen)
+    }
+
+    pub fn note_last_challenge(&self, is_last: bool) {
+        self.own.waiting.borrow_mut().iter_mut().for_each(|waiting| waiting.is_last_challenge = is_last);
+    }
+
     /// Whether a request for `bytes` may start now. Until it may, it is the only one to ask about, and
     /// `held_since` is when it was first refused.
     pub fn may_start(
@@ -173,7 +184,12 @@ impl Lane<'_> {
         if mark < seen {
             own.waiting.take();
         } else if !self.is_waiting() {
-            let waiting = Waiting { bytes: bytes.clone(), mark: own.written.get(), challenged: None };
+            let waiting = Waiting {
+                bytes: bytes.clone(),
+                mark: own.written.get(),
+                challenged: None,
+                is_last_challenge: false,
+            };
             own.waiting.replace(Some(waiting));
         }
         Ok(mark < seen)
@@ -213,7 +229,7 @@ impl Traffic {
         self.waiting.borrow().as_ref().is_some_and(|waiting| {
             let Some(challenged) = waiting.challenged_before(bytes, held_since) else { return false };
             let has_evidence = || self.last_seen().is_some_and(|seen| waiting.mark < seen);
-            challenged.elapsed() < RIGHT_OF_WAY || has_evidence()
+            waiting.is_last_challenge || challenged.elapsed() < RIGHT_OF_WAY || has_evidence()
         })
     }
 

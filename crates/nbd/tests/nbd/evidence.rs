@@ -1,14 +1,21 @@
 //! What counts as evidence that an overtaken client is still there, and what waiting for it may cost.
 
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_nbd::Options;
 use kelpie_ramdisk::Call;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::io::{AsyncWrite, DuplexStream, WriteHalf};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::client::*;
-use crate::{MIB, run, settle};
+use crate::{MIB, Rig, run, settle};
 
 /// Sends `changes` behind a read whose reply overfills the pipe, so that no more evidence can come.
 async fn send_and_go_quiet(client: &mut Client, changes: &[u8]) {
@@ -147,5 +154,74 @@ fn in_an_outage_many_overtaken_long_writes_all_fail_in_time() {
         }))
         .await;
         assert!(waits.iter().all(|wait| (25..30).contains(wait)), "{waits:?}");
+    });
+}
+
+/// The server's end of a link whose acknowledgments take `delay`. On a pipe, a finished flush stands for them.
+struct LateAcknowledgments {
+    output: WriteHalf<DuplexStream>,
+    delay: Rc<Cell<Duration>>,
+    acknowledged: Pin<Box<Sleep>>,
+}
+
+impl AsyncWrite for LateAcknowledgments {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.acknowledged = Box::pin(sleep(self.delay.get()));
+        Pin::new(&mut self.output).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.acknowledged.as_mut().poll(cx));
+        Pin::new(&mut self.output).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.output).poll_shutdown(cx)
+    }
+}
+
+/// A client whose write of the first byte was overtaken, and the one that overtook it.
+async fn overtaken_on_a_late_link(rig: &Rig, late_by: Duration) -> (Client, Client) {
+    let (ours, theirs) = tokio::io::duplex(100_000);
+    let ((input, output), delay) = (tokio::io::split(theirs), Rc::<Cell<Duration>>::default());
+    let output =
+        LateAcknowledgments { output, delay: delay.clone(), acknowledged: Box::pin(sleep(Duration::ZERO)) };
+    let server = rig.server.clone();
+    spawn_local(async move { server.serve_stream(tokio::io::join(input, output)).await });
+    let (mut old, mut new) = (Client::greet(ours).await, rig.open("disk", false).await);
+    old.open("disk", false).await;
+    sleep(Duration::from_secs(1)).await;
+    delay.set(late_by);
+    new.ask(WRITE, 0, 0, 1).await;
+    old.send(&write(0, 1)).await;
+    settle().await;
+    (old, new)
+}
+
+#[test]
+fn a_write_succeeds_however_often_it_is_overtaken_while_acknowledgments_are_late() {
+    for seconds in [1, 4, 10] {
+        run(Options::default(), async |rig| {
+            let (mut old, mut new) = overtaken_on_a_late_link(&rig, Duration::from_secs(seconds)).await;
+            let overtaking = async {
+                for _ in 0..300 {
+                    assert_eq!(new.ask(READ, 0, 0, 1).await.errno, 0);
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            assert_eq!(tokio::join!(old.reply(0), overtaking).0.errno, 0);
+            assert_eq!(rig.disk.contents(0, 1), [7]);
+        });
+    }
+}
+
+#[test]
+fn a_client_that_never_acknowledges_holds_others_up_only_briefly_and_its_write_never_lands() {
+    run(Options::default(), async |rig| {
+        let (_old, mut new) = overtaken_on_a_late_link(&rig, Duration::from_secs(1000)).await;
+        for _ in 0..300 {
+            assert_eq!(timeout(Duration::from_secs(1), new.ask(READ, 0, 0, 1)).await.unwrap().data, [1]);
+            sleep(Duration::from_millis(100)).await;
+        }
     });
 }
