@@ -29,7 +29,7 @@ would get errors from short stalls that merely add up to 25 s.
 The node reads the same bytes at the same times from both. The first must have its errors by 30 s, and the second none before 45 s. Only reading the whole queue, while it waits, tells them apart.
 
 **So the queue is spooled** (`nbd/src/spool.rs`). What a stuck connection has no memory for goes to a file without a name, and each request is then timed from when it came. A connection gets up to 512 MiB,
-the most that QEMU can have in flight. Nothing is spooled until a connection has been stuck for a second, so it costs nothing while requests flow. Both tests now fail every request between 25 and 30 s.
+the most that QEMU can have in flight. Nothing is spooled until a connection has been stuck or [slow](#a-queue-that-crawls) for a second, so it costs nothing while requests flow. Both tests now fail every request between 25 and 30 s.
 
 **The same test on real nodes found a third hole.** It used a limit on the disk's rate to make the queue outlast the lift, and its requests failed after 41 s. Three seconds without a success showed an outage
 only on a disk that had no limits at all. Now they do unless the limits have held a request back in that time. That covers vhost-user too.
@@ -44,3 +44,18 @@ it is refused. The refusals go on until the link has brought the last request, s
 
 **Found on the way.** Over vhost-user, where the whole queue can be seen, a request of more than 1 MiB goes a piece at a time, and each piece had
 its own 25 s. In a test on a paused clock, one of 2 MiB waited 45 s. It is now timed from its start.
+
+## A queue that crawls
+
+A fault can slow a disk without stopping it. Each success then excused the overdue requests behind it, and kept an NBD connection from reading ahead. On a paused clock, 128 writes of 1 MiB
+served 300 ms apart succeeded after up to 38 s. A vhost-user ring went past 30 s too.
+
+**Successes now buy 2 s, and no more** (`turns/src/outage.rs`), unless the operator's limits are at work. The time that those cost doesn't count once they are lifted, either.
+
+**A full connection reads ahead when it is slow** (`nbd/src/pace.rs`): when, for a second, it has taken over 250 ms to finish as many requests as it runs at once. Any quicker, and QEMU's deepest queue is
+served in 16 s. We count against what is running, and not in bytes a second, because a client that is slow to take its replies would look like a slow disk.
+
+**The price.** The node can't tell a fault from overload. So a client that queues more than 27 s of work on a disk without limits gets errors, and a deep queue served at under about 30 MB/s is spooled.
+
+**A wrong guess.** Successes 2 s apart mustn't add up to an outage, or new requests would be refused with the old. We first stopped refusing any queue that is all in sight, but a slow link needs that:
+its requests then failed after up to 36 s. Now such gaps count as service, while the queue is in sight.

@@ -97,7 +97,9 @@ impl Backlog {
     pub fn note_success(&mut self) {
         let now = Instant::now();
         let gap = now - std::mem::replace(&mut self.last_success, now);
-        if gap < STUCK_AFTER {
+        // A queue that is all in sight can go by its own times, so a crawl mustn't pass for an outage.
+        let gap_max = if self.is_beyond_sight { STUCK_AFTER } else { STANDSTILL };
+        if gap < gap_max {
             self.in_service += gap;
         }
         self.timeout.take_if(|_| now >= self.began + PATIENCE + DRAIN_TIME);

@@ -16,6 +16,7 @@ mod lookups;
 mod option;
 mod outbox;
 mod overtaking;
+mod pace;
 mod piece;
 mod read_ahead;
 mod request;

@@ -1,7 +1,7 @@
 //! Finding out when requests came, on a connection that has no room to start them.
 //!
 //! A request's time limit runs from its arrival, which a socket doesn't record. So once a connection has been
-//! stuck for a second, what its client sends is moved into memory as it comes, with the time. That takes
+//! stuck or slow for a second, what its client sends is moved into memory as it comes, with the time. That takes
 //! an allowance of its own, and then the [`Spool`]. [`crate::backlog`] answers for whatever is beyond both.
 //!
 //! Reading ahead also finds a client that has vanished, whose queue is then dropped.
@@ -13,6 +13,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use kelpie_front::{OutagePolicy, Volume};
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_turns::yield_turn;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Hangup;
 use crate::budget::Account;
+use crate::pace::Pace;
 use crate::spool::Spool;
 
 pub const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -37,6 +39,7 @@ pub struct ReadAhead<'a, S> {
     queued_since: Option<Instant>,
     /// Runs while the connection is full, from its last progress.
     stuck: Option<Pin<Box<Sleep>>>,
+    pace: Option<Pace>,
 }
 
 struct Chunk {
@@ -72,6 +75,7 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
             last_bytes: LastBytes::default(),
             queued_since: None,
             stuck: None,
+            pace: None,
         }
     }
 
@@ -99,13 +103,36 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         self.stuck = None;
     }
 
+    pub fn note_finished(&mut self, pieces: usize) {
+        self.pace.take_if(|pace| pace.note_finished(pieces));
+    }
+
     /// For each turn in which the connection is full, and gets nothing done. Says whether it is stuck
-    /// with a client that may have gone. Requests that have no time limit aren't worth spooling.
-    pub fn watch(&mut self, cx: &mut Context<'_>, has_time_limit: bool) -> Result<bool, Hangup> {
-        if self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_pending() {
-            return Ok(false);
-        }
+    /// with a client that may have gone.
+    pub fn watch(
+        &mut self,
+        cx: &mut Context<'_>,
+        volume: &impl Volume,
+        running: usize,
+    ) -> Result<bool, Hangup> {
         let now = Instant::now();
+        let is_stuck =
+            self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_ready();
+        let is_crawling = self.pace.get_or_insert_with(|| Pace::begin(now)).is_crawling(now, running);
+        let has_time_limit = || volume.outage() == OutagePolicy::Fail;
+        if is_stuck || (is_crawling && has_time_limit() && !volume.is_throttled()) {
+            return Ok(self.read_chunk(cx, now, has_time_limit())? && is_stuck);
+        }
+        Ok(false)
+    }
+
+    /// Says whether the client may have gone unnoticed. Requests that have no time limit aren't worth spooling.
+    fn read_chunk(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Instant,
+        has_time_limit: bool,
+    ) -> Result<bool, Hangup> {
         self.queued_since.get_or_insert(now);
         let has_overflowed = self.has_overflowed();
         if has_overflowed && !(has_time_limit && self.spool.poll_room(cx) == Poll::Ready(true)) {

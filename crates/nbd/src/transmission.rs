@@ -110,6 +110,7 @@ where
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
         let some_finished = self.running.len() < was_running;
+        self.input.note_finished(was_running - self.running.len());
         if self.gate.is_holding() {
             self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
         }
@@ -117,16 +118,16 @@ where
 
         self.lane.note_written(self.outbox.bytes_sent(), all_sent);
         self.keep_vigil(cx, some_finished, all_sent);
-        let has_time_limit = || self.workshop.volume.outage() == OutagePolicy::Fail;
+        let volume = &self.workshop.volume;
         match stopped_at {
             Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
             Poll::Ready(Next::Full)
-                if !self.running.is_empty() && self.input.watch(cx, has_time_limit())? =>
+                if !self.running.is_empty() && self.input.watch(cx, volume, self.running.len())? =>
             {
                 self.lane.note_stuck();
-                if self.input.has_overflowed() && has_time_limit() {
+                if self.input.has_overflowed() && volume.outage() == OutagePolicy::Fail {
                     self.backlog.get_or_insert_with(Backlog::begin);
                 }
             }

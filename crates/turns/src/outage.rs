@@ -2,18 +2,20 @@
 //!
 //! A volume times a request from when it is given it. In an outage, those behind a front end's limit would
 //! get their turn only as the ones in front fail, and would then wait all over again. But a queue can also
-//! be due to the disk's limits, or to mere load. So it counts against a request only if another has timed
-//! out since that one came, or if nothing is succeeding.
+//! be due to the disk's limits. So a request that has waited for long enough fails if another has timed out
+//! since it came, or if the limits aren't at work. While others succeed, it gets a little longer.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// With no success for this long, an outage is back. It has to be well under the 5 s that may follow the limit.
 pub const STANDSTILL: Duration = Duration::from_secs(3);
+/// For a request whose queue is still moving. Of the 5 s that may follow the limit, 2 can go on noticing that it came.
+const GRACE: Duration = Duration::from_secs(2);
 
 /// What one client's requests have shown of an outage. `E` is how they fail.
 pub struct Outage<E> {
@@ -21,6 +23,8 @@ pub struct Outage<E> {
     timed_out: E,
     successes: Cell<u64>,
     last_timeout: Cell<Option<Timeout<E>>>,
+    /// When the disk's limits were last seen holding an overdue request back.
+    last_throttled: Cell<Option<Instant>>,
     expiry: Notify,
 }
 
@@ -45,6 +49,7 @@ impl<E: Copy> Outage<E> {
             timed_out,
             successes: Cell::new(0),
             last_timeout: Cell::new(None),
+            last_throttled: Cell::new(None),
             expiry: Notify::new(),
         }
     }
@@ -91,19 +96,31 @@ impl<E: Copy> Outage<E> {
                 }
                 return timeout.error;
             }
+            let now = Instant::now();
             if self.successes.get() != successes {
-                (successes, still_since) = (self.successes.get(), Instant::now());
-            } else if !is_throttled() && still_since.elapsed() >= STANDSTILL {
+                (successes, still_since) = (self.successes.get(), now);
+            }
+            if is_throttled() {
+                self.last_throttled.set(Some(now));
+            } else if now - still_since >= STANDSTILL {
                 self.note_timeout(self.timed_out);
                 return self.timed_out;
             }
-            sleep(LOOK_EVERY).await;
+            // Or lifting the limits would fail the queue that they had built up.
+            let unthrottled_since = self.last_throttled.get().map_or(since, |at| at.max(since));
+            let deadline = unthrottled_since + self.patience + GRACE;
+            if now >= deadline {
+                return self.timed_out;
+            }
+            sleep_until(deadline.min(now + LOOK_EVERY)).await;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
@@ -149,7 +166,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn without_limits_a_standstill_is_an_outage_but_slow_progress_is_not() {
+    async fn without_limits_a_standstill_is_an_outage_and_slow_progress_gets_only_a_little_longer() {
         let new = || Outage::new(25 * SECOND, ());
         assert_eq!(fails_after_if(&new(), 20, false).await, Some(25));
         assert!(matches!(fails_after_if(&new(), 24, false).await, Some(27..=28)));
@@ -161,6 +178,14 @@ mod tests {
                 outage.note_success();
             }
         };
-        assert_eq!(tokio::join!(fails_after_if(&outage, 20, false), crawl).0, None);
+        assert_eq!(tokio::join!(fails_after_if(&outage, 20, false), crawl).0, Some(27));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_that_the_limits_built_up_is_served_once_they_are_lifted() {
+        let outage = Outage::new(25 * SECOND, ());
+        assert_eq!(fails_after(&outage, 20).await, None);
+        let queued = Queued { since: Instant::now() - 100 * SECOND, is_throttled: || false };
+        assert_eq!(outage.limit(queued, sleep(2 * SECOND)).await, Ok(()));
     }
 }

@@ -220,6 +220,58 @@ fn when_an_outage_lifts_for_seconds_each_request_is_timed_from_when_it_was_sent(
     });
 }
 
+/// Serves writes of the disk's MiBs in turn, one in each `gap`, and passes over those that have been given up.
+async fn crawl(disk: &RamDisk, gap: Duration) {
+    const RUNNING: u64 = 7;
+    let mut next = 0;
+    while next < SIZE / MIB {
+        disk.hold(next * MIB..SIZE);
+        sleep(gap).await;
+        let last_started = disk.calls().last().map_or(0, |call| match call {
+            Call::Write { offset, .. } => offset / MIB,
+            other => panic!("{other:?} is no write"),
+        });
+        next = next.max((last_started + 1).saturating_sub(RUNNING)) + 1;
+    }
+    disk.hold(0..0);
+}
+
+#[test]
+fn a_deep_queue_that_crawls_is_answered_on_time() {
+    for (gap, depth) in [(300, 128), (900, 128), (900, 48), (2000, 128), (2000, 24), (2900, 48)] {
+        run(spooling(), async |rig| {
+            let mut client = rig.open("disk", false).await;
+            let service = crawl(&rig.disk, Duration::from_millis(gap));
+            let replies = tokio::join!(biased; service, keep_queued(&mut client, 128, depth)).1;
+            let (served, failed): (Vec<_>, Vec<_>) = replies.iter().partition(|(errno, _)| *errno == 0);
+            assert!(served.iter().all(|&(_, waited)| waited < 30), "{gap} ms, {depth} deep: {served:?}");
+            assert_fail_on_time(&failed);
+        });
+    }
+}
+
+#[test]
+fn a_deep_queue_is_not_read_ahead_while_it_flows_or_only_the_limits_slow_it() {
+    for (gap, is_throttled) in [(20, false), (900, true)] {
+        run(spooling(), async |rig| {
+            let mut client = rig.open("disk", false).await;
+            if is_throttled {
+                rig.disk.claim_throttled();
+            }
+            let sending = async {
+                for index in 0..128 {
+                    client.send(&write(index * MIB, MIB)).await;
+                    assert!(index <= rig.disk.calls().len() as u64, "write {index} was read ahead");
+                }
+                for _ in 0..128 {
+                    assert_eq!(client.reply(0).await.errno, 0);
+                }
+            };
+            tokio::join!(biased; crawl(&rig.disk, Duration::from_millis(gap)), sending);
+        });
+    }
+}
+
 /// Nothing says when most of these were sent, so it is the disk's 25 s out of service that count.
 #[test]
 fn a_queue_too_deep_to_spool_fails_on_time_though_the_outage_lifts_for_seconds() {

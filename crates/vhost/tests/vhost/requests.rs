@@ -162,6 +162,31 @@ fn in_an_outage_requests_in_the_ring_are_timed_from_when_they_were_offered() {
 }
 
 #[test]
+fn a_ring_that_crawls_is_answered_on_time() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk").await).await;
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+        disk.hold(0..u64::MAX);
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        (0..20).for_each(|index| driver.submit(3 * index, IN, u64::from(index), MIB));
+        let crawl = async {
+            for served in 1..=20 {
+                tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+                disk.hold(served * 512..u64::MAX);
+            }
+        };
+        let answers = async {
+            for _ in 0..20 {
+                let (status, waited) = (driver.answer().await.1, began.elapsed().as_secs());
+                assert!(waited < 30 && (status == OK || waited >= 25), "{status} after {waited} s");
+            }
+        };
+        tokio::join!(crawl, answers);
+    });
+}
+
+#[test]
 fn in_an_outage_one_rings_new_requests_do_not_hold_up_anothers_old_ones() {
     run(async |node, disk| {
         let mut first = Driver::start(&node.socket("disk").await).await;
