@@ -51,6 +51,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [read-path](read-path.md) | shared messages, boot storms, and slow holders |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
+| [late-holders](late-holders.md) | staging and write-back round a frozen host or a slow drive; surges |
+| [fewer-bytes](fewer-bytes.md) | staging smaller writes, against writing back later |
 | [slow-requests](slow-requests.md) | how a node breaks a request's time down, and two rows of the comparison that were wrong at first |
 | [memory](memory.md) | two allocators and a slab |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |

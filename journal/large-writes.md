@@ -1,5 +1,7 @@
 # Large writes: through the log, or staged
 
+The thresholds, and what happens when a holder is late, have since changed: see [fewer-bytes](fewer-bytes.md) and [late-holders](late-holders.md).
+
 **Problem.** Through the log every byte is stored six times. With six nodes on one drive that manages about 1.5 GB/s, sequential
 writes stopped at 240 MiB/s with the drive flat out and the cores mostly idle.
 
