@@ -40,7 +40,10 @@ impl Logs {
         let candidates = writer.into_iter().chain(answered.map(|seat| seat.node));
         // A writer that is marked down may be alive all the same, and then no keeper will take its place.
         let suits = |&node: &NodeId| view.is_up(node) || (Some(node) == writer && failed.is_some());
-        Some(candidates.min_by_key(|node| !suits(node)).unwrap_or(self.peers().me()))
+        // The writer is often one of its log's keepers too, and would fail the caller again as that.
+        Some(
+            candidates.min_by_key(|&node| (Some(node) == failed, !suits(&node))).unwrap_or(self.peers().me()),
+        )
     }
 
     /// Calls the log's writer, or a keeper that can become it. A reply of `None` means "not me".
