@@ -4,13 +4,18 @@
 
 use kelpie_env::Env;
 use kelpie_fuzz::files::{Input, Sample};
-use kelpie_store::{Space, Store};
+use kelpie_store::{Options, Space, Store};
 use kelpie_types::{
     BLOCK_SIZE, Block, BlockData, BlockMask, Change, Content, Coverage, DiskId, ObjectId, Position, Slot,
 };
 
 /// Slot, position and how many blocks. The last makes a map too large for the log.
 const WRITES: [(u32, u64, u16); 5] = [(0, 1, 3), (1, 2, 1), (0, 3, 2), (2, 4, 1), (3, 5, 700)];
+
+/// With so little memory, the large map is written to leaves.
+fn options() -> Options {
+    Options { base_memory: 16 << 10, ..Options::default() }
+}
 
 fn object(slot: u32) -> ObjectId {
     ObjectId { disk: DiskId(300), slot: Slot(slot), birth: Position(1) }
@@ -32,7 +37,7 @@ fn change((slot, position, count): (u32, u64, u16)) -> Change {
 }
 
 async fn fill(env: Env) {
-    let store = Store::open(env.rt, env.folder).await.unwrap();
+    let store = Store::open(env.rt, env.folder, options()).await.unwrap();
     for write in WRITES {
         store.merge(vec![change(write)], Space::Normal).await.unwrap();
         store.remove(object(2));
@@ -40,7 +45,7 @@ async fn fill(env: Env) {
 }
 
 async fn examine(env: Env, forged: bool) {
-    let Ok(store) = Store::open(env.rt, env.folder).await else { return };
+    let Ok(store) = Store::open(env.rt, env.folder, options()).await else { return };
     for (slot, position, _) in WRITES {
         let read = store.read(object(slot), Position(position), &BlockMask::of_range(0..1)).await;
         assert!(forged || read.is_err() || read == Ok(vec![data(slot, position, 0)]));

@@ -39,6 +39,8 @@ pub struct Bounds {
     pub pins: usize,
     /// The objects that one disk has waiting to be freed.
     pub sweep_backlog: usize,
+    /// The memory that a store may use however little it holds.
+    pub store_bytes: usize,
 }
 
 impl Bounds {
@@ -56,6 +58,7 @@ impl Bounds {
         pending_commands: 32_768,
         pins: 131_072,
         sweep_backlog: 262_144,
+        store_bytes: 64 << 20,
     };
 
     /// The bytes queued for one peer at which calls are refused.

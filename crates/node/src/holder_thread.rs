@@ -15,7 +15,7 @@ use kelpie_epoch::{Epoch, View, Views};
 use kelpie_holder::{Auditor, Holder, HolderReport};
 use kelpie_membership::Membership;
 use kelpie_peers::{Peers, Sent, Sibling};
-use kelpie_store::{OpenError, Store};
+use kelpie_store::{OpenError, Options, Store};
 use kelpie_types::{NodeId, ObjectId};
 use tokio::sync::{oneshot, watch};
 
@@ -98,7 +98,8 @@ impl HolderThread {
         epoch: Epoch,
         membership: Remote<Membership>,
     ) -> Result<(Remote<Self>, Sibling), OpenError> {
-        let store = Store::open(rt.clone(), folder.clone()).await?;
+        let options = Options { base_memory: rt.bounds().store_bytes as u64, ..Options::default() };
+        let store = Store::open(rt.clone(), folder.clone(), options).await?;
         let (views, receiver) = watch::channel(View::new(epoch));
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =

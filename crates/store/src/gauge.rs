@@ -7,6 +7,7 @@ use kelpie_env::Folder;
 
 use crate::Space;
 use crate::pages::{MIB, PAGE};
+use crate::spare::Spare;
 
 /// Spare pages that only [`Space::Reserve`] may use. They are ours even if something else fills the drive.
 pub const KEPT_BACK: u64 = 2 * MIB;
@@ -21,7 +22,9 @@ pub struct Gauge {
     reported: Cell<u64>,
     corrected: Cell<u64>,
     pub used: Cell<u64>,
-    pub spare: Cell<u64>,
+    spare: Cell<u64>,
+    /// The bytes that it takes to remember the spare pages.
+    pub spare_memory: Cell<u64>,
     reading: RefCell<Reading>,
 }
 
@@ -33,8 +36,14 @@ impl Gauge {
             corrected: 0.into(),
             used: 0.into(),
             spare: 0.into(),
+            spare_memory: 0.into(),
             reading: RefCell::default(),
         }
+    }
+
+    pub fn note_spare(&self, spare: &Spare) {
+        self.spare.set(spare.pages());
+        self.spare_memory.set(spare.memory());
     }
 
     pub fn reading(&self) -> Reading {

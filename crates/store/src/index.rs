@@ -6,12 +6,36 @@ use kelpie_types::{Coverage, DiskId, ObjectId, Partition, Position, Slot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::CopyInfo;
-use crate::log::Location;
 use crate::record::Record;
+use crate::root::Root;
 use crate::table::{Row, Table};
 
-/// Roughly what an entry of `deltas` costs besides its bytes.
-const DELTA_OVERHEAD: usize = 96;
+/// Roughly the memory that a copy takes besides the bytes of its root: its row, its place in its partition,
+/// and the allocator's header.
+const ROW_MEMORY: u64 = 96;
+/// Roughly what a state record has besides the root.
+const STATE_OVERHEAD: u64 = 24;
+/// A map that is no more than this many bytes of edits stays so: a listing would save little.
+const SMALL_MAP_BYTES: usize = 256;
+
+/// The bytes of a root that a flush would take out of memory.
+pub fn flushable_bytes(root: &[u8]) -> u64 {
+    let Root { directory, edits } = Root::of(root);
+    if directory.is_empty() && edits.len() <= SMALL_MAP_BYTES { 0 } else { edits.len() as u64 }
+}
+
+/// The bytes of one root.
+struct Size {
+    edits: u64,
+    rest: u64,
+}
+
+impl Size {
+    fn of(root: &[u8]) -> Self {
+        let edits = flushable_bytes(root);
+        Self { edits, rest: root.len() as u64 - edits }
+    }
+}
 
 #[derive(Default)]
 struct Members {
@@ -26,11 +50,12 @@ pub struct Index {
     /// The coverages that a version alone doesn't describe.
     pub incomplete: BTreeMap<ObjectId, Coverage>,
     pub damaged: BTreeSet<ObjectId>,
-    /// The encoded edits that each copy has had since its state record.
-    pub deltas: BTreeMap<ObjectId, Vec<u8>>,
-    pub delta_bytes: usize,
-    /// The length of all current state records.
-    pub state_bytes: u64,
+    /// How many rows there are, and how many of those have edits to flush.
+    rows: u64,
+    pub edited: u64,
+    /// Those edits' bytes, and all the other bytes of roots.
+    pub edit_bytes: u64,
+    pub directory_bytes: u64,
     /// Copies that are removed, but not yet in the log's eyes. Only the writer sees them.
     pub doomed: BTreeSet<ObjectId>,
     /// How many copies are in `partitions`.
@@ -45,14 +70,31 @@ impl Index {
         self.table.get(object).filter(|_| !self.doomed.contains(&object)).map(|row| self.describe(row))
     }
 
+    /// Even of a copy that is doomed.
+    pub fn root(&self, object: ObjectId) -> Option<Root<'_>> {
+        self.table.get(object).map(|row| Root::of(&row.root))
+    }
+
+    /// About the length of a state record for every copy.
+    pub fn state_bytes(&self) -> u64 {
+        self.rows * STATE_OVERHEAD + self.directory_bytes + self.edit_bytes
+    }
+
+    pub fn memory_besides_edits(&self) -> u64 {
+        self.rows * ROW_MEMORY + self.directory_bytes
+    }
+
     pub fn describe(&self, row: &Row) -> CopyInfo {
-        let object = row.object();
-        let coverage = self.incomplete.get(&object).cloned().unwrap_or_else(|| Coverage::up_to(row.version));
+        self.describe_at(row.object, row.version)
+    }
+
+    fn describe_at(&self, object: ObjectId, version: Position) -> CopyInfo {
+        let coverage = self.incomplete.get(&object).cloned().unwrap_or_else(|| Coverage::up_to(version));
         CopyInfo { object, coverage, damaged: self.damaged.contains(&object) }
     }
 
     pub fn scan(&self, from: ObjectId) -> impl Iterator<Item = CopyInfo> {
-        let rows = self.table.iter_from(from).filter(|row| !self.doomed.contains(&row.object()));
+        let rows = self.table.iter_from(from).filter(|row| !self.doomed.contains(&row.object));
         rows.map(|row| self.describe(row))
     }
 
@@ -85,56 +127,59 @@ impl Index {
         self.doomed.insert(object);
     }
 
-    pub fn apply(&mut self, record: Record, location: Location) {
+    pub fn apply(&mut self, record: Record) {
         match record {
-            Record::State(state) => {
-                self.drop_deltas(state.info.object);
-                self.put(state.info, location);
+            Record::State { info, root } => {
+                self.count_in(Size::of(root));
+                let old = self.table.insert(Row {
+                    object: info.object,
+                    version: info.coverage.version(),
+                    root: root.into(),
+                });
+                old.iter().for_each(|old| self.count_out(Size::of(&old.root)));
+                self.follow(old.map(|old| old.version), info);
             }
             Record::Delta { info, edits } => {
-                let object = info.object;
-                if self.update(info) && !edits.is_empty() {
-                    let deltas = self.deltas.entry(object).or_default();
-                    self.delta_bytes += edits.len() + if deltas.is_empty() { DELTA_OVERHEAD } else { 0 };
-                    deltas.extend_from_slice(&edits);
-                }
+                let Some(row) = self.table.get_mut(info.object) else { return };
+                let (old_version, old_size) = (row.version, Size::of(&row.root));
+                let mut root = std::mem::take(&mut row.root).into_vec();
+                root.reserve_exact(edits.len());
+                root.extend_from_slice(edits);
+                (row.version, row.root) = (info.coverage.version(), root.into());
+                let size = Size::of(&row.root);
+                self.count_in(size);
+                self.count_out(old_size);
+                self.follow(Some(old_version), info);
             }
             Record::Removed(object) => {
-                self.state_bytes -= self.table.remove(object).map_or(0, |row| row.state().length.into());
-                self.drop_deltas(object);
+                self.table.remove(object).inspect(|row| self.count_out(Size::of(&row.root)));
                 self.incomplete.remove(&object);
                 self.damaged.remove(&object);
                 self.doomed.remove(&object);
             }
-            Record::Spare(_) | Record::Taken(_) | Record::Totals(_) | Record::Unverified => {}
+            _ => {}
         }
     }
 
-    fn drop_deltas(&mut self, object: ObjectId) {
-        self.delta_bytes -= self.deltas.remove(&object).map_or(0, |deltas| deltas.len() + DELTA_OVERHEAD);
+    fn count_in(&mut self, size: Size) {
+        self.rows += 1;
+        self.edited += u64::from(size.edits > 0);
+        self.edit_bytes += size.edits;
+        self.directory_bytes += size.rest;
     }
 
-    fn put(&mut self, info: CopyInfo, state: Location) {
-        let old = self.table.insert(Row::new(info.object, state, info.coverage.version()));
-        self.state_bytes += u64::from(state.length);
-        self.state_bytes -= old.map_or(0, |old| old.state().length.into());
-        self.follow(old, info);
-    }
-
-    /// Says whether there is such a copy.
-    fn update(&mut self, info: CopyInfo) -> bool {
-        let Some(row) = self.table.get_mut(info.object) else { return false };
-        let old = *row;
-        row.version = info.coverage.version();
-        self.follow(Some(old), info);
-        true
+    fn count_out(&mut self, size: Size) {
+        self.rows -= 1;
+        self.edited -= u64::from(size.edits > 0);
+        self.edit_bytes -= size.edits;
+        self.directory_bytes -= size.rest;
     }
 
     /// Brings everything else into line with a row that has changed.
-    fn follow(&mut self, old: Option<Row>, info: CopyInfo) {
+    fn follow(&mut self, old_version: Option<Position>, info: CopyInfo) {
         let object = info.object;
         if !self.replaying && !self.doomed.contains(&object) {
-            let old = old.map(|old| self.describe(&old));
+            let old = old_version.map(|version| self.describe_at(object, version));
             self.relist(old.as_ref(), Some(&info));
         }
         if info.damaged {

@@ -1,31 +1,42 @@
 //! A holder's copies of objects, on its local drive. `docs/objects.md` says what a copy is.
 //!
-//! There are two kinds of space. **Data pages** hold blocks, and the bases of large block maps. They
-//! are never overwritten while anything durable names them. The **log**, kept twice, says what is
-//! where: each copy has one *state* record, followed by *deltas*. Memory holds a row for each copy,
-//! the deltas since its state, and a cache of block maps.
+//! There are two kinds of space. **Data pages** hold blocks, and the **leaves** of block maps, which say where
+//! each block is and have its checksums. The **log**, kept twice, has each copy's **root**, which says where its
+//! leaves are and has the edits that those lack. Memory holds every root, and a cache of leaves.
 //!
-//! One task, the writer, makes changes a batch at a time: data pages, fsync, log, fsync, and only then
-//! memory. Reads go on beside it, and so do staged writes, which have a task of their own. There is no separate checkpoint: the writer now and then
-//! restates every copy at the log's end, a few in each batch, and drops what lies before.
+//! One task, the writer, makes changes a batch at a time (`commit.rs`). Reads go on beside it, and so do staged
+//! writes, which have a task of their own. There is no separate checkpoint: the writer now and then restates
+//! every copy at the log's end, a few in each batch, and drops what lies before.
 //!
-//! `journal/store-layout.md` has the reasons and the figures.
+//! `docs/store.md` describes it, and `journal/store-layout.md` has the reasons and the figures.
 
 mod batch;
 mod breath;
 mod cache;
+mod clean;
+mod commit;
+mod entry;
+mod fetch;
+mod flush;
 mod gauge;
+#[cfg(feature = "generated")]
+pub mod generated;
 mod head;
 mod index;
 mod jobs;
+mod leaf;
 mod load;
 mod log;
 mod map;
 mod open;
+mod options;
+mod overwrites;
 mod pages;
+mod place;
 mod promote;
 mod read;
 mod record;
+mod root;
 mod rules;
 mod shared;
 mod space;
@@ -34,6 +45,7 @@ mod staging;
 mod store;
 mod table;
 mod upkeep;
+mod varint;
 mod watch;
 mod writer;
 
@@ -41,6 +53,7 @@ use kelpie_env::FileError;
 use kelpie_types::{Block, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
+pub use options::{Layout, Options};
 pub use store::{Store, Transfer};
 
 /// What is known of a copy without reading the drive.

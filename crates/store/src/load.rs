@@ -1,6 +1,4 @@
-//! Loading block maps from the drive.
-//!
-//! A map is its base, then the edits in its state record, then the deltas in memory.
+//! Loading the leaves of block maps from the drive.
 //!
 //! | Neither mirror is good, and                   | A reader | The writer                        |
 //! |-----------------------------------------------|----------|-----------------------------------|
@@ -10,22 +8,25 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kelpie_env::READ_PATIENCE;
-use kelpie_types::{ObjectId, codec, crc32c};
+use kelpie_types::ObjectId;
+use smallvec::SmallVec;
 
 use crate::ReadError;
 use crate::breath::Breath;
-use crate::cache::BlockMap;
-use crate::log::Location;
-use crate::map::{self, Entry};
+use crate::entry::{self, Entry};
+use crate::map::{Map, Wanted};
 use crate::pages::Unreadable;
-use crate::record::{Base, Record, State};
+use crate::root::Leaf;
 use crate::shared::Shared;
-use crate::table::Row;
+use crate::{leaf, map};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// After this many failures in a row, on a drive that reads other things, the sectors count as bad.
 const FAILURES_MAX: u32 = 4;
+/// How many leaves of one map are read side by side.
+const LEAVES_IN_FLIGHT: usize = 16;
 
 impl From<Unreadable> for ReadError {
     fn from(_: Unreadable) -> Self {
@@ -33,117 +34,80 @@ impl From<Unreadable> for ReadError {
     }
 }
 
-/// Which mirrors a load reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Mirrors {
-    /// The second only where the first is bad.
-    AsNeeded,
-    /// Both, so that flaws in the second are found too.
-    Both,
+pub enum Loader {
+    /// It waits for a leaf that another reader is loading.
+    Reader,
+    /// It never waits for a reader, which may be slow to poll.
+    Writer,
+    /// It passes the cache by, and reads both mirrors, so that flaws in either are found.
+    Scrubber,
+}
+
+/// The entries that the drive gave for the leaf with this stamp and first index.
+type Fetched = Vec<((u32, u16), Vec<Entry>)>;
+
+enum Assembly {
+    Whole(Option<Map>),
+    Missing(Vec<Leaf>),
 }
 
 impl Shared {
-    pub fn location(&self, object: ObjectId) -> Option<Location> {
-        self.index.borrow().table.get(object).map(Row::state)
-    }
-
-    /// A copy's map as it is at the moment of returning. If it is ruined, the copy is forgotten.
-    pub async fn map(&self, object: ObjectId) -> Result<Option<BlockMap>, Unreadable> {
-        if let Some(map) = self.maps.cached(object) {
-            return Ok(Some(map));
+    /// The wanted leaves of a copy's map, if that takes no read.
+    pub fn cached_map(&self, object: ObjectId, wanted: &impl Wanted) -> Option<Map> {
+        match self.assemble(object, wanted, Loader::Reader, &mut Vec::new()) {
+            Assembly::Whole(map) => map,
+            Assembly::Missing(_) => None,
         }
-        let _loading = self.maps.begin_load(object).await;
-        self.map_unshared(object).await
     }
 
-    /// Like [`map`](Self::map), but it waits for the drive, and never for a caller that is slow to poll.
-    pub async fn map_for_writer(&self, object: ObjectId) -> Option<BlockMap> {
-        self.insist(object, async || self.map_unshared(object).await).await
-    }
-
-    async fn map_unshared(&self, object: ObjectId) -> Result<Option<BlockMap>, Unreadable> {
-        if let Some(map) = self.maps.cached(object) {
-            return Ok(Some(map));
-        }
-        let map = self.map_from_drive(object, Mirrors::AsNeeded).await?;
-        Ok(map.inspect(|map| self.maps.insert(object, map.clone())))
-    }
-
-    /// Passes the cache by.
-    pub async fn map_from_drive(
+    /// The wanted leaves, as they are at the moment of returning. If one is ruined, the copy is forgotten.
+    pub async fn map(
         &self,
         object: ObjectId,
-        mirrors: Mirrors,
-    ) -> Result<Option<BlockMap>, Unreadable> {
+        wanted: &impl Wanted,
+        loader: Loader,
+    ) -> Result<Option<Map>, Unreadable> {
+        let (mut fetched, mut breath) = (Fetched::new(), Breath::default());
         loop {
-            let Some(location) = self.location(object) else { return Ok(None) };
-            if mirrors == Mirrors::Both {
-                self.log.inspect(location).await;
-            }
-            let stored = match self.state(location).await {
-                Ok(Some(state)) => self.stored_map(&state, mirrors).await,
-                other => other.map(|_| None),
+            let mut missing = match self.assemble(object, wanted, loader, &mut fetched) {
+                Assembly::Whole(map) => return Ok(map),
+                Assembly::Missing(missing) => missing,
             };
-            if self.log.is_flawed() {
-                self.work.notify();
+            let (first, mut loading) = ((object, missing[0].indices.start), SmallVec::<[_; 2]>::new());
+            if loader == Loader::Reader {
+                let begin = |leaf: &Leaf| self.leaves.begin_load((object, leaf.indices.start));
+                missing.retain(|leaf| begin(leaf).map(|guard| loading.push(guard)).is_some());
+                if missing.is_empty() {
+                    self.leaves.until_loaded(first).await;
+                }
             }
-            // If it has been restated meanwhile, what was read may have been freed, and its deltas are gone.
-            if self.location(object) == Some(location) {
-                let stored = self.note_failure(object, stored)?;
-                self.unreadable.borrow_mut().remove(&object);
-                return Ok(self.finish_map(object, stored));
+            // Their pages aren't reused meanwhile, so any that fail are really bad.
+            let _reading = self.gauge.reading();
+            for leaves in missing.chunks(LEAVES_IN_FLIGHT) {
+                let reads = join_all(leaves.iter().map(|leaf| self.read_leaf(object, leaf, loader))).await;
+                for (leaf, read) in leaves.iter().zip(reads) {
+                    match read {
+                        Ok(Some(entries)) => fetched.push(((leaf.stamp, leaf.indices.start), entries)),
+                        _ if !self.is_current(object, leaf) => {}
+                        Ok(None) => {
+                            self.forget(object);
+                            return Ok(None);
+                        }
+                        Err(why) => return Err(self.note_failure(object, why)),
+                    }
+                }
+                breath.spend(5_000 * leaves.len()).await;
             }
         }
     }
 
-    /// For the writer, under which nothing moves: the map of a copy whose state it has read.
-    pub async fn map_of(&self, state: &State) -> Option<BlockMap> {
-        let object = state.info.object;
-        if let Some(map) = self.maps.cached(object) {
-            return Some(map);
-        }
-        let read = async || self.note_failure(object, self.stored_map(state, Mirrors::AsNeeded).await);
-        self.finish_map(object, self.insist(object, read).await)
-    }
-
-    pub async fn states_for_writer(
-        &self,
-        objects: &[ObjectId],
-        locations: &[Location],
-    ) -> Vec<Option<State>> {
-        if let Ok(states) = self.states(locations).await {
-            return states;
-        }
-        let mut states = Vec::new();
-        for (&object, &location) in objects.iter().zip(locations) {
-            states.push(
-                self.insist(object, async || self.note_failure(object, self.state(location).await)).await,
-            );
-        }
-        states
-    }
-
-    pub fn is_map_on_bad_sectors(&self, object: ObjectId) -> bool {
-        self.unreadable.borrow().get(&object).is_some_and(|&failures| failures >= FAILURES_MAX)
-    }
-
-    fn note_failure<T>(&self, object: ObjectId, read: Result<T, Unreadable>) -> Result<T, Unreadable> {
-        read.inspect_err(|&why| {
-            let mut unreadable = self.unreadable.borrow_mut();
-            let failures = unreadable.entry(object).or_default();
-            *failures = if why == Unreadable::Sectors { failures.saturating_add(1) } else { 0 };
-        })
-    }
-
-    /// Repeats a read that the writer can't go on without. `None` means that the copy is past saving.
-    async fn insist<T>(
-        &self,
-        object: ObjectId,
-        read: impl AsyncFn() -> Result<Option<T>, Unreadable>,
-    ) -> Option<T> {
+    /// Like [`map`](Self::map), but it waits for the drive. `None` means that there is no copy, or that it is
+    /// past saving.
+    pub async fn map_for_writer(&self, object: ObjectId, wanted: &impl Wanted) -> Option<Map> {
         // Counted in pauses, so that a node that was itself paused doesn't blame its drive.
         for _ in 0..READ_PATIENCE.as_millis() / RETRY_PAUSE.as_millis() {
-            match read().await {
+            match self.map(object, wanted, Loader::Writer).await {
                 Ok(found) => return found,
                 // Only its pages are at stake, which can't be freed without the map.
                 Err(_)
@@ -157,87 +121,143 @@ impl Shared {
         self.rt.halt(&format!("the drive can't read the block map of {object}")).await
     }
 
-    async fn state(&self, location: Location) -> Result<Option<State>, Unreadable> {
-        Ok(self.states(&[location]).await?.remove(0))
+    /// Reads all of a map from both mirrors. If that works, it no longer counts as unreadable.
+    pub async fn map_from_drive(&self, object: ObjectId) -> Result<Option<Map>, Unreadable> {
+        let map = self.map(object, &map::whole, Loader::Scrubber).await?;
+        self.unreadable.borrow_mut().remove(&object);
+        Ok(map)
     }
 
-    async fn states(&self, locations: &[Location]) -> Result<Vec<Option<State>>, Unreadable> {
-        let decode = |bytes: Option<bytes::Bytes>| match codec::decode(&bytes?) {
-            Ok(Record::State(state)) => Some(state),
-            _ => None,
-        };
-        Ok(self.log.fetch(locations).await?.into_iter().map(decode).collect())
+    pub fn is_map_on_bad_sectors(&self, object: ObjectId) -> bool {
+        self.unreadable.borrow().get(&object).is_some_and(|&failures| failures >= FAILURES_MAX)
     }
 
-    fn finish_map(&self, object: ObjectId, stored: Option<Vec<Entry>>) -> Option<BlockMap> {
-        let deltas = map::decode(self.index.borrow().deltas.get(&object).map_or(&[], Vec::as_slice));
-        let Some((mut map, deltas)) = stored.zip(deltas) else {
+    fn note_failure(&self, object: ObjectId, why: Unreadable) -> Unreadable {
+        let mut unreadable = self.unreadable.borrow_mut();
+        let failures = unreadable.entry(object).or_default();
+        *failures = if why == Unreadable::Sectors { failures.saturating_add(1) } else { 0 };
+        why
+    }
+
+    fn is_current(&self, object: ObjectId, leaf: &Leaf) -> bool {
+        let index = self.index.borrow();
+        let mut listings = index.root(object).into_iter().flat_map(|root| root.listings());
+        listings.any(|listing| listing.leaf().as_ref() == Some(leaf))
+    }
+
+    /// Puts the wanted leaves together from the cache and `fetched`, all at one moment.
+    fn assemble(
+        &self,
+        object: ObjectId,
+        wanted: &impl Wanted,
+        loader: Loader,
+        fetched: &mut Fetched,
+    ) -> Assembly {
+        let assembly = self.try_assemble(object, wanted, loader, fetched);
+        assembly.unwrap_or_else(|| {
             self.forget(object);
-            return None;
-        };
-        map::apply(&mut map, deltas);
-        Some(Rc::new(map))
+            Assembly::Whole(None)
+        })
     }
 
-    async fn stored_map(&self, state: &State, mirrors: Mirrors) -> Result<Option<Vec<Entry>>, Unreadable> {
-        let Some(base) = &state.base else { return Ok(decode_map(&[], &state.edits).await) };
-        let first = self.read_base(base, 0).await;
-        let second = if first.is_none() || mirrors == Mirrors::Both {
-            Some(self.read_base(base, 1).await)
-        } else {
-            None
+    /// `None` if the root is malformed.
+    fn try_assemble(
+        &self,
+        object: ObjectId,
+        wanted: &impl Wanted,
+        loader: Loader,
+        fetched: &mut Fetched,
+    ) -> Option<Assembly> {
+        let index = self.index.borrow();
+        let Some(root) = index.root(object) else { return Some(Assembly::Whole(None)) };
+        fetched.sort_unstable_by_key(|&(key, _)| key);
+        let (mut map, mut missing, mut unedited) = (Map::default(), Vec::new(), SmallVec::<[_; 2]>::new());
+        for listing in root.listings().filter(|listing| wanted(&listing.indices)) {
+            let cached =
+                (loader != Loader::Scrubber).then(|| self.leaves.get((object, listing.indices.start)));
+            if let Some(entries) = cached.flatten() {
+                map.0.push((listing.indices, entries));
+                continue;
+            }
+            let mut place = None;
+            if listing.is_stored() {
+                let leaf = listing.leaf()?;
+                place = fetched.binary_search_by_key(&(leaf.stamp, leaf.indices.start), |&(key, _)| key).ok();
+                missing.extend(place.is_none().then_some(leaf));
+            }
+            unedited.push((map.0.len(), place));
+            map.0.push((listing.indices, Rc::default()));
+        }
+        if !missing.is_empty() {
+            return Some(Assembly::Missing(missing));
+        }
+        let Some((&(first, _), &(last, _))) = unedited.first().zip(unedited.last()) else {
+            return Some(Assembly::Whole(Some(map)));
         };
-        if first.is_none() || second == Some(None) {
-            self.flawed.borrow_mut().insert(state.info.object);
-            self.work.notify();
+        let edits = entry::decode(root.edits, &(map.0[first].0.start..map.0[last].0.end))?;
+        for (at, place) in unedited {
+            let (indices, entries) = &mut map.0[at];
+            let mut stored = place.map(|place| std::mem::take(&mut fetched[place].1)).unwrap_or_default();
+            let before = |end: u16| edits.partition_point(|edit| edit.index < end);
+            entry::apply(&mut stored, &edits[before(indices.start)..before(indices.end)]);
+            *entries = Rc::new(stored);
+            // A staged copy's map is read once, to empty it.
+            if loader != Loader::Scrubber && !object.is_staged() {
+                self.leaves.insert((object, indices.start), entries.clone());
+            }
         }
-        let mut found = first.or(second.flatten());
-        if found.is_none() {
-            found = self.read_base_surely(base).await?;
-        }
-        let Some(bytes) = found else { return Ok(None) };
-        Ok(decode_map(&bytes, &state.edits).await)
-    }
-
-    async fn read_base(&self, base: &Base, mirror: usize) -> Option<Vec<u8>> {
-        let pages: Vec<u64> = base.mirrors[mirror].iter().flat_map(|run| run.pages()).collect();
-        checked(base, self.data.read(&pages).await.concat())
+        Some(Assembly::Whole(Some(map)))
     }
 
     /// `None` only if what both mirrors really hold is no good.
-    async fn read_base_surely(&self, base: &Base) -> Result<Option<Vec<u8>>, Unreadable> {
+    async fn read_leaf(
+        &self,
+        object: ObjectId,
+        leaf: &Leaf,
+        loader: Loader,
+    ) -> Result<Option<Vec<Entry>>, Unreadable> {
+        let first = self.read_mirror(leaf, 0).await;
+        if first.is_some() && loader != Loader::Scrubber {
+            return Ok(first);
+        }
+        // Boxed, so that the usual read's future doesn't carry it.
+        let second_thoughts = Box::pin(async {
+            let second = self.read_mirror(leaf, 1).await;
+            if first.is_none() || second.is_none() {
+                self.flawed.borrow_mut().insert(object);
+                self.work.notify();
+            }
+            match first.or(second) {
+                None => self.read_leaf_surely(leaf).await,
+                found => Ok(found),
+            }
+        });
+        second_thoughts.await
+    }
+
+    async fn read_mirror(&self, leaf: &Leaf, mirror: usize) -> Option<Vec<Entry>> {
+        match &self.data.read(leaf.mirror(mirror)).await[..] {
+            [page] => leaf::decode(page, leaf.stamp, &leaf.indices),
+            pages => leaf::decode(&pages.concat(), leaf.stamp, &leaf.indices),
+        }
+    }
+
+    async fn read_leaf_surely(&self, leaf: &Leaf) -> Result<Option<Vec<Entry>>, Unreadable> {
         self.log.check_drive().await?;
         let mut outcome = Ok(None);
-        'mirrors: for runs in &base.mirrors {
+        'mirrors: for mirror in 0..2 {
             let mut bytes = Vec::new();
-            for page in runs.iter().flat_map(|run| run.pages()) {
+            for &page in leaf.mirror(mirror) {
                 let Ok(page) = self.data.read_surely(&self.log.witness, page, |_| false).await else {
                     outcome = Err(Unreadable::Sectors);
                     continue 'mirrors;
                 };
                 bytes.extend_from_slice(&page);
             }
-            if let Some(bytes) = checked(base, bytes) {
-                return Ok(Some(bytes));
+            if let Some(entries) = leaf::decode(&bytes, leaf.stamp, &leaf.indices) {
+                return Ok(Some(entries));
             }
         }
         outcome
     }
-}
-
-fn checked(base: &Base, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
-    bytes.truncate(base.length);
-    (crc32c(&bytes) == base.checksum).then_some(bytes)
-}
-
-async fn decode_map(mut base: &[u8], edits: &[u8]) -> Option<Vec<Entry>> {
-    let (mut map, mut breath) = (Vec::new(), Breath::default());
-    while !base.is_empty() {
-        let length = base.len();
-        base = map::decode_list(base, &mut map)?;
-        breath.spend(2 * (length - base.len())).await;
-    }
-    map.shrink_to_fit();
-    map::apply(&mut map, map::decode(edits)?);
-    Some(map)
 }

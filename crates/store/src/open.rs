@@ -1,33 +1,40 @@
-//! Starting up: replaying the log. No map is read, and no block but those of its last commit.
+//! Starting up: replaying the log. No map is read, and no block but those of its last commits.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use kelpie_env::{FileError, Folder, Rt};
-use kelpie_types::{ObjectId, codec};
+use kelpie_types::ObjectId;
 
 use crate::breath::Breath;
+use crate::cache::Leaves;
+use crate::clean::Cleaning;
 use crate::gauge::Gauge;
 use crate::index::Index;
-use crate::log::{Location, Log, Replay};
+use crate::log::{Log, Replay};
 use crate::pages::{MIB, Pages};
-use crate::record::{Record, State, Totals};
+use crate::record::{Record, Totals};
 use crate::shared::Shared;
 use crate::space::Allocator;
 use crate::spare::Spare;
-use crate::{CopyInfo, OpenError, Space, staging};
+use crate::{CopyInfo, OpenError, Options, Space, overwrites, staging};
 
+pub const DATA_PREFIX: &str = "store-data-";
 /// 4 TiB, well within what ext4 allows a file.
-const DATA_PAGES_PER_FILE: u64 = (4 << 20) * MIB;
+pub const DATA_PAGES_PER_FILE: u64 = (4 << 20) * MIB;
 /// Sorting this much holds the event loop for tens of milliseconds, but only while a large store opens.
 const SORTED_BYTES_MAX: usize = 48 << 20;
 
-pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Rc<Allocator>), OpenError> {
+pub async fn open(
+    rt: Rt,
+    folder: Rc<dyn Folder>,
+    options: Options,
+) -> Result<(Rc<Shared>, Rc<Allocator>), OpenError> {
     let log = Log::open(rt.clone(), folder.clone()).await?;
-    let data = Pages::open(rt.clone(), folder.clone(), "store-data-", DATA_PAGES_PER_FILE).await?;
+    let data = Pages::open(rt.clone(), folder.clone(), DATA_PREFIX, DATA_PAGES_PER_FILE).await?;
     // A process that was killed may have left blocks that read well, and that no fsync has covered.
     data.sync().await;
-    let Replayed { index, spare, totals, is_unverified } = replay(&log, &data).await?;
+    let Replayed { index, spare, totals, is_unverified, suspects } = replay(&log, &data).await?;
     // Whatever lies beyond belongs to a batch that was never committed.
     data.drop_from(totals.frontier).await.ok();
 
@@ -40,7 +47,13 @@ pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<(Rc<Shared>, Rc<Allo
         is_unverified: is_unverified.into(),
         gauge: Gauge::new(folder),
         index: RefCell::new(index),
-        maps: Default::default(),
+        leaves: Leaves::new(options.budget(totals.used).cache),
+        cleaning: Cleaning::new(options.cleaning_percent),
+        options,
+        unlogged: suspects.into(),
+        is_overwriting: false.into(),
+        overwritten: Default::default(),
+        outgrown: Default::default(),
         watches: Default::default(),
         jobs: Default::default(),
         claimed: Default::default(),
@@ -66,6 +79,8 @@ struct Replayed {
     spare: Spare,
     totals: Totals,
     is_unverified: bool,
+    /// Records that mark the overwrites which were cut short.
+    suspects: Vec<u8>,
 }
 
 struct Replaying<'a> {
@@ -73,14 +88,16 @@ struct Replaying<'a> {
     data: &'a Pages,
     sum: Replayed,
     backlog: Backlog,
+    /// The writer's last commit, if it has overwrites.
+    overwriting: Vec<u8>,
     breath: Breath,
 }
 
 impl Replay for Replaying<'_> {
-    async fn apply(&mut self, address: u64, commit: &[u8], is_last: bool) -> Result<bool, FileError> {
+    async fn apply(&mut self, commit: &[u8], is_last: bool) -> Result<bool, FileError> {
         // All of a commit is parsed first, so that a malformed one changes nothing.
         let mut records = Vec::new();
-        for parsed in Record::parse(address, commit) {
+        for parsed in Record::parse(commit) {
             let Some(parsed) = parsed else { return Ok(false) };
             records.push(parsed);
             self.breath.spend(200).await;
@@ -93,21 +110,23 @@ impl Replay for Replaying<'_> {
                 }
             }
         }
+        if !is_unverified {
+            self.overwriting.clear();
+        }
         self.sum.is_unverified = is_unverified;
         let (Replayed { index, spare, totals, .. }, backlog) = (&mut self.sum, &mut self.backlog);
-        for (record, location) in records {
-            let bytes = &commit[(location.address - address) as usize..][..location.length as usize];
+        for (record, bytes) in records {
             match record {
                 Record::Spare(runs) => runs.into_iter().for_each(|run| spare.insert(run)),
                 Record::Taken(runs) => runs.into_iter().for_each(|run| spare.remove(run)),
                 Record::Totals(newer) => *totals = newer,
-                Record::State(State { info, .. }) | Record::Delta { info, .. } => {
-                    backlog.push(info.object, location, bytes)
-                }
-                Record::Removed(object) => backlog.push(object, location, bytes),
+                Record::SpareBits { region, bits } => spare.insert_bits(region, bits),
+                Record::State { info, .. } | Record::Delta { info, .. } => backlog.push(info.object, bytes),
+                Record::Removed(object) => backlog.push(object, bytes),
+                Record::Overwrites(_) => commit.clone_into(&mut self.overwriting),
                 Record::Unverified => {}
             }
-            self.breath.spend(10 * bytes.len()).await;
+            self.breath.spend(100 + bytes.len()).await;
         }
         if backlog.is_full() {
             backlog.apply(index).await;
@@ -117,14 +136,17 @@ impl Replay for Replaying<'_> {
 }
 
 async fn replay(log: &Log, data: &Pages) -> Result<Replayed, OpenError> {
-    let (sum, backlog, breath) = Default::default();
-    let mut replaying = Replaying { log, data, sum, backlog, breath };
+    let (sum, backlog, overwriting, breath) = Default::default();
+    let mut replaying = Replaying { log, data, sum, backlog, overwriting, breath };
     replaying.sum.index.replaying = true;
     log.replay(&mut replaying).await?;
-    let Replaying { mut sum, mut backlog, .. } = replaying;
+    let Replaying { mut sum, mut backlog, overwriting, .. } = replaying;
     backlog.apply(&mut sum.index).await;
     // Its memory is needed for sorting again.
     drop(backlog);
+    sum.is_unverified |= !overwriting.is_empty();
+    sum.suspects = overwrites::find_suspects(data, &overwriting).await;
+    Record::all_of(&sum.suspects).for_each(|record| sum.index.apply(record));
     sum.index.replaying = false;
     list_all(&mut sum.index).await;
     Ok(sum)
@@ -135,13 +157,13 @@ async fn replay(log: &Log, data: &Pages) -> Result<Replayed, OpenError> {
 #[derive(Default)]
 struct Backlog {
     /// With where each starts in `bytes`.
-    records: Vec<(ObjectId, Location, usize)>,
+    records: Vec<(ObjectId, usize)>,
     bytes: Vec<u8>,
 }
 
 impl Backlog {
-    fn push(&mut self, object: ObjectId, location: Location, bytes: &[u8]) {
-        self.records.push((object, location, self.bytes.len()));
+    fn push(&mut self, object: ObjectId, bytes: &[u8]) {
+        self.records.push((object, self.bytes.len()));
         self.bytes.extend_from_slice(bytes);
     }
 
@@ -150,10 +172,10 @@ impl Backlog {
     }
 
     async fn apply(&mut self, index: &mut Index) {
-        self.records.sort_unstable_by_key(|&(object, _, start)| (object, start));
+        self.records.sort_unstable_by_key(|&(object, start)| (object, start));
         let mut breath = Breath::default();
-        for (_, location, start) in self.records.drain(..) {
-            index.apply(codec::decode(&self.bytes[start..]).expect("it has been parsed before"), location);
+        for (_, start) in self.records.drain(..) {
+            index.apply(Record::first_of(&self.bytes[start..]));
             breath.spend(500).await;
         }
         self.bytes.clear();

@@ -108,9 +108,15 @@ impl Pages {
     /// The given pages, in the given order, in few reads. One that is missing or unreadable comes back
     /// as zeros, for its checksum to reject.
     pub async fn read(&self, pages: &[u64]) -> Vec<Bytes> {
-        if let [page] = *pages {
-            return vec![self.read_run(Run { start: page, length: 1 }).await];
+        match *pages {
+            [] => Vec::new(),
+            [page] => vec![self.read_run(Run { start: page, length: 1 }).await],
+            // Boxed, so that the usual read's future doesn't carry it.
+            _ => Box::pin(self.read_several(pages)).await,
         }
+    }
+
+    async fn read_several(&self, pages: &[u64]) -> Vec<Bytes> {
         let mut sorted = pages.to_vec();
         sorted.sort_unstable();
         let mut runs: Vec<Run> = Vec::new();
@@ -222,7 +228,7 @@ impl Pages {
                 }
                 Err(full) => outcome = Err(full),
             }
-            breath.spend(15_000 + 1_000 * piece.len()).await;
+            breath.spend(5_000 + 1_000 * piece.len()).await;
         }
         // Even after a failure: a write still under way must not land on a page's next owner.
         for (write, _) in in_flight {

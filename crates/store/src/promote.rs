@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 
 use kelpie_types::{Change, Content, ObjectId, Set, readdress};
 
-use crate::batch::Batch;
-use crate::cache::BlockMap;
-use crate::map::{Entry, Kind};
-use crate::rules::Difference;
+use crate::batch::{Batch, Plan};
+use crate::entry::{Entry, Kind};
+use crate::map::{self, Map};
+use crate::record::Record;
+use crate::root;
 use crate::shared::Merge;
 use crate::watch::Watch;
 use crate::{CopyInfo, WriteError};
 
 /// The staged copies that one batch draws on.
 #[derive(Default)]
-pub struct Sources(BTreeMap<ObjectId, BlockMap>);
+pub struct Sources(BTreeMap<ObjectId, Map>);
 
 /// The staged copies that `changes` name, each once.
 pub fn named_by(changes: &[Change]) -> Vec<ObjectId> {
@@ -34,15 +35,11 @@ pub fn named_by(changes: &[Change]) -> Vec<ObjectId> {
 }
 
 impl Sources {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// Where the staged bytes of a block of `object` are, if they are the very bytes meant.
     pub fn entry(&self, object: ObjectId, index: u16, content: &Content) -> Option<Entry> {
         let &Content::Staged { birth, checksum } = content else { return None };
         let source = ObjectId { birth, ..object };
-        let entry = crate::map::find(self.0.get(&source)?, (index, birth))?;
+        let entry = self.0.get(&source)?.find((index, birth))?;
         let is_meant =
             entry.kind == Kind::Data && readdress(entry.checksum, index, source, object) == checksum;
         is_meant.then_some(*entry)
@@ -63,7 +60,9 @@ impl Batch<'_> {
             // One that was removed and made anew isn't kept apart from this batch's amendments.
             found &= !merge.source_watches().iter().any(Watch::is_interrupted);
             let mut own = Sources::default();
-            for (&source, map) in named.iter().zip(self.load(named.iter().copied()).await) {
+            for (&source, map) in
+                named.iter().zip(self.load(named.iter().map(|&source| (source, map::whole))).await)
+            {
                 own.0.extend(
                     map.filter(|_| self.shared.index.borrow().info(source).is_some())
                         .map(|map| (source, map)),
@@ -90,15 +89,22 @@ impl Batch<'_> {
     }
 
     /// Empties, in the same commit, each source that has given up pages. It then covers nothing.
-    pub fn empty_sources(&mut self, sources: Sources, moved: &Set<u64>) {
+    pub async fn empty_sources(&mut self, sources: Sources, plans: &[Plan]) {
+        let (shared, mut moved) = (self.shared, Set::default());
+        for edits in plans.iter().map(|plan| &plan.difference.edits).filter(|_| !sources.0.is_empty()) {
+            moved.extend(edits.iter().filter(|edit| edit.kind == Kind::Data).map(|edit| edit.page));
+            self.breath.spend(30 * edits.len()).await;
+        }
         for (object, map) in sources.0 {
-            let pages = map.iter().filter(|entry| entry.kind.has_page()).map(|entry| entry.page);
-            if pages.clone().any(|page| moved.contains(&page)) {
-                let edits = map.iter().map(|entry| entry.emptied(Kind::Dropped)).collect();
-                let freed = pages.filter(|page| !moved.contains(page)).collect();
-                self.record_change(CopyInfo::empty(object), Difference { edits, freed });
+            let pages = || map.entries().filter(|entry| entry.kind.has_page()).map(|entry| entry.page);
+            if pages().any(|page| moved.contains(&page)) {
+                pages().filter(|page| !moved.contains(page)).for_each(|page| self.free(page));
+                self.free_leaves(shared.index.borrow().root(object).expect("only the writer drops rows"));
+                Record::State { info: CopyInfo::empty(object), root: root::EMPTY }
+                    .append_to(&mut self.records);
                 self.emptied.push(object);
             }
+            self.breath.spend(500 + 30 * map.len()).await;
         }
     }
 }

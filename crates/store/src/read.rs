@@ -1,27 +1,25 @@
-//! Reading blocks, for guests, for peers and for the scrubber. None of it waits for the writer,
-//! except to record damage.
+//! Reading blocks, for guests, for peers and for the scrubber. `fetch.rs` gets their bytes.
 
-use std::time::Duration;
+use std::ops::Range;
 
+use futures::future::join;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{
     BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Pin, Position,
 };
 
 use crate::breath::Breath;
-use crate::cache::BlockMap;
-use crate::load::Mirrors;
-use crate::map::{ENTRY_BYTES, Entry, Kind};
+use crate::entry::{Entry, Kind};
+use crate::fetch::Prefetched;
+use crate::load::Loader;
+use crate::map::{self, Map, Wanted};
 use crate::pages::MIB;
-use crate::shared::Amendment;
-use crate::{CopyInfo, Export, ReadError, Store, rules};
+use crate::{CopyInfo, Export, ReadError, Store, root, rules};
 
 /// What a block weighs in an export besides its bytes.
 const BLOCK_OVERHEAD: usize = 32;
 /// Roughly what it takes to compare one entry of a map with one pin.
 const ENTRY_NANOSECONDS: usize = 50;
-/// How long a read waits to see damage recorded. The writer may be waiting for the drive itself.
-const RECORDING_WAIT: Duration = Duration::from_millis(100);
 
 /// Reads of more blocks than this take turns, so that shorter ones and appends don't wait behind them all.
 const SHORT_READ_MAX: usize = 16;
@@ -41,27 +39,50 @@ impl Store {
             count => Some(self.shared.long_reads.acquire_many(count as u32).await),
         };
         self.shared.last_read.set(self.shared.rt.now());
-        let (info, map) = self.copy(object).await?;
-        let since =
-            if broken(Rule::IgnoreVersion) { Position::ZERO } else { info.coverage.unbroken_since(version) };
-        let entries = blocks.iter().map(|index| rules::served(&map, index, since, version));
-        let entries = entries.collect::<Result<Vec<_>, _>>()?;
-        drop(map);
-        let data = |block: Block| match block.content {
-            Content::Data(data) => Ok(data),
-            _ => Err(ReadError::Damaged),
+        let (first, last) =
+            (blocks.iter().next().unwrap_or(0), blocks.runs().last().map_or(0, |run| run.end));
+        let wanted = |leaf: &Range<u16>| leaf.start < last && first < leaf.end;
+        let look_up = |info: &CopyInfo, map: &Map| {
+            let since = if broken(Rule::IgnoreVersion) {
+                Position::ZERO
+            } else {
+                info.coverage.unbroken_since(version)
+            };
+            let entries = blocks.iter().map(|index| rules::served(map.versions(index), since, version));
+            entries.collect::<Result<Vec<_>, _>>().map(|entries| (entries, self.shared.gauge.reading()))
         };
-        self.blocks(object, &entries).await.into_iter().map(data).collect()
+        loop {
+            let (found, prefetched) = match self.shared.cached_map(object, &wanted) {
+                Some(map) => {
+                    (look_up(&self.info(object).ok_or(ReadError::Unknown)?, &map), Prefetched::new())
+                }
+                None => {
+                    // The leaf and the likely pages are read together, so that there is usually one wait.
+                    let found = async {
+                        self.copy(object, &wanted).await.and_then(|(info, map)| look_up(&info, &map))
+                    };
+                    Box::pin(join(found, self.prefetch(object, blocks))).await
+                }
+            };
+            let (entries, _reading) = found?;
+            let Some(blocks) = self.blocks(object, &entries, prefetched).await else { continue };
+            let data = |block: Block| match block.content {
+                Content::Data(data) => Ok(data),
+                _ => Err(ReadError::Damaged),
+            };
+            return blocks.into_iter().map(data).collect();
+        }
     }
 
     /// Whether some pinned block has been replaced or discarded here.
     pub async fn has_outrun(&self, object: ObjectId, pins: &[Pin]) -> bool {
-        let Ok((info, map)) = self.copy(object).await else { return false };
+        let Ok((info, map)) = self.copy(object, &map::whole).await else { return false };
         let mut breath = Breath::default();
         for pin in pins {
             let since = info.coverage.unbroken_since(pin.version);
-            let mut known = pin.blocks.iter().filter(|&index| rules::knows(&map, index, since, pin.version));
-            if known.any(|index| rules::visible(&map, index, pin.version).is_err()) {
+            let mut known =
+                pin.blocks.iter().filter(|&index| rules::knows(map.versions(index), since, pin.version));
+            if known.any(|index| rules::visible(map.versions(index), pin.version).is_err()) {
                 return true;
             }
             breath.spend(ENTRY_NANOSECONDS * map.len().max(BLOCKS_PER_OBJECT)).await;
@@ -71,11 +92,12 @@ impl Store {
 
     /// For each pin, the blocks that this copy can't vouch for, because of writes that it has missed.
     pub async fn missed(&self, object: ObjectId, pins: &[Pin]) -> Result<Vec<BlockMask>, ReadError> {
-        let (info, map) = self.copy(object).await?;
+        let (info, map) = self.copy(object, &map::whole).await?;
         let (mut all, mut breath) = (Vec::with_capacity(pins.len()), Breath::default());
         for pin in pins {
             let (since, mut missed) = (info.coverage.unbroken_since(pin.version), BlockMask::default());
-            let unknown = pin.blocks.iter().filter(|&index| !rules::knows(&map, index, since, pin.version));
+            let unknown =
+                pin.blocks.iter().filter(|&index| !rules::knows(map.versions(index), since, pin.version));
             unknown.for_each(|index| missed.insert(index..index + 1));
             all.push(missed);
             breath.spend(ENTRY_NANOSECONDS * map.len().max(BLOCKS_PER_OBJECT)).await;
@@ -92,30 +114,19 @@ impl Store {
         from: (u16, Position),
         bytes_max: usize,
     ) -> Result<Export, ReadError> {
-        let (info, map) = self.copy(object).await?;
-        let (mut entries, mut bytes, mut next) = (Vec::new(), 0, None);
-        let rest = &map[map.partition_point(|entry| entry.key() < from)..];
-        for entry in
-            rest.iter().filter(|entry| !except.includes(&Coverage::span(entry.floor, entry.position)))
-        {
-            // The asker has this write, but perhaps not with so low a floor. Damaged loses to what it has.
-            let known = except.contains(entry.position);
-            let entry = &if known { entry.emptied(Kind::Damaged) } else { *entry };
-            bytes += BLOCK_OVERHEAD + if entry.kind.has_page() { BLOCK_SIZE } else { 0 };
-            if bytes > bytes_max && !entries.is_empty() {
-                next = Some(entry.key());
-                break;
+        loop {
+            let (info, map) = self.copy(object, &|leaf: &Range<u16>| from.0 < leaf.end).await?;
+            let (entries, next) = choose_export(map, except, from, bytes_max);
+            if let Some(blocks) = self.blocks(object, &entries, Prefetched::new()).await {
+                return Ok(Export { coverage: info.coverage, blocks, next });
             }
-            entries.push(*entry);
         }
-        drop(map);
-        Ok(Export { coverage: info.coverage, blocks: self.blocks(object, &entries).await, next })
     }
 
     /// The index and position of each block that is known to be damaged.
     pub async fn damaged_blocks(&self, object: ObjectId) -> Vec<(u16, Position)> {
-        let Ok((_, map)) = self.copy(object).await else { return Vec::new() };
-        map.iter().filter(|entry| entry.kind.needs_repair()).map(Entry::key).collect()
+        let Ok((_, map)) = self.copy(object, &map::whole).await else { return Vec::new() };
+        map.entries().filter(|entry| entry.kind.needs_repair()).map(Entry::key).collect()
     }
 
     /// For each wanted block, that block or the one that replaces it, if there is one. None comes twice.
@@ -124,99 +135,94 @@ impl Store {
         object: ObjectId,
         wanted: &[(u16, Position)],
     ) -> Result<Vec<Block>, ReadError> {
-        let (_, map) = self.copy(object).await?;
-        let found = wanted.iter().filter_map(|&(index, position)| rules::standing_for(&map, index, position));
-        let mut entries: Vec<Entry> = found.collect();
-        drop(map);
-        entries.sort_by_key(Entry::key);
-        entries.dedup();
-        Ok(self.blocks(object, &entries).await)
+        loop {
+            let (_, map) = self.copy(object, &map::whole).await?;
+            let possible = wanted.iter().filter(|(index, _)| root::ALL.contains(index));
+            let found =
+                possible.filter_map(|&(index, position)| rules::standing_for(map.versions(index), position));
+            let mut entries: Vec<Entry> = found.collect();
+            drop(map);
+            entries.sort_by_key(Entry::key);
+            entries.dedup();
+            if let Some(blocks) = self.blocks(object, &entries, Prefetched::new()).await {
+                return Ok(blocks);
+            }
+        }
     }
 
     /// Reads a copy's map and all its blocks from the drive, and returns how many bytes that was.
     /// Damage to blocks is no error: it shows in [`info`](Self::info) afterwards.
     pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
         self.info(object).ok_or(ReadError::Unknown)?;
-        let stored = self.shared.map_from_drive(object, Mirrors::Both).await?.ok_or(ReadError::Unknown)?;
-        let mut bytes = 2 * (stored.len() * ENTRY_BYTES).next_multiple_of(BLOCK_SIZE).max(BLOCK_SIZE);
+        let mut bytes = self.scrub_log().await;
+        let stored = self.shared.map_from_drive(object).await?.ok_or(ReadError::Unknown)?;
         // Every chunk's pages are safe from reuse, however long the whole takes.
         let _reading = self.shared.gauge.reading();
         let watch = self.shared.watches.watch(object);
-        for chunk in stored.chunks(MIB as usize) {
+        for chunk in stored.leaves().flat_map(|leaf| leaf.chunks(2 * MIB as usize)) {
             if watch.is_interrupted() {
                 return Err(ReadError::Unknown);
             }
-            let (_, news) = self.read_pages(object, chunk).await;
-            self.record(object, news).await;
-            bytes += BLOCK_SIZE * chunk.iter().filter(|entry| entry.kind.has_page()).count();
+            self.verify_blocks(object, chunk).await;
+            let mirrors = 2;
+            bytes += BLOCK_SIZE * (mirrors + chunk.iter().filter(|entry| entry.kind.has_page()).count());
         }
         Ok(bytes as u64)
+    }
+
+    /// Reads one copy's share of the log, so that a round of all copies covers it. Returns the bytes.
+    async fn scrub_log(&self) -> usize {
+        let share = self.shared.log.extent().length.div_ceil(self.usage().objects.max(1)).min(MIB);
+        self.shared.log.scrub(share).await;
+        if self.shared.log.is_flawed() {
+            self.shared.work.notify();
+        }
+        2 * share as usize * BLOCK_SIZE
     }
 
     /// Reads again what has failed in a copy. Whatever reads well now is no longer damaged.
     pub async fn retry(&self, object: ObjectId) {
         if self.shared.unreadable.borrow().contains_key(&object) {
-            self.shared.map_from_drive(object, Mirrors::AsNeeded).await.ok();
+            self.shared.map_from_drive(object).await.ok();
         }
-        let Ok((_, map)) = self.copy(object).await else { return };
-        let suspects: Vec<Entry> = map.iter().filter(|entry| entry.kind == Kind::Suspect).copied().collect();
+        let Ok((_, map)) = self.copy(object, &map::whole).await else { return };
+        let suspects: Vec<Entry> =
+            map.entries().filter(|entry| entry.kind == Kind::Suspect).copied().collect();
         drop(map);
         let _reading = self.shared.gauge.reading();
         for chunk in suspects.chunks(MIB as usize) {
-            self.blocks(object, chunk).await;
+            self.blocks(object, chunk, Prefetched::new()).await;
         }
     }
 
-    /// A copy's description and map, both as they are at the moment of returning.
-    pub(crate) async fn copy(&self, object: ObjectId) -> Result<(CopyInfo, BlockMap), ReadError> {
-        let map = self.shared.map(object).await?;
+    /// A copy's description and the wanted leaves of its map, as they are at the moment of returning.
+    pub(crate) async fn copy(
+        &self,
+        object: ObjectId,
+        wanted: &impl Wanted,
+    ) -> Result<(CopyInfo, Map), ReadError> {
+        let map = self.shared.map(object, wanted, Loader::Reader).await?;
         self.info(object).zip(map).ok_or(ReadError::Unknown)
     }
+}
 
-    /// Reads the blocks of entries that are current, or kept from reuse by the caller. Bad ones are marked.
-    async fn blocks(&self, object: ObjectId, entries: &[Entry]) -> Vec<Block> {
-        let (blocks, news) = self.read_pages(object, entries).await;
-        if !news.is_empty() {
-            // Boxed, so that the usual read's future doesn't carry it.
-            Box::pin(self.shared.rt.timeout(RECORDING_WAIT, self.record(object, news))).await.ok();
+/// The entries for one step of an export, and where the next starts.
+fn choose_export(
+    map: Map,
+    except: &Coverage,
+    from: (u16, Position),
+    bytes_max: usize,
+) -> (Vec<Entry>, Option<(u16, Position)>) {
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    let rest = map.entries().skip_while(|entry| entry.key() < from);
+    for entry in rest.filter(|entry| !except.includes(&Coverage::span(entry.floor, entry.position))) {
+        // The asker has this write, but perhaps not with so low a floor. Damaged loses to what it has.
+        let entry = if except.contains(entry.position) { entry.emptied(Kind::Damaged) } else { *entry };
+        bytes += BLOCK_OVERHEAD + if entry.kind.has_page() { BLOCK_SIZE } else { 0 };
+        if bytes > bytes_max && !entries.is_empty() {
+            return (entries, Some(entry.key()));
         }
-        blocks
+        entries.push(entry);
     }
-
-    /// Also gives the entries that turned out to be of another kind: suspect, or sound after all.
-    async fn read_pages(&self, object: ObjectId, entries: &[Entry]) -> (Vec<Block>, Vec<Entry>) {
-        let reading = self.shared.gauge.reading();
-        let pages: Vec<u64> = entries.iter().filter(|e| e.kind.has_page()).map(|e| e.page).collect();
-        let mut contents = self.shared.data.read(&pages).await.into_iter();
-        drop(reading);
-        let (mut blocks, mut news, mut breath) =
-            (Vec::with_capacity(entries.len()), Vec::new(), Breath::default());
-        for &entry @ Entry { index, position, floor, .. } in entries {
-            let content = match entry.kind {
-                Kind::Data | Kind::Suspect => {
-                    let data = entry.verified(object, &contents.next().expect("one for each page"));
-                    breath.spend(400).await;
-                    let kind = if data.is_some() { Kind::Data } else { Kind::Suspect };
-                    if kind != entry.kind {
-                        news.push(Entry { kind, ..entry });
-                    }
-                    data.map_or(Content::Damaged, Content::Data)
-                }
-                Kind::Damaged => Content::Damaged,
-                Kind::Discarded | Kind::Dropped => Content::Discarded,
-            };
-            blocks.push(Block { index, position, floor, content });
-        }
-        (blocks, news)
-    }
-
-    async fn record(&self, object: ObjectId, news: Vec<Entry>) {
-        match news.iter().filter(|entry| entry.kind == Kind::Suspect).count() {
-            0 if news.is_empty() => return,
-            0 => tracing::info!(%object, blocks = news.len(), "damaged blocks read well again"),
-            blocks => tracing::warn!(%object, blocks, "blocks failed their checksums"),
-        }
-        // The only error is that the copy has gone, damage and all.
-        self.shared.amend(self.shared.watches.watch(object), Amendment::Judge(news)).await.ok();
-    }
+    (entries, None)
 }

@@ -1,24 +1,30 @@
 //! What the log holds. Replaying any stretch of commits that runs to the log's end gives a true, if
 //! partial, picture: records about a copy whose state lies before the stretch are ignored.
 
-use bytes::Bytes;
-use kelpie_types::{ObjectId, codec};
-use serde::{Deserialize, Serialize};
+use kelpie_types::ObjectId;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::CopyInfo;
-use crate::log::Location;
-use crate::pages::{MIB, PAGE, PAGES_MAX, Run};
+use crate::pages::{MIB, PAGES_MAX, Run};
+use crate::root::Root;
+use crate::spare::{REGION, REGION_BYTES};
 
 /// Far more than a commit ever frees or takes in one piece.
 const RUN_LENGTH_MAX: u64 = (1 << 20) * MIB;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Record {
-    State(State),
+pub enum Record<'a> {
+    /// A whole copy.
+    State {
+        info: CopyInfo,
+        #[serde(serialize_with = "as_bytes")]
+        root: &'a [u8],
+    },
     /// A change to a copy: what it is now, and the edits to its map.
     Delta {
         info: CopyInfo,
-        edits: Bytes,
+        #[serde(serialize_with = "as_bytes")]
+        edits: &'a [u8],
     },
     Removed(ObjectId),
     /// Data pages that nothing names, but which still take room on the drive.
@@ -27,24 +33,22 @@ pub enum Record {
     Taken(Vec<Run>),
     /// Ends every commit.
     Totals(Totals),
-    /// This commit didn't wait for its blocks. If it is the last, it counts only if they are all there.
+    /// Begins a commit that didn't wait for its blocks. If it is the last, it counts only if they are all there.
     Unverified,
+    /// Pages that this commit's edits name, and that are overwritten only once it is durable. The writer's
+    /// next commit shows that they have been.
+    Overwrites(Vec<u64>),
+    /// Spare pages of one region, a bit for each.
+    SpareBits {
+        region: u64,
+        #[serde(serialize_with = "as_bytes")]
+        bits: &'a [u8],
+    },
 }
 
-/// A whole copy. Its map is the base, if any, with the edits applied.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct State {
-    pub info: CopyInfo,
-    pub base: Option<Base>,
-    pub edits: Bytes,
-}
-
-/// A map too large for the log, written twice to data pages.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Base {
-    pub mirrors: [Vec<Run>; 2],
-    pub length: usize,
-    pub checksum: u32,
+/// Otherwise they would be encoded one at a time.
+fn as_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -55,52 +59,69 @@ pub struct Totals {
     pub used: u64,
 }
 
-impl Record {
+impl<'a> Record<'a> {
     pub fn append_to(&self, commit: &mut Vec<u8>) {
         postcard::to_io(self, commit).expect("records have no unsized sequences");
     }
 
     /// Whether its numbers are safe to add up and to allocate by.
     fn is_possible(&self) -> bool {
-        let are_possible =
-            |runs: &[Run]| runs.iter().all(|run| run.start < PAGES_MAX && run.length <= RUN_LENGTH_MAX);
         match self {
-            Self::Spare(runs) | Self::Taken(runs) => are_possible(runs),
+            Self::Spare(runs) | Self::Taken(runs) => {
+                runs.iter().all(|run| run.start < PAGES_MAX && run.length <= RUN_LENGTH_MAX)
+            }
+            Self::SpareBits { region, bits } => *region < PAGES_MAX / REGION && bits.len() == REGION_BYTES,
             Self::Totals(totals) => totals.frontier.max(totals.used) < PAGES_MAX,
-            Self::State(State { base: Some(base), .. }) => base.mirrors.iter().all(|runs| {
-                let pages = (base.length as u64).div_ceil(PAGE);
-                are_possible(runs) && runs.iter().map(|run| run.length).sum::<u64>() == pages
-            }),
-            Self::State(_) | Self::Delta { .. } | Self::Removed(_) | Self::Unverified => true,
+            Self::State { root, .. } => Root::checked(root).is_some(),
+            Self::Delta { .. } | Self::Removed(_) | Self::Unverified | Self::Overwrites(_) => true,
         }
     }
 
-    /// The records of the commit at `address`, ending with `None` at one that is malformed.
-    pub fn parse(address: u64, commit: &[u8]) -> impl Iterator<Item = Option<(Record, Location)>> {
-        let mut rest = commit;
+    /// The record that `bytes` begin with, which have been [parsed](Self::parse) before.
+    pub fn first_of(bytes: &'a [u8]) -> Self {
+        postcard::from_bytes(bytes).expect("it has been parsed before")
+    }
+
+    /// The records of a commit, each with its bytes, ending with `None` at one that is malformed.
+    pub fn parse(mut rest: &'a [u8]) -> impl Iterator<Item = Option<(Self, &'a [u8])>> {
         std::iter::from_fn(move || {
             let before = Some(std::mem::take(&mut rest)).filter(|before| !before.is_empty())?;
-            let decoded = codec::decode_prefix::<Self>(before).ok();
+            let decoded = postcard::take_from_bytes::<Self>(before).ok();
             Some(decoded.filter(|(record, _)| record.is_possible()).map(|(record, after)| {
                 rest = after;
-                let address = address + (commit.len() - before.len()) as u64;
-                (record, Location { address, length: (before.len() - after.len()) as u32 })
+                (record, &before[..before.len() - after.len()])
             }))
         })
+    }
+
+    /// The records of a commit that is known to be well formed.
+    pub fn all_of(commit: &'a [u8]) -> impl Iterator<Item = Self> {
+        Self::parse(commit).map(|parsed| parsed.expect("it is well formed").0)
+    }
+
+    /// The copy that it is about, and the encoded edits that it brings.
+    pub fn edits(&self) -> Option<(ObjectId, &'a [u8])> {
+        match *self {
+            Self::State { ref info, root } => Some((info.object, Root::of(root).edits)),
+            Self::Delta { ref info, edits } => Some((info.object, edits)),
+            _ => None,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kelpie_types::codec;
+
     use super::*;
 
     #[test]
     fn impossible_numbers_make_a_record_malformed() {
-        let parses =
-            |record: Record| Record::parse(0, &codec::encode(&record)).all(|parsed| parsed.is_some());
+        let parses = |record: Record| Record::parse(&codec::encode(&record)).all(|parsed| parsed.is_some());
         assert!(parses(Record::Spare(vec![Run { start: 7, length: 7 }])));
         assert!(!parses(Record::Spare(vec![Run { start: u64::MAX, length: 7 }])));
         assert!(!parses(Record::Taken(vec![Run { start: 7, length: 1 << 40 }])));
         assert!(!parses(Record::Totals(Totals { frontier: 7, used: u64::MAX })));
+        assert!(!parses(Record::SpareBits { region: u64::MAX, bits: &[0; REGION_BYTES] }));
     }
 }

@@ -4,38 +4,50 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kelpie_env::{Instant, Rt, Signal};
-use kelpie_types::{Change, ObjectId, Pin, Position, Set};
+use kelpie_types::{Change, ObjectId, Set};
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
-use crate::cache::Maps;
+use crate::cache::Leaves;
+use crate::clean::Cleaning;
+use crate::entry::Entry;
 use crate::gauge::Gauge;
 use crate::index::Index;
 use crate::log::Log;
-use crate::map::Entry;
+use crate::options::{Budget, Options};
 use crate::pages::Pages;
+use crate::rules::Retain;
 use crate::staging::Staging;
 use crate::watch::{Watch, Watches};
 use crate::{ReadError, Space, WriteError};
 
 pub struct Shared {
     pub rt: Rt,
+    pub options: Options,
     pub data: Pages,
     pub log: Log,
     /// Held by whoever changes the log.
     pub appending: Mutex<()>,
     pub last_commit: Cell<Instant>,
-    /// Whether the log's last commit would have to be verified after a crash.
+    /// Whether the log ends with something that a start would have to verify.
     pub is_unverified: Cell<bool>,
+    /// Records that memory has taken, and that the writer's next commit must begin with.
+    pub unlogged: RefCell<Vec<u8>>,
+    /// Whether pages of the `claimed` copies may have been overwritten since memory named them.
+    pub is_overwriting: Cell<bool>,
+    pub overwritten: Signal,
     pub gauge: Gauge,
     pub index: RefCell<Index>,
-    pub maps: Maps,
+    pub leaves: Leaves,
     pub watches: Watches,
     pub jobs: RefCell<VecDeque<Job>>,
     /// The copies that the jobs of the writer's present batch are about.
     pub claimed: RefCell<Set<ObjectId>>,
     pub staging: Staging,
-    /// Copies whose base has a bad mirror.
+    pub cleaning: Cleaning,
+    /// Copies that have a bad mirror of a leaf.
     pub flawed: RefCell<BTreeSet<ObjectId>>,
+    /// Copies whose edits should be flushed soon.
+    pub outgrown: RefCell<BTreeSet<ObjectId>>,
     /// Copies whose map the drive didn't give when last asked, and how often in a row it gave other things.
     pub unreadable: RefCell<BTreeMap<ObjectId, u32>>,
     pub forgotten: RefCell<Vec<ObjectId>>,
@@ -92,16 +104,16 @@ pub struct Amend {
 
 /// A change to a copy that brings no data.
 pub enum Amendment {
-    Retain {
-        after: Position,
-        as_of: Position,
-        pins: Vec<Pin>,
-    },
+    Retain(Retain),
     /// Entries with the kind that a read has just shown them to have.
     Judge(Vec<Entry>),
 }
 
 impl Shared {
+    pub fn budget(&self) -> Budget {
+        self.options.budget(self.gauge.used.get())
+    }
+
     pub async fn submit<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> T {
         let (reply, answer) = oneshot::channel();
         match job(reply) {

@@ -13,12 +13,12 @@ use kelpie_env::{FileError, Instant, Signal, Witness, yield_now};
 
 use crate::batch::Batch;
 use crate::jobs::{BATCH_BYTES_MAX, BATCH_JOBS_MAX, Jobs};
-use crate::map;
 use crate::pages::Pages;
 use crate::promote::Sources;
-use crate::record::{Record, State};
+use crate::record::Record;
 use crate::shared::{Job, Merge, Shared};
 use crate::space::Allocator;
+use crate::{entry, root};
 
 #[derive(Default)]
 pub struct Staging {
@@ -81,15 +81,13 @@ fn gather(shared: &Shared) -> Vec<Merge> {
 }
 
 /// Whether the drive has every block that a record names. An error means that it can't tell just now.
-pub async fn has_landed(data: &Pages, witness: &Witness, record: &Record) -> Result<bool, FileError> {
-    let (Record::State(State { info, edits, .. }) | Record::Delta { info, edits }) = record else {
-        return Ok(true);
-    };
-    let Some(mut entries) = map::decode(edits) else { return Ok(false) };
+pub async fn has_landed(data: &Pages, witness: &Witness, record: &Record<'_>) -> Result<bool, FileError> {
+    let Some((object, edits)) = record.edits() else { return Ok(true) };
+    let Some(mut entries) = entry::decode(edits, &root::ALL) else { return Ok(false) };
     entries.retain(|entry| entry.kind.has_page());
     let pages: Vec<u64> = entries.iter().map(|entry| entry.page).collect();
     for (entry, bytes) in entries.iter().zip(data.read(&pages).await) {
-        let is_good = |bytes: &Bytes| entry.verified(info.object, bytes).is_some();
+        let is_good = |bytes: &Bytes| entry.verified(object, bytes).is_some();
         if is_good(&bytes) {
             continue;
         }

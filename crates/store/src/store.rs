@@ -8,10 +8,11 @@ use kelpie_types::{BLOCKS_PER_OBJECT, Block, Change, Content, Coverage, ObjectId
 
 use crate::breath::Breath;
 use crate::pages::PAGE;
+use crate::rules::Retain;
 use crate::shared::{Amendment, Job, Merge, Shared};
 use crate::watch::Watch;
 use crate::writer::Writer;
-use crate::{CopyInfo, OpenError, ReadError, Space, Usage, WriteError, rules};
+use crate::{CopyInfo, OpenError, Options, ReadError, Space, Usage, WriteError, map, rules};
 
 /// A holder's copies. Dropping the last clone stops it as a crash would.
 ///
@@ -41,8 +42,8 @@ impl Transfer {
 
 impl Store {
     /// Opens the files named `store*`, or makes them. What is damaged beyond repair is forgotten.
-    pub async fn open(rt: Rt, folder: Rc<dyn Folder>) -> Result<Store, OpenError> {
-        let (shared, allocator) = crate::open::open(rt.clone(), folder).await?;
+    pub async fn open(rt: Rt, folder: Rc<dyn Folder>, options: Options) -> Result<Store, OpenError> {
+        let (shared, allocator) = crate::open::open(rt.clone(), folder, options).await?;
         let writer = rt.task(Writer::new(shared.clone(), allocator.clone()).run());
         let staging = rt.task(crate::staging::run(shared.clone(), allocator));
         Ok(Self { shared, _tasks: Rc::new([writer, staging]) })
@@ -97,17 +98,17 @@ impl Store {
         as_of: Position,
         pins: &[Pin],
     ) -> Result<u64, ReadError> {
-        let (info, map) = self.copy(object).await?;
         if pins.is_empty() && after < object.birth && object.birth <= as_of {
+            let freed = self.unpinned(object, after, as_of, pins).await?;
             self.remove(object);
-            return Ok(rules::count_data(&map));
+            return Ok(freed);
         }
-        if rules::retain(&map, info.coverage.version(), after, as_of, pins).edits.is_empty() {
+        let (retain, (info, map)) = (Retain::new(after, as_of, pins), self.copy(object, &map::whole).await?);
+        if retain.apply(&map, info.coverage.version(), &mut Breath::default()).await.edits.is_empty() {
             return Ok(0);
         }
         drop(map);
-        let retain = Amendment::Retain { after, as_of, pins: pins.to_vec() };
-        self.shared.amend(self.shared.watches.watch(object), retain).await
+        self.shared.amend(self.shared.watches.watch(object), Amendment::Retain(retain)).await
     }
 
     /// What [`retain`](Self::retain) would return.
@@ -118,11 +119,12 @@ impl Store {
         as_of: Position,
         pins: &[Pin],
     ) -> Result<u64, ReadError> {
-        let (info, map) = self.copy(object).await?;
+        let (info, map) = self.copy(object, &map::whole).await?;
         if pins.is_empty() && after < object.birth && object.birth <= as_of {
             return Ok(rules::count_data(&map));
         }
-        Ok(rules::retain(&map, info.coverage.version(), after, as_of, pins).count_emptied(&map))
+        let retain = Retain::new(after, as_of, pins);
+        Ok(retain.apply(&map, info.coverage.version(), &mut Breath::default()).await.count_emptied())
     }
 
     /// Hides a copy at once, and frees it soon. A crash before then brings it back.
@@ -194,7 +196,7 @@ impl Store {
         let (index, gauge) = (self.shared.index.borrow(), &self.shared.gauge);
         Usage {
             objects: index.visible,
-            used_bytes: gauge.used.get() * PAGE + 2 * index.state_bytes,
+            used_bytes: gauge.used.get() * PAGE + 2 * index.state_bytes(),
             free_bytes: gauge.available() * PAGE,
         }
     }

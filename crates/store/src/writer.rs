@@ -7,16 +7,17 @@ use kelpie_env::{Instant, yield_now};
 use kelpie_types::ObjectId;
 
 use crate::batch::{Batch, WINDOW};
+use crate::flush;
 use crate::jobs::{Jobs, refuse_those_behind};
 use crate::pages::Full;
-use crate::shared::{Merge, Shared};
+use crate::shared::Shared;
 use crate::space::Allocator;
-use crate::upkeep::{self, Pass};
+use crate::upkeep::Pass;
 
 /// How much of each chore, by [`Batch::weight`], a batch takes on.
 const CHORE_WEIGHT: usize = 64 << 10;
 const BURIALS_MAX: usize = 32 * WINDOW;
-/// With less than this in states and deltas, a whole pass fits in the log's last room.
+/// With less than this in states, a whole pass fits in the log's last room.
 const SMALL_STORE_BYTES: u64 = 64 << 10;
 /// How often the writer looks round while anything is left to tidy.
 const TICK: Duration = Duration::from_millis(500);
@@ -25,17 +26,19 @@ pub struct Writer {
     shared: Rc<Shared>,
     allocator: Rc<Allocator>,
     pass: Option<Pass>,
-    /// The copy whose deltas leave memory next.
+    /// The copy whose edits leave memory next.
     next_relieved: ObjectId,
     /// Chores that found the drive full wait until then.
     chores_resume: Instant,
+    /// Likewise for those that write leaves, which must not hold up the burials that would make room.
+    flushes_resume: Instant,
 }
 
 impl Writer {
     pub fn new(shared: Rc<Shared>, allocator: Rc<Allocator>) -> Self {
         let now = shared.rt.now();
         let next_relieved = ObjectId::default();
-        Self { shared, allocator, pass: None, next_relieved, chores_resume: now }
+        Self { shared, allocator, pass: None, next_relieved, chores_resume: now, flushes_resume: now }
     }
 
     pub async fn run(mut self) {
@@ -73,13 +76,18 @@ impl Writer {
         let shared = &self.shared;
         let pressing = self.pass.is_some()
             || (!shared.index.borrow().doomed.is_empty() && !self.allocator.is_crowded())
-            || !shared.flawed.borrow().is_empty()
-            || upkeep::has_too_many_deltas(shared)
+            || (self.has_flushes() && shared.rt.now() >= self.flushes_resume)
             || self.allocator.has_much_news();
         shared.rt.now() >= self.chores_resume && (pressing || (is_quiet && self.has_news()))
     }
 
-    /// Whether a commit without jobs would be of use. One that follows a staged write spares it being verified.
+    fn has_flushes(&self) -> bool {
+        let shared = &self.shared;
+        let is_pressing = !shared.flawed.borrow().is_empty() || !shared.outgrown.borrow().is_empty();
+        is_pressing || flush::excess(shared) > 0 || shared.cleaning.is_due()
+    }
+
+    /// Whether a commit without jobs would be of use. It spares the next start verifying the last.
     fn has_news(&self) -> bool {
         self.allocator.has_news() || self.shared.is_unverified.get()
     }
@@ -88,6 +96,7 @@ impl Writer {
         self.allocator.is_at_rest()
             && self.shared.log.is_synced()
             && self.shared.rt.now() >= self.chores_resume
+            && !self.has_flushes()
             && !self.has_chores(true)
     }
 
@@ -105,8 +114,7 @@ impl Writer {
     }
 
     fn is_small(&self) -> bool {
-        let index = self.shared.index.borrow();
-        index.state_bytes + (index.delta_bytes as u64) < SMALL_STORE_BYTES
+        self.shared.index.borrow().state_bytes() < SMALL_STORE_BYTES
     }
 
     /// Makes one batch of chores and jobs, and answers the jobs.
@@ -133,7 +141,7 @@ impl Writer {
         batch.bury(&doomed, if log_has_room { CHORE_WEIGHT } else { 0 }).await;
         let mut pass = self.pass.filter(|_| may_restate);
         if may_restate {
-            restate_some(&mut batch, &jobs.merges, &mut self.next_relieved, pass.as_mut()).await;
+            self.restate_some(&mut batch, pass.as_mut()).await;
         }
 
         let before_jobs = batch.records.len();
@@ -147,12 +155,18 @@ impl Writer {
         let is_idle = jobs.merges.is_empty() && jobs.amends.is_empty();
         let needed = !batch.records.is_empty() || pass.is_some() || (is_idle && self.has_news());
         let mut outcome = if needed { batch.commit().await } else { Ok(()) };
+        let next_region = batch.next_region;
+        drop(batch);
         shared.last_commit.set(shared.rt.now());
         shared.claimed.take();
+        shared.leaves.resize(shared.budget().cache);
         jobs.answer(answers, if jobs_wrote { outcome } else { Ok(()) });
         if outcome.is_ok() {
             emptied.into_iter().for_each(|object| shared.remove(object));
-            if let Some(pass) = pass {
+            if let Some(mut pass) = pass {
+                if pass.next_copy.is_none() {
+                    pass.next_region = next_region;
+                }
                 outcome = self.record_progress(pass).await;
             }
         } else if !in_the_way.is_empty() {
@@ -165,30 +179,31 @@ impl Writer {
 
     /// Notes how far a committed batch has carried the pass, and trims the log if that was to the end.
     async fn record_progress(&mut self, pass: Pass) -> Result<(), Full> {
-        self.pass = pass.next.map(|_| pass);
+        self.pass = Some(pass).filter(|pass| !pass.is_done());
         if self.pass.is_some() {
             return Ok(());
         }
         let _appending = self.shared.appending.lock().await;
         self.shared.log.trim(pass.cutoff).await
     }
-}
 
-/// Restates the copies with a flawed base, those with too many deltas, and the next few of the pass.
-async fn restate_some(
-    batch: &mut Batch<'_>,
-    merges: &[Merge],
-    next_relieved: &mut ObjectId,
-    pass: Option<&mut Pass>,
-) {
-    let flawed: Vec<_> = batch.shared.flawed.borrow().iter().copied().take(WINDOW).collect();
-    batch.restate(&flawed).await;
-    batch.shared.flawed.borrow_mut().retain(|object| !flawed.contains(object));
-    let merged = merges.iter().flat_map(Merge::objects);
-    batch.relieve_hot(merged.clone()).await;
-    batch.relieve_memory(next_relieved).await;
-    if let Some(pass) = pass {
-        // It must keep ahead of what the jobs add to the log.
-        batch.advance(pass, batch.weight() + CHORE_WEIGHT + 256 * merged.count()).await;
+    /// Flushes what needs it, restates the next few copies of the pass, and cleans.
+    async fn restate_some(&mut self, batch: &mut Batch<'_>, pass: Option<&mut Pass>) {
+        let (rt, claimed) = (&self.shared.rt, self.shared.claimed.borrow().len());
+        let may_flush = rt.now() >= self.flushes_resume;
+        if may_flush {
+            batch.flush_pressing().await;
+            batch.relieve_memory(&mut self.next_relieved).await;
+        }
+        if let Some(pass) = pass {
+            // It must keep ahead of what the jobs add to the log.
+            batch.advance(pass, batch.weight() + CHORE_WEIGHT + 512 * claimed).await;
+        }
+        if may_flush {
+            batch.clean().await;
+        }
+        if batch.lacked_room {
+            self.flushes_resume = rt.now() + TICK;
+        }
     }
 }

@@ -26,6 +26,7 @@ pub fn scaled_bounds(seed: u64) -> Option<Bounds> {
         pending_commands: *random.pick(&[2, 4]),
         pins: *random.pick(&[1, 8]),
         sweep_backlog: *random.pick(&[2, 1000]),
+        store_bytes: if seed.is_multiple_of(2) { 1 << 10 } else { 32 << 10 },
     };
     random.chance(1.0 / 3.0).then_some(bounds)
 }

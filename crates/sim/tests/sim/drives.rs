@@ -150,35 +150,51 @@ fn a_keeper_with_bad_sectors_starts_and_is_repaired_by_its_peers() {
     });
 }
 
-/// Breaks every page in use of one node's files.
-fn bad_sectors_are_repaired(prefix: &str) {
-    Cluster::simulate(1, Layout::of(3), async |cluster| {
+fn break_pages_in_use(drive: &Drive, prefix: &str) {
+    for name in drive.files().iter().filter(|name| name.starts_with(prefix)) {
+        let bytes = drive.read_file(name).unwrap();
+        let used = (0..bytes.len()).step_by(BLOCK).filter(|&at| bytes[at..at + BLOCK] != [0; BLOCK]);
+        used.for_each(|at| drive.break_sector(name, at as u64));
+    }
+}
+
+/// Lets `harm` break sectors of one node's drive, and expects that node to fetch `blocks` at least.
+fn bad_sectors_are_repaired(layout: Layout, blocks: u64, harm: fn(&Drive)) {
+    Cluster::simulate(1, layout, async move |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         write_slots(&guest, 2, 1).await;
+        widen_slot(&guest, 0, 1).await;
         cluster.sleep(QUIET).await;
-        let drive = cluster.machine(2).drive();
-        for name in drive.files().iter().filter(|name| name.starts_with(prefix)) {
-            let bytes = drive.read_file(name).unwrap();
-            let used = (0..bytes.len()).step_by(BLOCK).filter(|&at| bytes[at..at + BLOCK] != [0; BLOCK]);
-            used.for_each(|at| drive.break_sector(name, at as u64));
-        }
+        harm(&cluster.machine(2).drive());
         scrub(&cluster).await;
         let status = cluster.until_healthy(secs(15)).await;
-        assert!(status.nodes[2].bytes_copied >= 2 * BLOCK as u64, "{:?}", status.nodes[2]);
+        assert!(status.nodes[2].bytes_copied >= blocks * BLOCK as u64, "{:?}", status.nodes[2]);
         assert_eq!(cluster.member(2).exit_reason(), None);
         scrub(&cluster).await;
         expect_three_copies(&cluster, "disk").await;
+
+        cluster.sleep(QUIET).await;
+        cluster.start(2);
+        let after_restart = cluster.until_healthy(RECOVERY).await.nodes.remove(2);
+        assert_eq!((after_restart.objects, after_restart.bytes_copied), (status.nodes[2].objects, 0));
     });
 }
 
 #[test]
 fn blocks_on_bad_sectors_are_fetched_from_peers() {
-    bad_sectors_are_repaired("store-data");
+    bad_sectors_are_repaired(Layout::of(3), 41, |drive| break_pages_in_use(drive, "store-data"));
 }
 
 #[test]
 fn a_copy_with_both_mirrors_of_its_map_on_bad_sectors_is_fetched_from_peers() {
-    bad_sectors_are_repaired("store-log");
+    bad_sectors_are_repaired(with_maps_on_drives(3), 40, |drive| {
+        leaves(drive, 1).into_iter().for_each(|offset| drive.break_sector("store-data-0", offset))
+    });
+}
+
+#[test]
+fn a_stores_log_with_both_mirrors_on_bad_sectors_is_written_afresh_from_memory() {
+    bad_sectors_are_repaired(Layout::of(3), 0, |drive| break_pages_in_use(drive, "store-log"));
 }
 
 #[test]

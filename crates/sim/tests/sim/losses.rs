@@ -149,14 +149,13 @@ fn three_holders_that_keep_their_identities_but_lose_their_objects_are_noticed()
 
 #[test]
 fn three_holders_that_find_their_block_maps_ruined_while_they_run_are_noticed() {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
+    Cluster::simulate(1, with_maps_on_drives(7), async |cluster| {
         let (doomed, _) = fill(&cluster, 0).await;
+        widen_slot(&open(&cluster, "disk").await, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
         for drive in doomed.iter().map(|&index| cluster.machine(index).drive()) {
-            for name in drive.files().iter().filter(|name| name.starts_with("store-log")) {
-                let pages = (0..drive.read_file(name).unwrap().len() as u64).step_by(BLOCK);
-                pages.for_each(|offset| drive.flip_bit_at(name, offset));
-            }
+            leaves(&drive, 1).into_iter().for_each(|offset| drive.flip_bit_at("store-data-0", offset));
         }
         // The scrubbers come upon it.
         cluster.sleep(secs(90)).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
-use kelpie_sim::{Cluster, Guest};
+use kelpie_sim::{Cluster, Guest, Layout};
 
 pub const BLOCK: usize = 4096;
 pub const SLOT: u64 = 4 << 20;
@@ -34,6 +34,28 @@ pub async fn write_slots(guest: &Guest, slots: u64, number: u64) {
     for slot in 0..slots {
         guest.write(slot * SLOT, block(number)).await.unwrap();
     }
+}
+
+/// Stores with so little memory that every map of more than a few blocks is in leaves on the drive.
+pub fn with_maps_on_drives(nodes: usize) -> Layout {
+    let bounds = kelpie_env::Bounds { store_bytes: 1 << 10, ..kelpie_env::Bounds::STANDARD };
+    Layout { bounds, ..Layout::of(nodes) }
+}
+
+/// Gives a slot more blocks than a map without leaves has, all like those of [`write_slots`].
+pub async fn widen_slot(guest: &Guest, slot: u64, number: u64) {
+    for index in 1..40 {
+        guest.write(slot * SLOT + index * BLOCK as u64, block(number)).await.unwrap();
+    }
+}
+
+/// Where both mirrors of every leaf are in `store-data-0`: the pages that have a twin, and aren't a guest's.
+pub fn leaves(drive: &kelpie_fake::Drive, number: u64) -> Vec<u64> {
+    let bytes = drive.read_file("store-data-0").unwrap();
+    let has_twin = |page: &[u8]| bytes.chunks(BLOCK).filter(|other| *other == page).count() == 2;
+    let is_leaf = |page: &[u8]| page != [0; BLOCK] && page != &block(number)[..] && has_twin(page);
+    let offsets = (0..bytes.len()).step_by(BLOCK).filter(|&at| is_leaf(&bytes[at..at + BLOCK]));
+    offsets.map(|at| at as u64).collect()
 }
 
 pub async fn expect_slots(guest: &Guest, slots: u64, number: u64) {

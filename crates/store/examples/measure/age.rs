@@ -7,7 +7,7 @@ use futures::future::join;
 use futures::{StreamExt, stream};
 use kelpie_types::{BlockMask, OBJECT_SIZE, Pin, Position};
 
-use crate::load::{Bench, object, sum};
+use crate::load::{Bench, object, shuffle, sum};
 
 /// What one round writes: about one message of write-back.
 const ROUND_BLOCKS: u64 = 512;
@@ -18,6 +18,9 @@ pub struct Options {
     /// The share of the drive that is live, snapshots included.
     #[arg(long, default_value_t = 0.85)]
     full: f64,
+    /// Fills it a block at a time, in no order.
+    #[arg(long)]
+    thin: bool,
     /// How many times its size is written over the data.
     #[arg(long, default_value_t = 3)]
     times: u64,
@@ -42,7 +45,14 @@ pub async fn age(bench: &Bench, options: &Options) {
     let in_snapshots = options.snapshots as f64 * options.snapshot_every;
     let live_bytes = bench.meter.capacity as f64 * options.full / (1.0 + in_snapshots);
     let objects = live_bytes as u64 / OBJECT_SIZE as u64;
-    bench.report("fill", bench.fill(objects)).await;
+    if options.thin {
+        let shuffled = (0..objects * 1024).map(|nth| shuffle(nth, objects * 1024));
+        let rounds =
+            stream::iter(shuffled).chunks(ROUND_BLOCKS as usize).map(|blocks| bench.write_back(blocks));
+        bench.report("fill", sum(rounds.buffer_unordered(4))).await;
+    } else {
+        bench.report("fill", bench.fill(objects)).await;
+    }
     read(bench, "fresh", objects).await;
 
     let rounds_each = (options.snapshot_every * (objects * 1024) as f64) as u64 / ROUND_BLOCKS;

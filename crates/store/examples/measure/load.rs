@@ -9,14 +9,12 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kelpie_env::{Folder, Rt};
 use kelpie_fake::Random;
-use kelpie_os::DataFolder;
-use kelpie_store::{Space, Store};
+use kelpie_store::{Options, Space, Store};
 use kelpie_types::{
     BLOCK_SIZE, Block, BlockData, BlockMask, Change, Content, Coverage, DiskId, ObjectId, Position, Slot,
     readdress,
 };
 
-use crate::Arguments;
 use crate::meter::{Meter, Metered, cpu_seconds, peak_memory};
 
 /// A prime: multiplying by it, modulo a smaller count, shuffles the numbers below that count.
@@ -39,12 +37,14 @@ pub fn object(number: u64) -> ObjectId {
     ObjectId { disk: DiskId(256 + number / 125), slot, birth: Position(1) }
 }
 
+pub fn shuffle(number: u64, count: u64) -> u64 {
+    (u128::from(number) * SHUFFLE % u128::from(count)) as u64
+}
+
 impl Bench {
-    pub async fn open(rt: Rt, arguments: &Arguments) -> Self {
-        let meter = Rc::new(Meter::new(&arguments.folder, arguments.drive << 20));
-        let folder: Rc<dyn Folder> = DataFolder::open(rt.clone(), &arguments.folder).unwrap();
+    pub async fn open(rt: Rt, folder: Rc<dyn Folder>, meter: Rc<Meter>, options: Options) -> Self {
         let (folder, rt) = (Rc::new(Metered(folder, meter.clone())), Rt(Rc::new(Metered(rt, meter.clone()))));
-        let store = Store::open(rt, folder).await.unwrap();
+        let store = Store::open(rt, folder, options).await.unwrap();
         let random = Random::new(1);
         let payload = |_| Bytes::from(random.bytes(BLOCK_SIZE));
         let payloads = (0..PAYLOADS).map(payload).collect();
@@ -66,7 +66,7 @@ impl Bench {
         // The inverse of the continuous distribution that Zipf's approximates.
         let uniform = self.random.u64() as f64 / u64::MAX as f64;
         let rank = (1.0 + uniform * ((count as f64).powf(1.0 - skew) - 1.0)).powf(1.0 / (1.0 - skew));
-        (rank as u128 * SHUFFLE % u128::from(count)) as u64
+        shuffle(rank as u64, count)
     }
 
     /// One write-back of single blocks, numbered across all objects. Returns how many were distinct.
@@ -154,6 +154,7 @@ impl Bench {
     /// `work` returns how many blocks it moved. The CPU includes making up their checksums.
     pub async fn report(&self, name: &str, work: impl Future<Output = u64>) {
         self.meter.counts.take();
+        self.meter.made_up.take();
         let (start, before) = (Instant::now(), cpu_seconds());
         let blocks = work.await as f64;
         let (seconds, after, counts) =
@@ -165,7 +166,7 @@ impl Bench {
              Space {:.3} of live. Peak memory {:.0} MB.",
             bytes / seconds / f64::from(1 << 20),
             blocks / seconds,
-            (after.0 - before.0) * 1e6 / blocks,
+            (after.0 - before.0 - self.meter.made_up.get().as_secs_f64()) * 1e6 / blocks,
             (after.1 - before.1) * 1e6 / blocks,
             counts.writes as f64 / blocks,
             counts.reads as f64 / blocks,

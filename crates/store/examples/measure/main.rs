@@ -1,15 +1,23 @@
 //! Measures a lone store, for `journal/store-layout.md`. Build with `--release`; delete the folder afterwards.
 
 mod age;
+mod large;
 mod load;
 mod meter;
 mod stage;
 
 use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Instant;
 
 use clap::{Parser, Subcommand};
+use kelpie_env::Folder;
+use kelpie_os::DataFolder;
+use kelpie_store::{Layout, Options};
 
+use crate::large::StandIn;
 use crate::load::Bench;
+use crate::meter::Meter;
 
 #[derive(Parser)]
 struct Arguments {
@@ -17,6 +25,14 @@ struct Arguments {
     /// The store sees a drive of this many MiB.
     #[arg(long, default_value_t = 4096)]
     drive: u64,
+    #[arg(long, value_parser = layout, default_value = "copy-on-write")]
+    layout: Layout,
+    /// KiB of memory, besides 200 MB for each TB stored.
+    #[arg(long, default_value_t = 64)]
+    base_memory: u64,
+    /// Blocks that may be cleaned for each hundred written.
+    #[arg(long, default_value_t = Options::default().cleaning_percent)]
+    cleaning: u64,
     #[command(subcommand)]
     command: Command,
 }
@@ -29,16 +45,44 @@ enum Command {
     Stage(stage::Options),
     /// Reads before and after many snapshots.
     Snapshots(age::SnapshotOptions),
+    /// Writes the log of a store of this many full objects.
+    Generate(large::Generate),
+    /// Opens what `generate` wrote, and reads and writes it.
+    Serve(large::Options),
+}
+
+fn layout(name: &str) -> Result<Layout, &'static str> {
+    match name {
+        "out-of-place" => Ok(Layout::OutOfPlace),
+        "in-place" => Ok(Layout::InPlace),
+        "copy-on-write" => Ok(Layout::CopyOnWrite),
+        _ => Err("choose out-of-place, in-place or copy-on-write"),
+    }
+}
+
+impl Arguments {
+    fn options(&self) -> Options {
+        let (layout, base_memory, cleaning_percent) = (self.layout, self.base_memory << 10, self.cleaning);
+        Options { layout, base_memory, cleaning_percent, ..Options::default() }
+    }
 }
 
 fn main() {
     let arguments = Arguments::parse();
     kelpie_os::run(async |rt| {
-        let bench = Bench::open(rt, &arguments).await;
+        let started = Instant::now();
+        let real: Rc<dyn Folder> = DataFolder::open(rt.clone(), &arguments.folder).unwrap();
+        let meter = Rc::new(Meter::new(&arguments.folder, arguments.drive << 20));
+        let open = async |folder| Bench::open(rt.clone(), folder, meter.clone(), arguments.options()).await;
         match &arguments.command {
-            Command::Age(options) => age::age(&bench, options).await,
-            Command::Stage(options) => stage::stage(&bench, options).await,
-            Command::Snapshots(options) => age::snapshots(&bench, options).await,
+            Command::Age(options) => age::age(&open(real).await, options).await,
+            Command::Stage(options) => stage::stage(&open(real).await, options).await,
+            Command::Snapshots(options) => age::snapshots(&open(real).await, options).await,
+            Command::Generate(options) => large::generate(rt.clone(), real, options).await,
+            Command::Serve(options) => {
+                let stand_in = Rc::new(StandIn::new(real, options.objects, meter.clone()));
+                large::serve(&open(stand_in).await, options, started).await
+            }
         }
         // With no shutdown, like a node that is killed.
         std::process::exit(0)

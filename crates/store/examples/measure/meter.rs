@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use kelpie_env::{Bound, BoundCounts, Bounds, File, FileError, Folder, Instant, Local, Rt, Runtime};
 
-type Done<T = ()> = Local<'static, Result<T, FileError>>;
+pub type Done<T = ()> = Local<'static, Result<T, FileError>>;
 
 const LONG_POLL: Duration = Duration::from_micros(200);
 
@@ -34,6 +34,8 @@ pub struct Meter {
     pub counts: Cell<Counts>,
     /// The longest chain of reads, each begun after the one before had ended.
     pub waits: Cell<u64>,
+    /// The time that a stand-in drive has spent making pages up, which is no cost of the store's.
+    pub made_up: Cell<Duration>,
     folder: PathBuf,
     pub capacity: u64,
     /// What the files take, unless that has changed.
@@ -42,8 +44,8 @@ pub struct Meter {
 
 impl Meter {
     pub fn new(folder: &Path, capacity: u64) -> Self {
-        let (counts, waits, taken) = Default::default();
-        Self { counts, waits, folder: folder.into(), capacity, taken }
+        let (counts, waits, made_up, taken) = Default::default();
+        Self { counts, waits, made_up, folder: folder.into(), capacity, taken }
     }
 
     /// The bytes that the folder takes on the drive.

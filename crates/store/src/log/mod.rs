@@ -28,19 +28,6 @@ const HEADROOM: u64 = MIB / 4;
 /// An answer waits only for the first mirror's fsync. The second is synced once in this many pages.
 const MIRROR_LAG_MAX: u64 = 64;
 
-/// Where a record is. The address counts payload bytes, used or not, since the store was made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Location {
-    pub address: u64,
-    pub length: u32,
-}
-
-impl Location {
-    pub fn pages(self) -> std::ops::Range<u64> {
-        self.address / PAYLOAD..(self.address + u64::from(self.length)).div_ceil(PAYLOAD)
-    }
-}
-
 /// A place between two commits.
 #[derive(Clone, Copy)]
 pub struct Mark {
@@ -63,6 +50,7 @@ pub struct Log {
     record_bytes: Cell<u64>,
     /// The last page found bad in either mirror.
     flaw: Cell<Option<u64>>,
+    next_scrubbed: Cell<u64>,
 }
 
 impl Log {
@@ -93,6 +81,7 @@ impl Log {
             last_checksum: Cell::new(0),
             record_bytes: Cell::new(0),
             flaw: Cell::new(None),
+            next_scrubbed: Cell::new(0),
         })
     }
 
@@ -134,48 +123,19 @@ impl Log {
         outcome
     }
 
-    /// The records at `locations`, but for those that both mirrors have lost.
-    pub async fn fetch(&self, locations: &[Location]) -> Result<Vec<Option<Bytes>>, Unreadable> {
-        let mut numbers: Vec<u64> = locations.iter().flat_map(|location| location.pages()).collect();
-        numbers.sort_unstable();
-        numbers.dedup();
-        let mut pages = self.read(0, &numbers).await;
-        for (page, &number) in pages.iter_mut().zip(&numbers).filter(|(page, _)| page.is_none()) {
-            *page = self.read(1, &[number]).await.remove(0);
-            if page.is_none() {
-                self.check_drive().await?;
-                let again = self.read_surely(number, |bytes| Page::decode(number, bytes));
-                *page = again.await.map_err(|_| Unreadable::Sectors)?.map(|page| page.payload);
-            }
+    /// Reads the next `count` pages of both mirrors, going round and round. Nothing else reads them until the
+    /// next start, which would be too late to mend them from memory.
+    pub async fn scrub(&self, count: u64) {
+        let extent = self.extent();
+        let first = Some(self.next_scrubbed.get()).filter(|next| extent.pages().contains(next));
+        let first = first.unwrap_or(extent.start);
+        let numbers: Vec<u64> = (first..extent.end().min(first + count)).collect();
+        self.next_scrubbed.set(first + count);
+        for mirror in &self.mirrors {
+            let pages = numbers.iter().zip(mirror.read(&numbers).await);
+            let last_bad = pages.rev().find(|(number, bytes)| Page::decode(**number, bytes).is_none());
+            self.flaw.set(self.flaw.get().max(last_bad.map(|(&number, _)| number)));
         }
-        let assemble = |location: &Location| {
-            let first = numbers.partition_point(|&number| number < location.pages().start);
-            let (mut skip, length) = ((location.address % PAYLOAD) as usize, location.length as usize);
-            let mut record = Vec::with_capacity(length);
-            for page in &pages[first..first + location.pages().count()] {
-                let rest = page.as_ref()?.get(std::mem::take(&mut skip)..)?;
-                record.extend_from_slice(&rest[..rest.len().min(length - record.len())]);
-            }
-            Some(record.into())
-        };
-        Ok(locations.iter().map(assemble).collect())
-    }
-
-    /// Looks for flaws in the second mirror, which [`fetch`](Self::fetch) seldom reads.
-    pub async fn inspect(&self, location: Location) {
-        self.read(1, &location.pages().collect::<Vec<_>>()).await;
-    }
-
-    async fn read(&self, mirror: usize, numbers: &[u64]) -> Vec<Option<Bytes>> {
-        let pages = self.mirrors[mirror].read(numbers).await;
-        let payload = |(&number, bytes)| {
-            let page = Page::decode(number, bytes);
-            if page.is_none() {
-                self.flaw.set(self.flaw.get().max(Some(number)));
-            }
-            page.map(|page| page.payload)
-        };
-        numbers.iter().zip(&pages).map(payload).collect()
     }
 
     /// Restores the headroom, and says whether the drive had room for that.
@@ -189,8 +149,7 @@ impl Log {
         if needed <= self.reserved_end.get() {
             return Ok(());
         }
-        let ahead = (self.extent().length / 4).clamp(HEADROOM, 4 * MIB);
-        for end in [needed + ahead, needed] {
+        for end in [needed + self.growth_step(), needed] {
             let run = Run::between(self.reserved_end.get(), end);
             if self.mirrors[0].reserve(run).await.is_ok() && self.mirrors[1].reserve(run).await.is_ok() {
                 self.reserved_end.set(end);
@@ -200,8 +159,12 @@ impl Log {
         Err(Full)
     }
 
-    /// Writes a commit that room has been made for, and returns its address.
-    pub async fn append(&self, commit: &[u8], sync: bool) -> u64 {
+    fn growth_step(&self) -> u64 {
+        (self.extent().length / 4).clamp(HEADROOM, 4 * MIB)
+    }
+
+    /// Writes a commit that room has been made for.
+    pub async fn append(&self, commit: &[u8], sync: bool) {
         let (first, mut pages, mut breath) = (self.end.get(), Vec::new(), Breath::default());
         let end = first + (commit.len() as u64).div_ceil(PAYLOAD);
         for (number, payload) in (first..).zip(commit.chunks(PAYLOAD as usize)) {
@@ -227,7 +190,6 @@ impl Log {
         if sync_second {
             self.mirrored_end.set(end);
         }
-        first * PAYLOAD
     }
 
     /// Whether both mirrors are durable.
@@ -250,7 +212,12 @@ impl Log {
             Err(error) => self.rt.halt(&format!("a write of the store's head failed: {error}")).await,
         }
         self.record_bytes.update(|bytes| bytes - mark.record_bytes);
-        self.mirrors[0].drop_before(start).await?;
-        self.mirrors[1].drop_before(start).await
+        // A log that has become short needs less room ahead, too.
+        self.reserved_end.update(|reserved| reserved.min(self.end.get() + HEADROOM + self.growth_step()));
+        for mirror in &self.mirrors {
+            mirror.drop_before(start).await?;
+            mirror.drop_from(self.reserved_end.get()).await?;
+        }
+        Ok(())
     }
 }

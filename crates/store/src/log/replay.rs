@@ -34,11 +34,11 @@ struct Whole {
 /// What a replay is for.
 pub trait Replay {
     /// Takes a whole commit, or refuses it, and the log then ends before it.
-    async fn apply(&mut self, address: u64, commit: &[u8], is_last: bool) -> Result<bool, FileError>;
+    async fn apply(&mut self, commit: &[u8], is_last: bool) -> Result<bool, FileError>;
 }
 
 impl Log {
-    /// Hands each whole commit and its address to `into`, until that refuses one. Then mends each
+    /// Hands each whole commit to `into`, until that refuses one. Then mends each
     /// mirror from the other, cuts off the rest, and makes it all durable.
     pub async fn replay(&self, into: &mut impl Replay) -> Result<(), OpenError> {
         let mut cursor = Cursor {
@@ -111,7 +111,7 @@ impl Log {
         is_last: bool,
         into: &mut impl Replay,
     ) -> Result<bool, FileError> {
-        let is_taken = into.apply(self.end.get() * PAYLOAD, &whole.commit, is_last).await?;
+        let is_taken = into.apply(&whole.commit, is_last).await?;
         if is_taken {
             self.record_bytes.update(|bytes| bytes + whole.commit.len() as u64);
             self.end.set(whole.end);

@@ -82,7 +82,7 @@ fn any_other_format_is_refused_and_left_alone() {
         rig.drive.write_file("store-head-a", head.clone());
         rig.drive.write_file("store-head-b", head);
         let (env, before) = (rig.machine.boot().env(), rig.drive.counters().bytes_written);
-        let opened = rig.run(Store::open(env.rt, env.folder));
+        let opened = rig.run(Store::open(env.rt, env.folder, rig.options));
         assert_eq!(opened.err(), Some(OpenError::OtherFormat { found, supported: 3 }));
         assert_eq!(rig.drive.counters().bytes_written, before);
     }

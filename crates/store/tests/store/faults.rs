@@ -32,6 +32,8 @@ struct Known {
     now: Option<Copy>,
     /// What else a crash may leave: an operation under way, or a removal undone.
     maybe: Vec<Option<Copy>>,
+    /// The blocks of the merge that is under way. A crash may damage these, and no others.
+    unanswered: Vec<(u16, Position)>,
     /// Everything that it has ever been, or nearly been.
     history: Vec<Copy>,
     position: u64,
@@ -71,8 +73,12 @@ impl Worker {
         let position = if random.chance(0.2) { 1 + random.below(known.position) } else { known.position };
         let floor = if known.floor < position { known.floor } else { random.below(position) };
         let (count, spread) = if random.chance(0.04) { (400, 1024) } else { (random.below(8), 24) };
-        let blocks = (0..count).map(|_| {
-            let mut block = block(object(slot), random.below(spread) as u16, position, floor);
+        // Some are consecutive, as those of one large write are.
+        let first = random.chance(0.2).then(|| random.below(24));
+        let count = if first.is_some() { count + random.below(16) } else { count };
+        let blocks = (0..count).map(|nth| {
+            let index = first.map_or_else(|| random.below(spread), |first| first + nth);
+            let mut block = block(object(slot), index as u16, position, floor);
             if random.chance(0.1) {
                 block.content = random.pick(&[Content::Discarded, Content::Damaged]).clone();
             }
@@ -89,6 +95,8 @@ impl Worker {
             let mine: Vec<_> = changes.iter().filter(|change| change.object == object(slot as u32)).collect();
             if !mine.is_empty() {
                 let mut copy = known.now.clone().unwrap_or_default();
+                let blocks = mine.iter().flat_map(|change| &change.blocks);
+                known.unanswered = blocks.map(|block| (block.index, block.position)).collect();
                 mine.into_iter().for_each(|change| copy.merge(change));
                 known.maybe.push(Some(copy.clone()));
                 known.history.push(copy.clone());
@@ -98,6 +106,7 @@ impl Worker {
         let result = self.store.merge(changes, *self.random.pick(&[Space::Normal, Space::Reserve])).await;
         for (slot, copy) in outcomes {
             let known = &mut self.known.borrow_mut()[slot];
+            known.unanswered.clear();
             match result {
                 Ok(()) => (known.now, known.maybe) = (Some(copy), Vec::new()),
                 Err(WriteError::Full) => drop(known.maybe.pop()),
@@ -241,7 +250,11 @@ fn run(seed: u64, trouble: Trouble) -> Result<u64, String> {
                 (Trouble::Wreckage, None) => true,
                 (Trouble::Wreckage, Some(found)) => known.history.iter().any(|c| found.is_damaged_form_of(c)),
                 (Trouble::Flips, Some(found)) => recent.flatten().any(|copy| found.is_damaged_form_of(copy)),
-                _ => recent.any(|copy| *copy == found),
+                (_, None) => recent.any(Option::is_none),
+                (_, Some(found)) => {
+                    let is_torn = |copy| found.is_damaged_only_in(copy, |key| known.unanswered.contains(key));
+                    known.now.as_ref() == Some(found) || known.maybe.iter().flatten().any(is_torn)
+                }
             };
             if !is_allowed {
                 return Err(format!("seed {seed}, round {round}: slot {slot} is {found:?}"));
@@ -249,7 +262,7 @@ fn run(seed: u64, trouble: Trouble) -> Result<u64, String> {
             let damaged = rig.run(rig.store.damaged_blocks(object(slot)));
             assert_eq!(rig.store.damaged().contains(&object(slot)), !damaged.is_empty());
             known.history.extend(found.clone());
-            (known.now, known.maybe) = (found, Vec::new());
+            (known.now, known.maybe, known.unanswered) = (found, Vec::new(), Vec::new());
         }
         // Copies that were forgotten just now must be durably gone before the model relies on it.
         rig.rest();

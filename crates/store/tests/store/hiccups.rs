@@ -98,7 +98,7 @@ fn opening_during_bad_reads_cuts_nothing_off() {
     for round in 0..1000 {
         let env = rig.machine.boot().env();
         [Drive::fail_reads, Drive::garble_reads][round % 2](&rig.drive, 0.7);
-        opened += rig.run(Store::open(env.rt, env.folder)).is_ok() as u32;
+        opened += rig.run(Store::open(env.rt, env.folder, rig.options)).is_ok() as u32;
         rig.drive.mend_reads();
     }
     assert!((1..1000).contains(&opened), "{opened}");

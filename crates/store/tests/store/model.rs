@@ -102,9 +102,17 @@ impl Copy {
 
     /// Whether this is `other`, but for blocks that have been damaged.
     pub fn is_damaged_form_of(&self, other: &Self) -> bool {
+        self.is_damaged_only_in(other, |_| true)
+    }
+
+    /// Likewise, where only some blocks may be.
+    pub fn is_damaged_only_in(&self, other: &Self, may_be: impl Fn(&(u16, Position)) -> bool) -> bool {
         let mut mended = self.clone();
         for (key, (_, kind)) in &mut mended.blocks {
-            if *kind == Kind::Damaged && other.blocks.get(key).is_some_and(|block| block.1 == Kind::Data) {
+            if *kind == Kind::Damaged
+                && may_be(key)
+                && other.blocks.get(key).is_some_and(|block| block.1 == Kind::Data)
+            {
                 *kind = Kind::Data;
             }
         }

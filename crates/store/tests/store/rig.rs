@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::{Drive, Machine, Process, World};
-use kelpie_store::{Space, Store, WriteError};
+use kelpie_store::{Layout, Options, Space, Store, WriteError};
 use kelpie_types::{
     BLOCK_SIZE, Block, BlockData, Change, Content, Coverage, DiskId, ObjectId, Position, Slot,
 };
@@ -13,6 +13,7 @@ pub const START: (u16, Position) = (0, Position::ZERO);
 
 pub struct Rig {
     pub store: Store,
+    pub options: Options,
     pub process: Process,
     pub machine: Machine,
     pub drive: Drive,
@@ -20,16 +21,27 @@ pub struct Rig {
 }
 
 impl Rig {
+    /// With an odd seed the store has so little memory that leaves come and go all the time.
+    /// `KELPIE_LAYOUT` asks for another layout.
     pub fn new(seed: u64) -> Self {
+        let layout = match std::env::var("KELPIE_LAYOUT").as_deref() {
+            Ok("out-of-place") => Layout::OutOfPlace,
+            Ok("in-place") => Layout::InPlace,
+            _ => Layout::CopyOnWrite,
+        };
+        let mut options = Options { layout, ..Options::default() };
+        if seed % 2 == 1 {
+            options.base_memory = 32 << 10;
+        }
         let world = World::new(seed);
         let machine = world.machine("a:1");
-        let (process, store) = open(&world, &machine);
-        Self { store, process, drive: machine.drive(), machine, world }
+        let (process, store) = open(&world, &machine, options);
+        Self { store, options, process, drive: machine.drive(), machine, world }
     }
 
     /// To be called after a kill or a power cut.
     pub fn boot(&mut self) {
-        (self.process, self.store) = open(&self.world, &self.machine);
+        (self.process, self.store) = open(&self.world, &self.machine, self.options);
     }
 
     pub fn power_cycle(&mut self) {
@@ -77,10 +89,10 @@ impl Rig {
     }
 }
 
-fn open(world: &World, machine: &Machine) -> (Process, Store) {
+fn open(world: &World, machine: &Machine, options: Options) -> (Process, Store) {
     let process = machine.boot();
     let env = process.env();
-    let store = world.run(process.spawn(Store::open(env.rt, env.folder))).unwrap().unwrap();
+    let store = world.run(process.spawn(Store::open(env.rt, env.folder, options))).unwrap().unwrap();
     (process, store)
 }
 
@@ -102,4 +114,16 @@ pub fn block(object: ObjectId, index: u16, position: u64, floor: u64) -> Block {
 pub fn write(object: ObjectId, indices: impl IntoIterator<Item = u16>, position: u64, floor: u64) -> Change {
     let blocks = indices.into_iter().map(|index| block(object, index, position, floor)).collect();
     Change { object, coverage: Coverage::up_to(Position(position)), blocks }
+}
+
+/// Makes each block end with its own CRC-32C, as ext4's do. They then all have the same one.
+pub fn self_checked(mut change: Change) -> Change {
+    for block in &mut change.blocks {
+        let mut bytes = data(change.object, block.index, block.position.0).bytes[..BLOCK_SIZE - 4].to_vec();
+        // Most of it is the same in all, so a write that is cut short often leaves a whole older block.
+        bytes[..BLOCK_SIZE - 32].fill(0);
+        bytes.extend(kelpie_types::crc32c(&bytes).to_le_bytes());
+        block.content = Content::Data(BlockData::new(change.object, block.index, bytes.into()));
+    }
+    change
 }

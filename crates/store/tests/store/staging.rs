@@ -5,25 +5,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_store::{Space, Store, WriteError};
-use kelpie_types::{BLOCK_SIZE, BlockData, Change, Content, ObjectId, Position, crc32c};
+use kelpie_types::{BLOCK_SIZE, Change, ObjectId, Position};
 
-use crate::rig::{Rig, object, write};
+use crate::rig::{Rig, object, self_checked, write};
 
 fn staged(number: u64) -> ObjectId {
     ObjectId { birth: Position(Position::FIRST_STAGED.0 + number), ..object(0) }
 }
 
-/// Each block ends with its own CRC-32C, as ext4's do, and so all have the same one.
 fn stage(number: u64, blocks: u16) -> Change {
-    let object = staged(number);
-    let mut change = write(object, 0..blocks, object.birth.0, 0);
-    for block in &mut change.blocks {
-        let mut bytes = vec![0; BLOCK_SIZE - 4];
-        bytes[4084..].copy_from_slice(&(number << 16 | u64::from(block.index)).to_le_bytes());
-        bytes.extend(crc32c(&bytes).to_le_bytes());
-        block.content = Content::Data(BlockData::new(object, block.index, bytes.into()));
-    }
-    change
+    self_checked(write(staged(number), 0..blocks, staged(number).birth.0, 0))
 }
 
 #[test]
@@ -79,7 +70,7 @@ fn bad_reads_at_the_start_cost_no_staged_write() {
     for round in 0..100 {
         let env = rig.machine.boot().env();
         [kelpie_fake::Drive::fail_reads, kelpie_fake::Drive::garble_reads][round % 2](&rig.drive, 0.4);
-        rig.run(Store::open(env.rt, env.folder)).ok();
+        rig.run(Store::open(env.rt, env.folder, rig.options)).ok();
         rig.drive.mend_reads();
     }
     rig.boot();

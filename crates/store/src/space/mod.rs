@@ -4,16 +4,18 @@
 //! frontier are never written again, so nothing needs to remember them: the file system is the real
 //! allocator, and memory holds only the spare pages, which are bounded.
 //!
-//! Writes take the longest spare runs. When those get short, fresh pages are taken from the frontier
-//! instead, up to a budget: the longer the scraps are left alone, the more of their neighbours die.
+//! Each write takes the shortest spare run that it fits in, so long runs are left for long writes. When
+//! those run out, fresh pages are taken from the frontier, until an eighth of the store is spare.
+
+mod shed;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use kelpie_env::Instant;
+pub use shed::PUNCHES_MAX;
 use tokio::sync::Mutex;
 
 use crate::Space;
@@ -24,21 +26,13 @@ use crate::record::{Record, Totals};
 use crate::shared::Shared;
 use crate::spare::Spare;
 
-/// Some 12 MiB of memory.
-const REGIONS_MAX: usize = 160_000;
-/// After this long without a write, all spare pages go back.
-const IDLE: Duration = Duration::from_secs(4);
 const DEMAND_HALF_LIFE: Duration = Duration::from_secs(60);
-/// Merges wait while holes are punched, so few are punched at a time.
-pub const PUNCHES_MAX: usize = 16;
-const PUNCHED_PAGES_MAX: u64 = 8 * MIB;
-/// A punch stops every read of its file. Beside guests they go one by one, with pauses this many
-/// times as long.
-const PAUSE_PER_PUNCH: u32 = 15;
-const GUEST_MEMORY: Duration = Duration::from_secs(16);
+/// However small the store, a busy one may keep this many spare pages. Staged writes come and go in them.
+const WORKING_ROOM_MAX: u64 = 64 * MIB;
 /// Growing the file stops every write to it: on tmpfs, for most of a millisecond a MiB.
 const GROWTH_STEP_MAX: u64 = 2 * MIB;
 const RUNS_PER_RECORD: usize = 512;
+const REGIONS_PER_COMMIT: usize = 256;
 const UNLOGGED_HOLES_MAX: usize = 4096;
 /// By then the drive's figure for its free space takes in all that we have done.
 const DRIVE_FIGURE_AGE_MAX: Duration = Duration::from_secs(2);
@@ -54,8 +48,6 @@ pub struct Allocator {
 #[derive(Default)]
 struct State {
     spare: Spare,
-    /// The spare run that pages are being taken from. It is not in `spare`.
-    current: Run,
     frontier: u64,
     /// Pages that the batches in hand may still take.
     promised: u64,
@@ -72,16 +64,15 @@ struct State {
     last_write: Instant,
     last_correction: Instant,
     next_punch: Instant,
+    /// Since when there have been more spare pages than are worth keeping.
+    excess_since: Option<Instant>,
 }
 
-impl State {
-    fn spare_pages(&self) -> u64 {
-        self.spare.pages() + self.current.length
-    }
-
-    fn is_crowded(&self) -> bool {
-        self.spare.regions() > REGIONS_MAX + REGIONS_MAX / 8
-    }
+/// Whether pages that are written together will be read together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    Consecutive,
+    Any,
 }
 
 /// Spare pages that only its holder may take.
@@ -99,16 +90,22 @@ impl<'a> Promise<'a> {
         self.pages += std::mem::take(&mut more.pages);
     }
 
-    pub fn take(&mut self) -> u64 {
+    /// Up to `pages` of them in one run.
+    pub fn take(&mut self, pages: u64, order: Order) -> Run {
         let mut state = self.allocator.state.borrow_mut();
-        if state.current.length == 0 {
-            state.current = state.spare.pop_longest().expect("promised pages are spare");
-        }
-        let page = state.current.start;
-        state.current = Run::between(page + 1, state.current.end());
-        state.promised -= 1;
-        self.pages -= 1;
-        page
+        let short_pages = state.spare.pages() - state.spare.long_pages();
+        // Few operations are worth long runs, but only while those can be replaced.
+        let has_many_scraps = short_pages > self.allocator.worthwhile(&state).max(KEPT_BACK) * 2 / 3;
+        let spare = &mut state.spare;
+        let run = if order == Order::Any && has_many_scraps {
+            spare.pop_scrap(pages)
+        } else {
+            spare.pop_best_fit(pages)
+        };
+        let run = run.expect("promised pages are spare");
+        state.promised -= run.length;
+        self.pages -= run.length;
+        run
     }
 }
 
@@ -122,6 +119,7 @@ impl Allocator {
     pub fn new(shared: Rc<Shared>, spare: Spare, totals: Totals) -> Self {
         let now = shared.rt.now();
         shared.gauge.used.set(totals.used);
+        shared.gauge.note_spare(&spare);
         let state = State {
             spare,
             frontier: totals.frontier,
@@ -134,14 +132,15 @@ impl Allocator {
         Self { shared, state: state.into(), growing: Mutex::default() }
     }
 
-    /// How many spare pages are worth keeping for the sake of long writes.
-    fn budget(&self) -> u64 {
-        let (state, gauge) = (self.state.borrow(), &self.shared.gauge);
-        if self.shared.rt.now() - state.last_write >= IDLE {
-            return KEPT_BACK;
-        }
-        let room = gauge.room(Space::Normal);
-        KEPT_BACK + (2 * state.demand).min(gauge.used.get().max(64 * MIB)).min(room / 2)
+    /// How many spare pages are worth having for the sake of long writes, while there are writes.
+    fn worthwhile(&self, state: &State) -> u64 {
+        let (used, room) = (self.shared.gauge.used.get(), self.shared.gauge.room(Space::Normal));
+        let working_room = (2 * state.demand).min(WORKING_ROOM_MAX).min(room / 2);
+        working_room.max((used / 8).min(3 * room))
+    }
+
+    pub fn has_long_run(&self) -> bool {
+        self.state.borrow().spare.long_pages() > 0
     }
 
     /// Sets `pages` aside, if there is room.
@@ -150,7 +149,7 @@ impl Allocator {
         let kept_back = if space == Space::Normal { KEPT_BACK } else { 0 };
         let missing = || {
             let state = self.state.borrow();
-            (state.promised + pages + kept_back).saturating_sub(state.spare_pages())
+            (state.promised + pages + kept_back).saturating_sub(state.spare.pages())
         };
         let room = self.shared.gauge.room(space);
         if missing() > room {
@@ -176,15 +175,18 @@ impl Allocator {
     /// Beyond what is missing, fresh pages are taken so that a batch needn't be written into scraps.
     fn ample_growth(&self, pages: u64, missing: u64) -> u64 {
         let state = self.state.borrow();
-        let scattered =
-            (state.promised + pages).saturating_sub(state.spare.long_pages() + state.current.length);
+        let scattered = (state.promised + pages).saturating_sub(state.spare.long_pages());
         if scattered + missing == 0 {
             return 0;
         }
-        let allowed = self.budget().saturating_sub(state.spare_pages() - state.promised);
-        let allowed = if state.spare.regions() < REGIONS_MAX && allowed >= MIB { allowed } else { 0 };
+        let allowed =
+            (KEPT_BACK + self.worthwhile(&state)).saturating_sub(state.spare.pages() - state.promised);
+        if allowed < MIB || state.spare.memory() >= self.shared.budget().spare {
+            return 0;
+        }
         let step = (state.demand / 8).clamp(MIB, GROWTH_STEP_MAX);
-        scattered.max(step).min(allowed)
+        // Whole MiBs, so that a run isn't cut short by the end of a region.
+        (scattered.max(step).min(allowed) + state.frontier) / MIB * MIB - state.frontier
     }
 
     async fn grow(&self, pages: u64) -> bool {
@@ -203,19 +205,18 @@ impl Allocator {
     fn account(&self, pages_returned: i64) {
         let mut state = self.state.borrow_mut();
         self.shared.gauge.correct(pages_returned);
-        self.shared.gauge.spare.set(state.spare_pages());
+        self.shared.gauge.note_spare(&state.spare);
         state.last_correction = self.shared.rt.now();
     }
 
-    /// Logs every spare page, so that the log before this commit isn't needed to find them. No other batch
-    /// may take pages from now until this one is logged.
-    pub async fn restate(&self, commit: &mut Vec<u8>) {
-        let runs: Vec<Run> = {
-            let state = self.state.borrow();
-            let limbo = state.limbo.iter().flat_map(|(_, runs)| runs.iter().copied());
-            state.spare.runs().chain(limbo).chain([state.current]).collect()
-        };
-        append(commit, Record::Spare, runs.into_iter()).await;
+    /// Logs the spare pages of some regions, so that the log before this commit isn't needed to find them, and
+    /// gives the region to go on from. No other batch may take pages from now until this one is logged.
+    pub fn restate(&self, from: u64, commit: &mut Vec<u8>) -> Option<u64> {
+        let state = self.state.borrow();
+        // These may come to lie in a region that has had its turn.
+        Record::Spare(state.limbo.iter().flat_map(|(_, runs)| runs.iter().copied()).collect())
+            .append_to(commit);
+        state.spare.restate(from, REGIONS_PER_COMMIT, commit)
     }
 
     /// The holes that the log hasn't heard of.
@@ -252,7 +253,7 @@ impl Allocator {
         let mut state = self.state.borrow_mut();
         state.demand += count(taken);
         state.logged_frontier = state.sealed_frontier;
-        self.shared.gauge.spare.set(state.spare_pages());
+        self.shared.gauge.note_spare(&state.spare);
     }
 
     /// Takes the pages that a commit has freed, once no map in memory names them.
@@ -281,7 +282,7 @@ impl Allocator {
             }
         }
         let (mut state, now) = (self.state.borrow_mut(), self.shared.rt.now());
-        self.shared.gauge.spare.set(state.spare_pages());
+        self.shared.gauge.note_spare(&state.spare);
         let halvings = (now - state.last_halving).as_secs() / DEMAND_HALF_LIFE.as_secs();
         if halvings > 0 {
             state.demand >>= halvings.min(63);
@@ -290,17 +291,6 @@ impl Allocator {
         if now - state.last_correction > DRIVE_FIGURE_AGE_MAX {
             self.shared.gauge.trust_drive();
         }
-    }
-
-    /// Whether freeing more should wait until holes have been punched.
-    pub fn is_crowded(&self) -> bool {
-        self.state.borrow().is_crowded()
-    }
-
-    /// Whether there is nothing left to do until the next write.
-    pub fn is_at_rest(&self) -> bool {
-        let state = self.state.borrow();
-        state.limbo.is_empty() && state.spare_pages() <= KEPT_BACK && !self.has_news()
     }
 
     pub fn has_news(&self) -> bool {
@@ -312,86 +302,17 @@ impl Allocator {
     pub fn has_much_news(&self) -> bool {
         self.state.borrow().punched.len() >= UNLOGGED_HOLES_MAX
     }
-
-    /// Punches a few holes if there are too many spare pages, and says whether it did.
-    pub async fn shed(&self) -> bool {
-        let budget = self.budget();
-        // The slack keeps growing and shedding from taking turns.
-        let (limit, began) = (budget + (budget - KEPT_BACK) / 2, self.shared.rt.now());
-        let (is_urgent, next_punch) = {
-            let state = self.state.borrow();
-            let has_guests = began - state.last_write.max(self.shared.last_read.get()) < GUEST_MEMORY;
-            let is_tight = self.shared.gauge.room(Space::Normal) < state.spare_pages();
-            (!has_guests || state.is_crowded() || is_tight, state.next_punch)
-        };
-        if is_urgent {
-            return self.shed_down_to(limit, PUNCHES_MAX).await;
-        }
-        let shed = began >= next_punch && self.shed_down_to(limit, 1).await;
-        if shed {
-            let now = self.shared.rt.now();
-            self.state.borrow_mut().next_punch = now + (now - began) * PAUSE_PER_PUNCH;
-        }
-        shed
-    }
-
-    /// When a pause between holes ends, if one is under way.
-    pub fn next_punch(&self) -> Option<Instant> {
-        Some(self.state.borrow().next_punch).filter(|&next| next > self.shared.rt.now())
-    }
-
-    /// Like [`shed`](Self::shed), at once and with limits of the caller's choosing.
-    pub async fn shed_down_to(&self, limit: u64, punches: usize) -> bool {
-        let runs = self.choose_holes(limit, punches);
-        if runs.is_empty() {
-            return false;
-        }
-        // So that the correction below applies to a figure from before the punches.
-        self.shared.gauge.free();
-        let outcomes = join_all(runs.iter().map(|&run| self.shared.data.punch(run))).await;
-        let mut returned = 0;
-        for (run, outcome) in runs.into_iter().zip(outcomes) {
-            let mut state = self.state.borrow_mut();
-            if outcome.is_ok() {
-                returned += run.length;
-                state.punched.push(run);
-            } else {
-                state.spare.insert(run);
-            }
-        }
-        self.account(returned as i64);
-        returned > 0
-    }
-
-    fn choose_holes(&self, limit: u64, punches: usize) -> Vec<Run> {
-        let (state, mut runs) = (&mut *self.state.borrow_mut(), Vec::new());
-        let limit = limit.max(state.promised);
-        if state.spare_pages() <= limit && !state.is_crowded() {
-            return runs;
-        }
-        state.spare.insert(std::mem::take(&mut state.current));
-        while runs.len() < punches && count(&runs) < PUNCHED_PAGES_MAX {
-            if state.is_crowded() {
-                runs.extend(state.spare.pop_worst_region());
-            } else if let Some(excess) = state.spare.pages().checked_sub(limit).filter(|&excess| excess > 0)
-                && let Some(run) = state.spare.pop_longest()
-            {
-                let shed = Run { start: run.start, length: run.length.min(excess) };
-                state.spare.insert(Run::between(shed.end(), run.end()));
-                shed.append_to(&mut runs);
-            } else {
-                break;
-            }
-        }
-        runs
-    }
 }
 
 fn count(runs: &[Run]) -> u64 {
     runs.iter().map(|run| run.length).sum()
 }
 
-async fn append(commit: &mut Vec<u8>, record: fn(Vec<Run>) -> Record, runs: impl Iterator<Item = Run>) {
+async fn append(
+    commit: &mut Vec<u8>,
+    record: fn(Vec<Run>) -> Record<'static>,
+    runs: impl Iterator<Item = Run>,
+) {
     let (mut runs, mut breath) = (runs.peekable(), Breath::default());
     while runs.peek().is_some() {
         record(runs.by_ref().take(RUNS_PER_RECORD).collect()).append_to(commit);

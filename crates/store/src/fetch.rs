@@ -1,0 +1,129 @@
+//! Getting the bytes of blocks whose entries are known, and noticing when they are wrong. None of it waits for
+//! the writer until they are.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_types::{Block, BlockMask, Content, ObjectId};
+
+use crate::breath::Breath;
+use crate::entry::{Entry, Kind};
+use crate::shared::Amendment;
+use crate::{ReadError, Store, map};
+
+/// How long a read waits to see damage recorded. The writer may be waiting for the drive itself.
+const RECORDING_WAIT: Duration = Duration::from_millis(100);
+/// Roughly what it takes to check one block.
+const BLOCK_NANOSECONDS: usize = 400;
+
+/// For each of the first few blocks of a read, perhaps a page that it was likely to be in, and what that held.
+pub type Prefetched = Vec<Option<(u64, Bytes)>>;
+
+impl Store {
+    /// Nothing keeps these pages from being reused meanwhile: the checksums decide whether they are of use.
+    pub(crate) async fn prefetch(&self, object: ObjectId, blocks: &BlockMask) -> Prefetched {
+        let indices: Vec<u16> = blocks.iter().collect();
+        let guesses =
+            self.shared.index.borrow().root(object).map(|root| root.guess(&indices)).unwrap_or_default();
+        let pages: Vec<u64> = guesses.iter().flatten().copied().collect();
+        let mut contents = self.shared.data.read(&pages).await.into_iter();
+        guesses.into_iter().map(|guess| guess.and_then(|page| Some((page, contents.next()?)))).collect()
+    }
+
+    /// Reads the blocks of entries that are current, or kept from reuse by the caller. Bad ones are marked.
+    /// `None` means that one has been overwritten since it was looked up.
+    pub(crate) async fn blocks(
+        &self,
+        object: ObjectId,
+        entries: &[Entry],
+        prefetched: Prefetched,
+    ) -> Option<Vec<Block>> {
+        let (blocks, mut news) = self.read_pages(object, entries, prefetched).await;
+        if news.is_empty() {
+            return Some(blocks);
+        }
+        // Boxed, so that the usual read's future doesn't carry it.
+        let are_current = Box::pin(async {
+            let are_current = self.drop_outdated(object, &mut news).await;
+            self.shared.rt.timeout(RECORDING_WAIT, self.record(object, news)).await.ok();
+            are_current
+        });
+        are_current.await.then_some(blocks)
+    }
+
+    /// Like [`blocks`](Self::blocks), but it waits until damage is recorded.
+    pub(crate) async fn verify_blocks(&self, object: ObjectId, entries: &[Entry]) {
+        let (_, mut news) = self.read_pages(object, entries, Prefetched::new()).await;
+        self.drop_outdated(object, &mut news).await;
+        self.record(object, news).await;
+    }
+
+    /// Also gives the entries that turned out to be of another kind: suspect, or sound after all.
+    async fn read_pages(
+        &self,
+        object: ObjectId,
+        entries: &[Entry],
+        prefetched: Prefetched,
+    ) -> (Vec<Block>, Vec<Entry>) {
+        let (reading, mut breath) = (self.shared.gauge.reading(), Breath::default());
+        let mut found = Vec::with_capacity(prefetched.len());
+        for (entry, guess) in entries.iter().zip(prefetched) {
+            let is_right = |(page, _): &(u64, Bytes)| entry.kind.has_page() && *page == entry.page;
+            found.push(guess.filter(is_right).and_then(|(_, bytes)| entry.verified(object, &bytes)));
+            breath.spend(BLOCK_NANOSECONDS).await;
+        }
+        let is_missing = |&(at, entry): &(usize, &Entry)| {
+            entry.kind.has_page() && found.get(at).is_none_or(Option::is_none)
+        };
+        let pages: Vec<u64> =
+            entries.iter().enumerate().filter(is_missing).map(|(_, entry)| entry.page).collect();
+        let (mut found, mut contents) = (found.into_iter(), self.shared.data.read(&pages).await.into_iter());
+        drop(reading);
+
+        let (mut blocks, mut news) = (Vec::with_capacity(entries.len()), Vec::new());
+        for &entry @ Entry { index, position, floor, .. } in entries {
+            let mut data = found.next().flatten();
+            if data.is_none() && entry.kind.has_page() {
+                data = entry.verified(object, &contents.next().expect("one for each page"));
+                breath.spend(BLOCK_NANOSECONDS).await;
+            }
+            let kind = if data.is_some() { Kind::Data } else { Kind::Suspect };
+            if entry.kind.has_page() && kind != entry.kind {
+                news.push(Entry { kind, ..entry });
+            }
+            let otherwise = if entry.kind == Kind::Discarded { Content::Discarded } else { Content::Damaged };
+            blocks.push(Block { index, position, floor, content: data.map_or(otherwise, Content::Data) });
+        }
+        (blocks, news)
+    }
+
+    /// Drops the news of blocks that are no longer in the pages that were read, and says whether there was none.
+    async fn drop_outdated(&self, object: ObjectId, news: &mut Vec<Entry>) -> bool {
+        let (shared, count) = (&self.shared, news.len());
+        if count == 0 {
+            return true;
+        }
+        let may_lag = || shared.is_overwriting.get() && shared.claimed.borrow().contains(&object);
+        shared.overwritten.until(|| (!may_lag()).then_some(())).await;
+        let copy = self.copy(object, &map::any_of(news, |entry| entry.index)).await;
+        match copy {
+            Ok((_, map)) => news.retain(|read| {
+                map.find(read.key()).is_some_and(|now| now.kind.has_page() && now.page == read.page)
+            }),
+            // The writer will look at the map itself.
+            Err(ReadError::Damaged) => {}
+            Err(_) => news.clear(),
+        }
+        news.len() == count
+    }
+
+    async fn record(&self, object: ObjectId, news: Vec<Entry>) {
+        match news.iter().filter(|entry| entry.kind == Kind::Suspect).count() {
+            0 if news.is_empty() => return,
+            0 => tracing::info!(%object, blocks = news.len(), "damaged blocks read well again"),
+            blocks => tracing::warn!(%object, blocks, "blocks failed their checksums"),
+        }
+        // The only error is that the copy has gone, damage and all.
+        self.shared.amend(self.shared.watches.watch(object), Amendment::Judge(news)).await.ok();
+    }
+}

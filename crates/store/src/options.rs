@@ -1,0 +1,65 @@
+//! What a store's owner chooses, and how its memory is shared out.
+
+use kelpie_env::Bounds;
+
+use crate::pages::PAGE;
+
+/// Where a block goes that overwrites another. All have the same format on the drive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// Always to a fresh page.
+    OutOfPlace,
+    /// To the page of the block that it replaces, or to a fresh one if a snapshot keeps that block.
+    InPlace,
+    /// To the page of the older block, which is first copied away if a snapshot keeps it.
+    CopyOnWrite,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    pub layout: Layout,
+    /// The bytes of memory that it may use however little it stores.
+    pub base_memory: u64,
+    /// The bytes that it may use besides, for each 10¹² that it stores.
+    pub memory_per_terabyte: u64,
+    /// How many blocks may be moved to put objects back in order, for each hundred that are written.
+    pub cleaning_percent: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            layout: Layout::CopyOnWrite,
+            base_memory: Bounds::STANDARD.store_bytes as u64,
+            memory_per_terabyte: 200_000_000,
+            cleaning_percent: 10,
+        }
+    }
+}
+
+/// The bytes of memory that each user of it may have.
+pub struct Budget {
+    pub cache: u64,
+    /// Beyond this, leaves name fewer of their extents.
+    pub directories: u64,
+    /// Beyond this, holes are punched where the spare pages are shortest.
+    pub spare: u64,
+    /// For the rows, directories, spare pages and edits together. The edits have what the others leave.
+    pub index: u64,
+    pub edits_min: u64,
+}
+
+impl Options {
+    pub(crate) fn budget(&self, used_pages: u64) -> Budget {
+        let stored = u128::from(used_pages * PAGE) * u128::from(self.memory_per_terabyte) / 1_000_000_000_000;
+        let (base, stored) = (self.base_memory, stored as u64);
+        Budget {
+            cache: base / 2 + stored / 16,
+            directories: base / 8 + stored / 3,
+            spare: base / 4 + stored / 3,
+            // The rest goes to the cache, and to the gaps that the allocator leaves between roots.
+            index: stored * 3 / 4,
+            edits_min: base / 10 + stored / 8,
+        }
+    }
+}
