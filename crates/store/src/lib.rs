@@ -53,7 +53,7 @@ use kelpie_env::FileError;
 use kelpie_types::{Block, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
-pub use options::{Layout, Options};
+pub use options::Options;
 pub use store::{Store, Transfer};
 
 /// What is known of a copy without reading the drive.

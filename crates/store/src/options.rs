@@ -4,20 +4,8 @@ use kelpie_env::Bounds;
 
 use crate::pages::PAGE;
 
-/// Where a block goes that overwrites another. All have the same format on the drive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Layout {
-    /// Always to a fresh page.
-    OutOfPlace,
-    /// To the page of the block that it replaces, or to a fresh one if a snapshot keeps that block.
-    InPlace,
-    /// To the page of the older block, which is first copied away if a snapshot keeps it.
-    CopyOnWrite,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    pub layout: Layout,
     /// The bytes of memory that it may use however little it stores.
     pub base_memory: u64,
     /// The bytes that it may use besides, for each 10¹² that it stores.
@@ -29,7 +17,6 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            layout: Layout::CopyOnWrite,
             base_memory: Bounds::STANDARD.store_bytes as u64,
             memory_per_terabyte: 200_000_000,
             cleaning_percent: 10,

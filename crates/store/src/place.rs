@@ -1,10 +1,12 @@
-//! Choosing the page for each block that a merge brings. This is where the layouts differ.
+//! Choosing the page for each block that a merge brings.
+//!
+//! A small write takes the page of the block that was the newest at its index, so that objects stay in order.
+//! If a snapshot keeps that block, it is copied away first. A large write gets an extent of its own instead.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::Layout;
 use crate::batch::{Batch, Plan};
 use crate::entry::{self, Entry, Kind};
 use crate::map::Map;
@@ -51,14 +53,11 @@ impl Batch<'_> {
     /// Places those of a plan's blocks that don't depend on the other plans.
     pub async fn place(&mut self, plan: Plan, map: &Map, placing: &mut Placing) {
         let (number, runs) = (placing.plans.len(), incoming_runs(&plan.difference.edits));
-        let layout = self.shared.options.layout;
-        let may_overwrite = !plan.is_new && layout != Layout::OutOfPlace;
         self.shared.cleaning.earn(plan.difference.edits.len());
         placing.plans.push(plan);
         for run in runs {
             let difference = &placing.plans[number].difference;
-            let older = |at| may_overwrite.then(|| predecessor(difference, at, map)).flatten();
-            let predecessors: Vec<_> = run.clone().map(older).collect();
+            let predecessors: Vec<_> = run.clone().map(|at| predecessor(difference, at, map)).collect();
             if run.len() >= EXTENT_MIN && !is_one_replaced_extent(&predecessors) {
                 self.write_edits(run.map(|at| (number, at)).collect(), Order::Consecutive, placing).await;
                 continue;
@@ -72,10 +71,8 @@ impl Batch<'_> {
                         let at = outdated.partition_point(|entry| entry.key() < old.key());
                         outdated[at] = old.emptied(Kind::Discarded);
                     }
-                    Some(Predecessor::Kept(old)) if layout == Layout::CopyOnWrite => {
-                        placing.displacing.push((edit, old))
-                    }
-                    _ => placing.scattered.push(edit),
+                    Some(Predecessor::Kept(old)) => placing.displacing.push((edit, old)),
+                    None => placing.scattered.push(edit),
                 }
             }
         }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 use kelpie_env::Folder;
 use kelpie_os::DataFolder;
-use kelpie_store::{Layout, Options};
+use kelpie_store::Options;
 
 use crate::large::StandIn;
 use crate::load::Bench;
@@ -25,8 +25,6 @@ struct Arguments {
     /// The store sees a drive of this many MiB.
     #[arg(long, default_value_t = 4096)]
     drive: u64,
-    #[arg(long, value_parser = layout, default_value = "copy-on-write")]
-    layout: Layout,
     /// KiB of memory, besides 200 MB for each TB stored.
     #[arg(long, default_value_t = 64)]
     base_memory: u64,
@@ -51,19 +49,9 @@ enum Command {
     Serve(large::Options),
 }
 
-fn layout(name: &str) -> Result<Layout, &'static str> {
-    match name {
-        "out-of-place" => Ok(Layout::OutOfPlace),
-        "in-place" => Ok(Layout::InPlace),
-        "copy-on-write" => Ok(Layout::CopyOnWrite),
-        _ => Err("choose out-of-place, in-place or copy-on-write"),
-    }
-}
-
 impl Arguments {
     fn options(&self) -> Options {
-        let (layout, base_memory, cleaning_percent) = (self.layout, self.base_memory << 10, self.cleaning);
-        Options { layout, base_memory, cleaning_percent, ..Options::default() }
+        Options { base_memory: self.base_memory << 10, cleaning_percent: self.cleaning, ..Options::default() }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join;
-use kelpie_store::{Layout, ReadError, Space};
+use kelpie_store::{ReadError, Space};
 use kelpie_types::{BlockMask, Change, Content, Coverage, Position};
 
 use crate::rig::{Rig, START, object, self_checked, write};
@@ -22,7 +22,7 @@ fn filled(seed: u64) -> (Rig, Change) {
 
 #[test]
 fn a_torn_write_harms_only_what_it_carried_and_only_until_it_is_repeated() {
-    let (a, mut torn, mut overwrites) = (object(0), 0, false);
+    let (a, mut torn) = (object(0), 0);
     for seed in 0..400 {
         // In half the runs a snapshot keeps the first write.
         let ((mut rig, first), floor) = (filled(seed), seed / 2 % 2);
@@ -32,7 +32,6 @@ fn a_torn_write_harms_only_what_it_carried_and_only_until_it_is_repeated() {
             .spawn(async move { _ = store.merge(vec![scattered(2, floor)], Space::Normal).await });
         rig.world.run_for(Duration::from_micros(rig.world.random().below(2_000)));
         rig.power_cycle();
-        overwrites = rig.options.layout != Layout::OutOfPlace;
         // A later commit, after which no start looks at those pages again.
         if seed % 3 == 0 {
             rig.merge(write(object(1), [0], 1, 0)).unwrap();
@@ -61,7 +60,7 @@ fn a_torn_write_harms_only_what_it_carried_and_only_until_it_is_repeated() {
         assert_eq!(rig.store.damaged(), []);
         rig.assert_empties();
     }
-    assert!(torn > 20 || !overwrites, "only {torn} runs tore a write");
+    assert!(torn > 20, "only {torn} runs tore a write");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::{Drive, Machine, Process, World};
-use kelpie_store::{Layout, Options, Space, Store, WriteError};
+use kelpie_store::{Options, Space, Store, WriteError};
 use kelpie_types::{
     BLOCK_SIZE, Block, BlockData, Change, Content, Coverage, DiskId, ObjectId, Position, Slot,
 };
@@ -22,14 +22,8 @@ pub struct Rig {
 
 impl Rig {
     /// With an odd seed the store has so little memory that leaves come and go all the time.
-    /// `KELPIE_LAYOUT` asks for another layout.
     pub fn new(seed: u64) -> Self {
-        let layout = match std::env::var("KELPIE_LAYOUT").as_deref() {
-            Ok("out-of-place") => Layout::OutOfPlace,
-            Ok("in-place") => Layout::InPlace,
-            _ => Layout::CopyOnWrite,
-        };
-        let mut options = Options { layout, ..Options::default() };
+        let mut options = Options::default();
         if seed % 2 == 1 {
             options.base_memory = 32 << 10;
         }
