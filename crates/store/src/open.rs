@@ -23,7 +23,7 @@ pub const DATA_PREFIX: &str = "store-data-";
 /// 4 TiB, well within what ext4 allows a file.
 pub const DATA_PAGES_PER_FILE: u64 = (4 << 20) * MIB;
 /// Sorting this much holds the event loop for tens of milliseconds, but only while a large store opens.
-const SORTED_BYTES_MAX: usize = 48 << 20;
+const SORTED_BYTES_MAX: usize = 16 << 20;
 
 pub async fn open(
     rt: Rt,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kelpie_fake::Drive;
-use kelpie_front::{CacheMode, ClusterCommand, Control, Health, NodeState};
+use kelpie_fake::{Drive, Machine};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -235,4 +235,65 @@ fn write_backs_that_wait_for_one_node_share_their_pings() {
         // A single call that waited all that time for each of the two others would ping it 16 times a second.
         assert!(calls["merge"] >= 80 && calls["ping"] <= 2 * 16 * 20, "{calls:?}");
     });
+}
+
+#[test]
+fn a_power_cut_that_tears_an_overwrite_on_all_three_holders_loses_nothing() {
+    const BLOCKS: u64 = 24;
+    let is_rewritten = |index: u64| index.is_multiple_of(2);
+    let count_new = |drive: &Drive| {
+        let bytes = drive.read_file("store-data-0").unwrap();
+        bytes.chunks(BLOCK).filter(|page| *page == block(2)).count() as u64
+    };
+    let torn_everywhere = std::rc::Rc::new(std::cell::Cell::new(0));
+    for seed in 0..8 {
+        let torn_everywhere = torn_everywhere.clone();
+        Cluster::simulate(seed, Layout::of(3), async move |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            for index in 0..BLOCKS {
+                guest.write(index * BLOCK as u64, block(1)).await.unwrap();
+            }
+            let has_snapshot = seed % 2 == 1;
+            if has_snapshot {
+                execute(&cluster, "disk", DiskCommand::CreateSnapshot { snapshot: "s".into() }).await;
+            }
+            cluster.sleep(QUIET).await;
+            for index in (0..BLOCKS).filter(|&index| is_rewritten(index)) {
+                guest.write(index * BLOCK as u64, block(2)).await.unwrap();
+            }
+            // Each drive stops between its overwrites and their sync, until the power fails.
+            let latency = Duration::from_millis(10);
+            drives(&cluster).for_each(|drive| drive.set_latency(latency..=latency));
+            while drives(&cluster).any(|drive| count_new(&drive) == 0) {
+                drives(&cluster).filter(|drive| count_new(drive) > 0).for_each(|drive| drive.freeze());
+                cluster.sleep(latency / 5).await;
+            }
+            // A sync that is under way may still take effect as the power fails. These must not.
+            drives(&cluster).for_each(|drive| drive.fail_syncs(1.0));
+            let cut = if seed < 2 { Machine::power_cut_losing_all } else { Machine::power_cut };
+            (0..3).for_each(|index| cut(&cluster.machine(index)));
+            let is_torn_everywhere = drives(&cluster).all(|drive| count_new(&drive) < BLOCKS / 2);
+            torn_everywhere.update(|count| count + u32::from(is_torn_everywhere));
+
+            drives(&cluster).for_each(|drive| drive.mend());
+            restart_the_dead(&cluster);
+            // With no guest to take the disk up.
+            cluster.until_healthy(RECOVERY).await;
+            let guest = open(&cluster, "disk").await;
+            for index in 0..BLOCKS {
+                assert_eq!(
+                    read_number(&guest, index * BLOCK as u64).await,
+                    1 + u64::from(is_rewritten(index))
+                );
+            }
+            if has_snapshot {
+                let snapshot = open(&cluster, "disk@s").await;
+                for index in 0..BLOCKS {
+                    assert_eq!(read_number(&snapshot, index * BLOCK as u64).await, 1);
+                }
+            }
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
+    assert!(torn_everywhere.get() >= 2, "only {} runs tore all three", torn_everywhere.get());
 }
