@@ -10,11 +10,10 @@ use kelpie_env::Instant;
 use crate::executor::{Event, Executor, TimerId};
 
 const MILLION: u64 = 1_000_000;
-/// Sleeps look at a clock that runs at under half speed this often, in case it has sped up again.
-const SLOW_CLOCK_LOOK_NANOS: u64 = 100 * MILLION;
 
 pub(crate) struct Clock {
     executor: Rc<Executor>,
+    id: u64,
     /// True time and this clock's reading, when the rate last changed.
     origin: Cell<(u64, u64)>,
     /// Its nanoseconds in a true millisecond.
@@ -25,7 +24,8 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(executor: Rc<Executor>, reading: u64) -> Rc<Self> {
         let origin = Cell::new((executor.now(), reading));
-        Rc::new(Self { origin, rate: Cell::new(MILLION), is_stopped: Cell::new(false), executor })
+        let id = executor.serial();
+        Rc::new(Self { id, origin, rate: Cell::new(MILLION), is_stopped: Cell::new(false), executor })
     }
 
     pub fn now(&self) -> Instant {
@@ -38,7 +38,11 @@ impl Clock {
     pub fn set_drift(&self, parts_per_million: i64) {
         assert!(parts_per_million > -(MILLION as i64), "a clock must go forward");
         self.origin.set((self.executor.now(), self.now().0));
-        self.rate.set(MILLION.saturating_add_signed(parts_per_million));
+        let rate = MILLION.saturating_add_signed(parts_per_million);
+        // A kernel's timers go by its clock. Left as they were, these would be late by a clock that has sped up.
+        if self.rate.replace(rate) != rate {
+            self.executor.wake_sleepers(self.id);
+        }
     }
 
     /// Only while nothing runs that could sleep on it.
@@ -50,16 +54,14 @@ impl Clock {
     }
 
     pub fn sleep_until(self: &Rc<Self>, deadline: Instant) -> Sleep {
-        Sleep { clock: self.clone(), deadline, timer: None }
+        Sleep { clock: self.clone(), deadline, timer: None, armed_at_rate: 0 }
     }
 
-    /// The true time at which to look for a reading still to come, unless it is centuries away.
+    /// The true time of a reading still to come, unless it is centuries away.
     fn time_of(&self, deadline: Instant) -> Option<u64> {
         let (time, reading) = self.origin.get();
         let wait = (u128::from(deadline.0 - reading) * u128::from(MILLION)).div_ceil(self.rate.get().into());
-        let due = i64::try_from(u128::from(time) + wait).ok()?.unsigned_abs();
-        let is_slow = self.rate.get() < MILLION / 2;
-        Some(if is_slow { due.min(self.executor.now() + SLOW_CLOCK_LOOK_NANOS) } else { due })
+        i64::try_from(u128::from(time) + wait).ok().map(i64::unsigned_abs)
     }
 }
 
@@ -67,6 +69,7 @@ pub(crate) struct Sleep {
     clock: Rc<Clock>,
     deadline: Instant,
     timer: Option<(TimerId, std::task::Waker)>,
+    armed_at_rate: u64,
 }
 
 impl Sleep {
@@ -85,10 +88,14 @@ impl Future for Sleep {
             return Poll::Ready(());
         }
         let (now, waker) = (self.clock.executor.now(), context.waker());
-        if !self.timer.as_ref().is_some_and(|((due, _), armed)| *due > now && armed.will_wake(waker)) {
+        let is_armed =
+            self.timer.as_ref().is_some_and(|((due, _), armed)| *due > now && armed.will_wake(waker));
+        if !is_armed || self.armed_at_rate != self.clock.rate.get() {
             self.disarm();
+            self.armed_at_rate = self.clock.rate.get();
             if let Some(time) = self.clock.time_of(self.deadline) {
-                self.timer = Some((self.clock.executor.at(time, Event::Wake(waker.clone())), waker.clone()));
+                let wake = Event::Wake { waker: waker.clone(), clock: self.clock.id };
+                self.timer = Some((self.clock.executor.at(time, wake), waker.clone()));
             }
         }
         Poll::Pending

@@ -105,7 +105,11 @@ struct Task {
 }
 
 pub(crate) enum Event {
-    Wake(Waker),
+    /// Ends a sleep on the clock with this id.
+    Wake {
+        waker: Waker,
+        clock: u64,
+    },
     Run(Box<dyn FnOnce()>),
 }
 
@@ -169,6 +173,16 @@ impl Executor {
 
     pub fn cancel(&self, id: TimerId) {
         let _event = self.timers.borrow_mut().remove(&id);
+    }
+
+    /// Their timers stay, for each sleep to keep or replace.
+    pub fn wake_sleepers(&self, clock: u64) {
+        for event in self.timers.borrow().values() {
+            match event {
+                Event::Wake { waker, clock: its } if *its == clock => waker.wake_by_ref(),
+                _ => {}
+            }
+        }
     }
 
     pub fn spawn(&self, group: &Rc<Group>, future: Local<'static, ()>) {
@@ -270,7 +284,7 @@ impl Executor {
         self.now.set(time);
         self.note(time);
         match event {
-            Event::Wake(waker) => waker.wake(),
+            Event::Wake { waker, .. } => waker.wake(),
             Event::Run(action) => action(),
         }
     }

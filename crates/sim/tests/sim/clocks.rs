@@ -76,3 +76,24 @@ fn a_node_whose_clock_stopped_describes_no_disk_as_it_was() {
         });
     }
 }
+
+/// A clock crawls through most of a status's wait for a silent node, recovers, and then races.
+#[test]
+fn status_keeps_its_two_seconds_by_a_clock_that_changes_its_rate() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (machine, server) = (cluster.machine(0), cluster.server(0));
+        let own_clock = server.process.rt();
+        cluster.machine(4).set_isolated(true);
+        machine.set_drift(-999_000);
+        let began = own_clock.now();
+        let changes = async {
+            cluster.sleep(secs(3)).await;
+            machine.set_drift(0);
+            cluster.sleep(secs(1)).await;
+            machine.set_drift(19_000_000);
+        };
+        join!(server.status(), changes);
+        let took = own_clock.now() - began;
+        assert!(took < secs(2), "status took {took:?}");
+    });
+}
