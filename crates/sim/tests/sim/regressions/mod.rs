@@ -5,12 +5,15 @@ mod catalog;
 mod commands;
 mod full;
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
+use kelpie_env::race;
 use kelpie_front::{CacheMode, Control, DiskCommand, Error, NodeState, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
+use crate::confirming::calls;
 use crate::rig::*;
 
 #[test]
@@ -130,8 +133,15 @@ fn a_burst_of_writes_is_not_held_to_the_pace_of_a_tiny_checkpoint() {
 
 #[test]
 fn a_check_that_could_not_read_the_inode_does_not_pass_the_disk() {
-    // So many nodes that the logs keep their majorities while the inode's holders are away.
-    Cluster::simulate(1, Layout::of(16), async |cluster| {
+    // Where the inode's holders are most of a log's keepers too, the check fails before it gets that far.
+    let reached = (0..6).filter(|&seed| check_while_inode_is_away(seed)).count();
+    assert!(reached >= 3, "only {reached} checks got as far as the inode");
+}
+
+/// The inode's holders return once the check has given up reading it, and is looking for its copies.
+/// Says whether it came to that.
+fn check_while_inode_is_away(seed: u64) -> bool {
+    Cluster::simulate(seed, Layout::of(32), async |cluster| {
         execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
         write_slots(&open(&cluster, "disk").await, 1, 1).await;
         store_inode(&cluster).await;
@@ -144,18 +154,29 @@ fn a_check_that_could_not_read_the_inode_does_not_pass_the_disk() {
         };
         let (holders, others): (Vec<_>, Vec<_>) = (0..cluster.size()).partition(holds_inode);
         let _guest = cluster.server(others[0]).open("disk").await.unwrap();
+        // The checker may have the inode in its cache, which a restart empties.
+        cluster.start(others[1]);
+        cluster.until_healthy(RECOVERY).await;
 
         holders.iter().for_each(|&holder| cluster.machine(holder).kill());
+        let has_returned = Cell::new(false);
         let outage = async {
-            cluster.sleep(secs(3)).await;
+            while calls(&cluster, others[1], "inspect").await == 0 {
+                cluster.sleep(Duration::from_millis(10)).await;
+            }
             holders.iter().for_each(|&holder| cluster.start(holder));
+            has_returned.set(true);
+            std::future::pending().await
         };
         let checker = cluster.server(others[1]);
-        let (report, ()) = join(checker.call(async |node| node.check_disk("disk", true).await), outage).await;
-        assert!(matches!(report, Some(Err(Error::Unavailable))), "{report:?}");
-        cluster.until_healthy(RECOVERY).await;
-        expect_three_copies(&cluster, "disk").await;
-    });
+        let report = race(checker.call(async |node| node.check_disk("disk", true).await), outage).await;
+        assert!(matches!(report, Some(Err(Error::Unavailable))), "seed {seed}: {report:?}");
+        if has_returned.get() {
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+        }
+        has_returned.get()
+    })
 }
 
 #[test]
