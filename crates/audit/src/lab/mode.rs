@@ -91,7 +91,7 @@ impl Mode {
             Mode::Staged | Mode::Bulk => &["kelpie_staged_bytes_total"],
             Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
             Mode::Hogs => &["kelpie_contended_steps_total"],
-            Mode::Drowsy => &["kelpie_confirmation_rounds_total"],
+            Mode::Drowsy => &["naps"],
             Mode::Reserved => &["disk attach", "disk detach"],
             Mode::Chores => &["disk import"],
             Mode::Residents => &["logs that followed a gateway"],

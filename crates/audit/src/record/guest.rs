@@ -86,6 +86,9 @@ impl Guest<'_, '_> {
         recorder.doze(self.rng.u64(100..1000));
         *visit.pace.lock().unwrap() = Pace::Idle;
         recorder.doze(self.rng.u64(6000..12_000));
+        if !recorder.stopping() {
+            recorder.tally("naps");
+        }
         if recorder.cues.give(Moment::Waking, &session.node) {
             // The fault comes before, with or just after the first request.
             sleep_ms(self.rng.u64(0..200));

@@ -280,6 +280,7 @@ fn a_peer_that_sends_absurd_requests_aborts_no_node() {
         (CATALOG, codec::encode(&(0u64, 3u8, 0u8, summary))),
         (DISK, codec::encode(&(disk, 1u8, 1u64, 0u64, 2u8, &long, 0u64, None::<()>))),
         (DISK, codec::encode(&(disk, 1u8, 2u64, 0u64, 0u8, u64::MAX, None::<()>))),
+        (DISK, codec::encode(&(disk, 1u8, 4u64, u64::MAX, 2u8, "from the future", 0u64, None::<()>))),
         // This one is sane, and shows that the others get as far as they are meant to.
         (DISK, codec::encode(&(disk, 1u8, 3u64, 0u64, 2u8, "sane", 0u64, None::<()>))),
     ];

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_front::{CacheMode, ClusterCommand, Exports, Health, Status, Volume};
@@ -14,6 +15,8 @@ const NODES: usize = 600;
 const RACKS: usize = 30;
 const LOST: usize = 6;
 const DISKS_AT_ONCE: usize = 64;
+/// Guests begin to write one after another, so the cut finds logs before, during and after their move to the gateway.
+const LAST_START: Duration = STAY.saturating_add(secs(1));
 
 fn disk_of(node: usize) -> String {
     format!("disk{node}")
@@ -43,6 +46,7 @@ async fn keep_writing(cluster: &Cluster, index: usize) -> Rc<Cell<u64>> {
     let start = async move |node: Rc<kelpie_node::Node>| {
         let disk = node.open(&disk_of(index)).await.unwrap();
         rt.clone().spawn(async move {
+            rt.sleep(LAST_START * index as u32 / NODES as u32).await;
             for number in 1.. {
                 disk.write(SLOT, block(number).into(), true).await.unwrap();
                 last.set(number);
@@ -75,8 +79,7 @@ fn one_command_brings_back_every_disk_of_600_hosts_when_six_never_return_from_a_
         let lost = choose_lost(&cluster, &catalog_keepers, &cluster.until_healthy(RECOVERY).await);
         let writers = stream::iter(cluster.nodes()).map(|index| keep_writing(&cluster, index));
         let saved: Vec<_> = writers.buffered(DISKS_AT_ONCE).collect().await;
-        // Long enough for the logs to follow their gateways.
-        cluster.sleep(STAY + secs(1)).await;
+        cluster.sleep(LAST_START + secs(1)).await;
 
         cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
         cluster.nodes().filter(|index| !lost.contains(index)).for_each(|index| cluster.start(index));

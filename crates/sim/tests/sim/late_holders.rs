@@ -150,7 +150,9 @@ fn hiccups_that_staging_goes_round_leave_health_ok_and_no_garbage() {
             cluster.until_healthy(RECOVERY).await.nodes.iter().map(|node| node.objects).sum::<u64>()
         })
     };
-    assert_eq!(objects_left(20), objects_left(0));
+    let (after_hiccups, after_none) = (objects_left(20), objects_left(0));
+    assert_eq!(after_hiccups, after_none);
+    assert!(after_none <= 3 * DISKS as u64 * (SLOTS + 3), "only inodes and slots should be left");
 }
 
 /// The two holders that have it don't know where the third copy went.

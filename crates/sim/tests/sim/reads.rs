@@ -47,7 +47,8 @@ fn small_reads_that_begin_together_share_messages() {
         let before = calls(&cluster, GATEWAY, "read").await;
         join_all((0..128).map(|number| expect_block(&guest, number))).await;
         let calls = calls(&cluster, GATEWAY, "read").await - before;
-        assert!((1..=16).contains(&calls), "{calls} calls");
+        // The gateway sends them off in a few groups, so that it answers one while holders serve the next.
+        assert!((1..=14).contains(&calls), "{calls} calls");
     });
 }
 

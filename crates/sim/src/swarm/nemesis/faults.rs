@@ -32,9 +32,9 @@ pub enum Fault {
     NewAddress,
     /// Empties as many folders as the limits allow, just after a write was saved.
     Destroy,
-    /// One folder goes back to a copy, which can tell that it is one.
+    /// One folder goes back to a copy. Unless its host is rebooted too, it can tell.
     OlderCopy,
-    /// The same, with no way to tell.
+    /// The same, always with a reboot.
     OlderVolume,
     Rot,
     Join,
@@ -153,20 +153,18 @@ impl Nemesis {
         }
     }
 
-    fn roll_back(&mut self, index: usize, unaware: bool) {
+    fn roll_back(&mut self, index: usize, always_reboots: bool) {
         let Some(backup) = self.backups.get(&index).filter(|_| self.budget.try_harm(index)) else { return };
         tracing::info!("n{index} is rolled back");
         let machine = self.cluster.machine(index);
         // Without a reboot the run directory gives the rollback away.
-        if self.cluster.random().chance(0.7) {
-            machine.reboot()
+        if self.cluster.random().chance(0.4) || always_reboots {
+            machine.reboot();
+            self.stage.work.borrow_mut().unaware_rollbacks += 1;
         } else {
-            machine.kill()
+            machine.kill();
         }
         machine.drive().restore(backup);
-        if unaware {
-            self.stage.work.borrow_mut().unaware_rollbacks += 1;
-        }
         self.start(index);
     }
 
