@@ -11,7 +11,14 @@ fn a_request_returns_with_its_epoch_even_if_the_first_voter_is_frozen() {
     let frozen = cluster.voters()[0];
     cluster.machine(frozen).process().expect("it runs").pause();
     for index in cluster.running() {
-        assert_eq!(cluster.request(index, Request::RecoveryRate(Some(index as u64))), Ok(()));
+        let change = || cluster.request(index, Request::RecoveryRate(Some(index as u64)));
+        // A node that has yet to hear of the last change is superseded by it, and a client then asks again.
+        let is_behind = cluster.view(index).number < cluster.newest().number;
+        let outcome = match change() {
+            Err(RequestError::Superseded) if is_behind => change(),
+            outcome => outcome,
+        };
+        assert_eq!(outcome, Ok(()));
         assert_eq!(cluster.view(index).settings.recovery_rate, Some(index as u64));
     }
 }
