@@ -42,7 +42,9 @@ measured on that machine, so the limit stayed at two. It is worth trying again o
 ## Choices within it
 
 - **A ring, and not a hash of the host.** There are only as many sets as hosts, and by the Poisson distribution random ones would give one node in nine more than 7 gateways to serve,
-  where its share is 5. A test holds the ring to one in a hundred. The busiest still has 10, because racks are skipped.
+  where its share is 5. A test holds the ring to one in a hundred. At first a node in a rack that was taken gave way to the next
+  on the ring, and 7 of 600 served more than 7, so that test had never passed. Now a hash picks the substitute, and 2 do. The busiest went from 10 to 9 among 600 hosts in 30 racks,
+  and from 12 to 8 among 60 in 6.
 - **Dropping pointers.** The first idea was to drop one once three homes have it. The model shows that to be unsafe if the homes then change: dropped pointers pass for losses,
   which a weak takeover bears. Hence the wait for former peers, and the rule for small sets. Each of the model's seven rules has a counterexample. Long routes
   are explored with sets of three and one loss; sets of five with two losses for one move at a time. The largest, in which the homes change too, is safe in 14.9 million states.

@@ -138,10 +138,19 @@ impl Table {
     }
 
     /// The first nodes round the ring from `origin`. Weights are for capacity, which logs hardly need.
+    ///
+    /// One that is passed over for its rack or host is replaced by a hash. Going on round the ring would have
+    /// every gateway in a stretch of rack-mates turn to the same node.
     fn pick_from_ring(&self, origin: u64, count: usize, among: Among) -> Nodes {
-        let scored: Vec<_> = (self.tickets.iter().zip(&self.candidates))
+        let mut ring: Vec<_> = (self.tickets.iter().zip(&self.candidates))
             .filter(|(_, candidate)| candidate.up || among == Among::All)
-            .map(|(ticket, candidate)| (-(ticket.seed.wrapping_sub(origin) as f64), candidate))
+            .collect();
+        ring.sort_by_key(|(ticket, _)| ticket.seed.wrapping_sub(origin));
+        let rank = |place: usize, seed: u64| {
+            if place < count { place as u64 } else { xxh3_64(&(seed ^ origin).to_le_bytes()) | 1 << 63 }
+        };
+        let scored: Vec<_> = (ring.into_iter().enumerate())
+            .map(|(place, (ticket, candidate))| (-(rank(place, ticket.seed) as f64), candidate))
             .collect();
         self.spread(&scored, count).0.iter().map(|candidate| candidate.id).collect()
     }

@@ -41,6 +41,12 @@ fn the_keepers_near_gateways_include_them_span_racks_and_share_the_work() {
     // With four keepers drawn at random, one node in nine would serve more than 7 gateways.
     let crowded = loads(&before, 600).into_iter().filter(|&gateways| gateways > 7).count();
     assert!(crowded <= 6, "{crowded} nodes keep the logs of more than 7 gateways, where 5 is their share");
+    for (nodes, racks) in [(600, 30), (100, 10), (60, 6), (60, 3)] {
+        let view = View::new(epoch(nodes, racks));
+        let sets: Vec<_> = view.members.iter().map(|member| view.keepers_near(member.id).unwrap()).collect();
+        let busiest = loads(&sets, nodes).into_iter().max().unwrap();
+        assert!(busiest < 10, "one of {nodes} nodes in {racks} racks keeps the logs of {busiest} gateways");
+    }
     assert!(before.iter().zip(&after).filter(|(before, after)| before != after).count() <= 7);
 }
 
