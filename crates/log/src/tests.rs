@@ -224,7 +224,7 @@ fn a_small_append_waits_behind_only_a_little_of_another_logs_bulk() {
     });
     waits.sort();
     let ninth_decile = waits[waits.len() * 9 / 10];
-    assert!(ninth_decile < Duration::from_millis(10), "{ninth_decile:?}");
+    assert!(ninth_decile < Duration::from_millis(8), "{ninth_decile:?}");
     assert!(bulk_bytes > 170 << 20, "the busy log got only {bulk_bytes} bytes through");
 }
 
