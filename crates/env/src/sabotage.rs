@@ -9,8 +9,10 @@ pub enum Rule {
     CommitOnTwo,
     /// A keeper answers before its fsync.
     SkipLogSync,
-    /// A holder answers write-back before its fsync.
+    /// A holder answers write-back and staged writes before any of their fsyncs.
     SkipStoreSync,
+    /// A store leaves out just this one.
+    SkipOneStoreSync(StoreSync),
     /// A holder serves whatever it has, whichever version was asked for.
     IgnoreVersion,
     /// A keeper counts in quorums straight after a restart.
@@ -61,6 +63,38 @@ pub enum Rule {
     ReportLastPosition,
     /// The same for a catalog shard's checkpoints.
     GarbleShardCheckpoints,
+}
+
+/// What a store's syncs are for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
+pub enum StoreSync {
+    /// Pages that a commit is about to name.
+    FreshPages,
+    Commit,
+    Overwrites,
+    StagedPages,
+    StagedCommit,
+    /// The log's second mirror, which no answer waits for.
+    SecondMirror,
+    /// Where the log starts, before what lies before that is dropped.
+    Head,
+    /// That a file exists, or no longer does.
+    Names,
+    /// What a process that was killed has left in the data files.
+    PagesAtStart,
+    /// The same for the log.
+    LogAtStart,
+}
+
+impl StoreSync {
+    /// True unless a rule is broken.
+    pub fn is_made(self) -> bool {
+        let precedes_answer = matches!(
+            self,
+            Self::FreshPages | Self::Commit | Self::Overwrites | Self::StagedPages | Self::StagedCommit
+        );
+        !(broken(Rule::SkipOneStoreSync(self)) || (precedes_answer && broken(Rule::SkipStoreSync)))
+    }
 }
 
 /// Whether `rule` is to be broken: it was given to `set` on this thread, or is named in the

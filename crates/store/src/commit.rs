@@ -1,7 +1,7 @@
 //! Making a batch durable, and then visible.
 
 use futures::future::join;
-use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::sabotage::StoreSync;
 use tokio::sync::MutexGuard;
 
 use crate::batch::Batch;
@@ -22,7 +22,7 @@ impl Batch<'_> {
     ///
     /// If it fails before the overwrites, nothing has changed.
     pub async fn commit(&mut self) -> Result<(), Full> {
-        let (shared, sync) = (self.shared, !broken(Rule::SkipStoreSync));
+        let shared = self.shared;
         self.writes.sort_unstable_by_key(|&(page, _)| page);
         self.overwrites.sort_unstable_by_key(|&(page, _)| page);
         let shown = shared.unlogged.borrow().len()..shared.unlogged.borrow().len() + self.records.len();
@@ -34,7 +34,7 @@ impl Batch<'_> {
         // Holes too must be durable before the log forgets that their pages took room.
         let punched = self.allocator.take_punched();
         let mut outcome = shared.data.write(&self.writes).await;
-        if sync {
+        if StoreSync::FreshPages.is_made() {
             shared.data.sync().await;
         }
         let appending = shared.appending.lock().await;
@@ -45,21 +45,20 @@ impl Batch<'_> {
             self.allocator.abandoned(&self.taken, punched);
             return outcome;
         }
-        shared.log.append(&self.records, sync).await;
+        shared.log.append(&self.records, StoreSync::Commit.is_made()).await;
         self.allocator.committed(&self.taken, &self.freed);
         shared.unlogged.take();
         shared.is_unverified.set(!self.overwrites.is_empty());
         drop(appending);
 
         shared.is_overwriting.set(!self.overwrites.is_empty());
-        outcome = shared.data.write_durably(&self.overwrites).await;
+        outcome = shared.data.write_durably(&self.overwrites, StoreSync::Overwrites).await;
         let mut suspects = Vec::new();
         if outcome.is_err() {
             // A file system that copies on write can be full even here.
             suspects = overwrites::find_suspects(&shared.data, &self.records).await;
         }
-        show(shared, &self.records[shown]).await;
-        show(shared, &suspects).await;
+        show(shared, &self.records[shown], &suspects).await;
         shared.unlogged.replace(suspects);
         shared.is_overwriting.set(false);
         shared.overwritten.notify();
@@ -71,18 +70,19 @@ impl Batch<'_> {
     /// batch must begin with [`Record::Unverified`], and no other commit may follow until this has returned.
     pub async fn commit_in_one_round(mut self, _appending: &MutexGuard<'_, ()>) -> Result<(), Full> {
         assert!(self.overwrites.is_empty() && self.freed.is_empty(), "new copies replace nothing");
-        let (shared, sync, shown) = (self.shared, !broken(Rule::SkipStoreSync), self.records.len());
+        let (shared, shown) = (self.shared, self.records.len());
         self.writes.sort_unstable_by_key(|&(page, _)| page);
         if let Err(full) = self.seal(&[]).await {
             self.allocator.abandoned(&self.taken, Vec::new());
             return Err(full);
         }
+        let pages = shared.data.write_durably(&self.writes, StoreSync::StagedPages);
         let (written, ()) =
-            join(shared.data.write_durably(&self.writes), shared.log.append(&self.records, sync)).await;
+            join(pages, shared.log.append(&self.records, StoreSync::StagedCommit.is_made())).await;
         self.allocator.committed(&self.taken, &[]);
         shared.is_unverified.set(true);
         match written {
-            Ok(()) => show(shared, &self.records[..shown]).await,
+            Ok(()) => show(shared, &self.records[..shown], &[]).await,
             Err(Full) => self.undo().await,
         }
         written
@@ -121,15 +121,20 @@ impl Batch<'_> {
     }
 }
 
-/// Applies durable records to memory.
-async fn show(shared: &Shared, records: &[u8]) {
-    let mut breath = Breath::default();
+/// Applies durable records to memory. Each of `suspects` goes in with its copy's delta: a peer that saw the
+/// new coverage without the damage might drop the only good block.
+async fn show(shared: &Shared, records: &[u8], suspects: &[u8]) {
+    let (mut breath, mut suspects) = (Breath::default(), Record::all_of(suspects).peekable());
     for record in Record::all_of(records) {
         let work = record.edits().map_or(0, |(_, edits)| edits.len());
-        prepare_for(shared, &record);
-        shared.index.borrow_mut().apply(record);
+        let suspect = suspects.next_if(|suspect| suspect.delta_of() == record.delta_of());
+        for record in std::iter::once(record).chain(suspect) {
+            prepare_for(shared, &record);
+            shared.index.borrow_mut().apply(record);
+        }
         breath.spend(2_000 + 4 * work).await;
     }
+    assert!(suspects.next().is_none(), "each follows a delta of the commit, in order");
 }
 
 /// Brings what lies outside the index into line with a record that the index is about to take.

@@ -6,6 +6,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
 use kelpie_types::crc32c;
 
@@ -52,7 +53,9 @@ impl Head {
         sector.resize(SECTOR, 0);
         let page = Bytes::from(sector.repeat(ALIGNMENT / SECTOR));
         for file in &self.0 {
-            file.write_synced(0, vec![page.clone()]).await?;
+            let parts = vec![page.clone()];
+            if StoreSync::Head.is_made() { file.write_synced(0, parts) } else { file.write(0, parts) }
+                .await?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{FileError, Folder, Rt};
 use kelpie_types::ObjectId;
 
@@ -33,7 +34,9 @@ pub async fn open(
     let log = Log::open(rt.clone(), folder.clone()).await?;
     let data = Pages::open(rt.clone(), folder.clone(), DATA_PREFIX, DATA_PAGES_PER_FILE).await?;
     // A process that was killed may have left blocks that read well, and that no fsync has covered.
-    data.sync().await;
+    if StoreSync::PagesAtStart.is_made() {
+        data.sync().await;
+    }
     let Replayed { index, spare, totals, is_unverified, suspects } = replay(&log, &data).await?;
     // Whatever lies beyond belongs to a batch that was never committed.
     data.drop_from(totals.frontier).await.ok();

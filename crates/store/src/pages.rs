@@ -7,6 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{File, FileError, Folder, Rt, Witness};
 use kelpie_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
@@ -186,13 +187,15 @@ impl Pages {
     }
 
     /// Writes pages and makes them durable, whatever else is being written or synced.
-    pub async fn write_durably(&self, pages: &[(u64, Bytes)]) -> Result<(), Full> {
-        if self.pieces(pages).nth(1).is_none() {
-            return self.transfer(pages, true).await;
+    ///
+    /// So are those that it did write, if it fails: they read well, so nothing will write them again.
+    pub async fn write_durably(&self, pages: &[(u64, Bytes)], sync: StoreSync) -> Result<(), Full> {
+        let is_one_operation = self.pieces(pages).nth(1).is_none();
+        let outcome = self.transfer(pages, is_one_operation && sync.is_made()).await;
+        if sync.is_made() && (!is_one_operation || outcome.is_err()) {
+            self.sync_files(self.files_of(pages)).await;
         }
-        self.transfer(pages, false).await?;
-        self.sync_files(self.files_of(pages)).await;
-        Ok(())
+        outcome
     }
 
     fn files_of(&self, pages: &[(u64, Bytes)]) -> BTreeSet<u64> {
@@ -296,7 +299,11 @@ impl Pages {
             self.check(self.folder.remove(&format!("{}{number}", self.prefix)).await).await?;
             self.files.borrow_mut().remove(&number);
         }
-        if numbers.is_empty() { Ok(()) } else { self.check(self.folder.sync().await).await }
+        if numbers.is_empty() { Ok(()) } else { self.sync_names().await }
+    }
+
+    async fn sync_names(&self) -> Result<(), Full> {
+        if StoreSync::Names.is_made() { self.check(self.folder.sync().await).await } else { Ok(()) }
     }
 
     async fn file_to_change(&self, page: u64) -> Result<Rc<dyn File>, Full> {
@@ -305,7 +312,7 @@ impl Pages {
             return Ok(file.clone());
         }
         let file = self.check(self.folder.open(&format!("{}{number}", self.prefix)).await).await?;
-        self.check(self.folder.sync().await).await?;
+        self.sync_names().await?;
         self.files.borrow_mut().insert(number, file.clone());
         Ok(file)
     }

@@ -99,6 +99,10 @@ impl<'a> Record<'a> {
         Self::parse(commit).map(|parsed| parsed.expect("it is well formed").0)
     }
 
+    pub fn delta_of(&self) -> Option<ObjectId> {
+        if let Self::Delta { info, .. } = self { Some(info.object) } else { None }
+    }
+
     /// The copy that it is about, and the encoded edits that it brings.
     pub fn edits(&self) -> Option<(ObjectId, &'a [u8])> {
         match *self {

@@ -85,6 +85,34 @@ fn a_successor_finds_blocks_that_were_promoted_without_a_checkpoint() {
 }
 
 #[test]
+fn a_successor_does_not_take_one_holders_damage_for_the_loss_of_a_staged_block() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, layout(), async |cluster| {
+            let (guest, gateway, holders) = attach_apart(&cluster).await;
+            write_round(&guest, 1).await;
+            // One holder promotes. The others, whose staged copies are good, then go away for a while.
+            holders[1..].iter().for_each(|&holder| cluster.machine(holder).drive().freeze());
+            cluster.sleep(secs(3)).await;
+            holders[1..].iter().for_each(|&holder| cluster.machine(holder).kill());
+            let drive = cluster.machine(holders[0]).drive();
+            let pages = drive.read_file("store-data-0").unwrap();
+            let page = pages.chunks(BLOCK).position(|page| *page == pattern(1, 0)[..BLOCK]).unwrap();
+            drive.flip_bit_at("store-data-0", (page * BLOCK) as u64);
+            cluster.start(gateway);
+            cluster.rt().timeout(secs(20), open(&cluster, "disk")).await.ok();
+            cluster.sleep(secs(20)).await;
+
+            for &holder in &holders[1..] {
+                cluster.machine(holder).drive().mend();
+                cluster.start(holder);
+            }
+            cluster.sleep(secs(30)).await;
+            expect_round(&cluster, "disk", 1).await;
+        });
+    }
+}
+
+#[test]
 fn inherited_staged_writes_can_be_read_while_there_is_no_room_for_a_checkpoint() {
     Cluster::simulate(0, layout(), async |cluster| {
         let (guest, gateway, _) = attach_apart(&cluster).await;

@@ -11,7 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, join_all};
+use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{FileError, Folder, Rt, Witness};
 use page::PAYLOAD;
 use page::Page;
@@ -184,7 +185,11 @@ impl Log {
                 mirror.sync().await;
             }
         };
-        join(write(&self.mirrors[0], sync), write(&self.mirrors[1], sync_second)).await;
+        join(
+            write(&self.mirrors[0], sync),
+            write(&self.mirrors[1], sync_second && StoreSync::SecondMirror.is_made()),
+        )
+        .await;
         self.end.set(end);
         self.record_bytes.update(|bytes| bytes + commit.len() as u64);
         if sync_second {
@@ -198,7 +203,8 @@ impl Log {
     }
 
     pub async fn sync(&self) {
-        join(self.mirrors[0].sync(), self.mirrors[1].sync()).await;
+        let synced = if StoreSync::SecondMirror.is_made() { 2 } else { 1 };
+        join_all(self.mirrors[..synced].iter().map(Pages::sync)).await;
         self.mirrored_end.set(self.end.get());
     }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::future::join;
 use kelpie_env::FileError;
+use kelpie_env::sabotage::StoreSync;
 
 use super::page::Page;
 use super::{HEADROOM, Log, PAYLOAD};
@@ -60,7 +61,9 @@ impl Log {
             mirror.drop_before(self.start.get()).await.ok();
         }
         self.reserved_end.set(self.end.get());
-        self.sync().await;
+        if StoreSync::LogAtStart.is_made() {
+            self.sync().await;
+        }
         // Cutting off the end gave back the headroom. On a full drive, take as much of it as is left.
         let mut pages = HEADROOM;
         while pages > 0 && self.make_room((pages * PAYLOAD) as usize).await.is_err() {

@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Rt;
-use kelpie_env::sabotage::{self, Rule};
 use kelpie_fake::Random;
 use kelpie_store::{ReadError, Space, Store, WriteError};
 use kelpie_types::{BlockMask, Change, Content, Coverage, ObjectId, Pin, Position};
@@ -292,6 +291,11 @@ fn wreck(rig: &Rig, random: &Random) {
     rig.drive.write_file(name, bytes);
 }
 
+/// Panics if a crash loses anything.
+pub fn crash(seed: u64) {
+    run(seed, Trouble::Crashes).unwrap();
+}
+
 /// `KELPIE_SEEDS=FROM..TO` asks for others.
 fn survives(trouble: Trouble) {
     let seeds = std::env::var("KELPIE_SEEDS").unwrap_or("0..24".into());
@@ -325,13 +329,4 @@ fn wrecked_files_never_give_a_wrong_answer() {
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(1, Trouble::Crashes).unwrap(), run(1, Trouble::Crashes).unwrap());
-}
-
-#[test]
-fn skipping_the_fsync_is_caught() {
-    sabotage::set(&[Rule::SkipStoreSync]);
-    let mut rig = Rig::new(0);
-    (1..20).for_each(|position| rig.merge(crate::rig::write(object(0), [0], position, 0)).unwrap());
-    rig.power_cycle();
-    assert!(rig.store.info(object(0)).is_none_or(|info| info.coverage.version() < Position(19)));
 }

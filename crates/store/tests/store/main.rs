@@ -11,3 +11,4 @@ mod rig;
 mod semantics;
 mod space;
 mod staging;
+mod syncs;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join;
-use kelpie_store::{ReadError, Space};
-use kelpie_types::{BlockMask, Change, Content, Coverage, Position};
+use kelpie_store::{ReadError, Space, WriteError};
+use kelpie_types::{BLOCK_SIZE, BlockMask, Change, Content, Coverage, Position};
 
 use crate::rig::{Rig, START, object, self_checked, write};
 
@@ -114,4 +114,39 @@ fn a_log_that_is_older_than_the_data_never_serves_new_bytes_as_old() {
     assert!(
         found.iter().zip(&first.blocks).all(|(found, old)| found == old || found.content == Content::Damaged)
     );
+}
+
+#[test]
+pub fn what_a_start_finds_whole_outlives_a_power_cut() {
+    for seed in 0..100 {
+        let (mut rig, _) = filled(seed);
+        let store = rig.store.clone();
+        rig.process.rt().spawn(async move { _ = store.merge(vec![scattered(2, 0)], Space::Normal).await });
+        rig.world.run_for(Duration::from_micros(rig.world.random().below(2_000)));
+        rig.machine.kill();
+        rig.boot();
+        // On the strength of this, a peer may drop its own copy.
+        let found = rig.blocks(object(0));
+        rig.machine.power_cut_losing_all();
+        rig.boot();
+        assert!(rig.blocks(object(0)) == found, "seed {seed}");
+    }
+}
+
+#[test]
+fn overwrites_that_partly_find_the_drive_full_are_durable_once_repeated() {
+    let (mut rig, _) = filled(0);
+    // As on a file system that copies on write, one of the pages needs room again.
+    let file = rig.run(rig.process.env().folder.open("store-data-0")).unwrap();
+    rig.run(file.punch(45 * BLOCK_SIZE as u64, BLOCK_SIZE as u64)).unwrap();
+    rig.run(file.sync()).unwrap();
+    rig.drive.set_capacity(rig.drive.used_space());
+    assert_eq!(rig.run(rig.store.merge(vec![scattered(2, 0)], Space::Reserve)), Err(WriteError::Full));
+    assert_eq!(rig.store.damaged(), [object(0)]);
+    rig.drive.mend();
+    rig.merge(scattered(2, 0)).unwrap();
+    let found = rig.blocks(object(0));
+    rig.machine.power_cut_losing_all();
+    rig.boot();
+    assert!(rig.blocks(object(0)) == found && rig.store.damaged().is_empty());
 }

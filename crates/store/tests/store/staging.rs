@@ -13,7 +13,7 @@ fn staged(number: u64) -> ObjectId {
     ObjectId { birth: Position(Position::FIRST_STAGED.0 + number), ..object(0) }
 }
 
-fn stage(number: u64, blocks: u16) -> Change {
+pub fn stage(number: u64, blocks: u16) -> Change {
     self_checked(write(staged(number), 0..blocks, staged(number).birth.0, 0))
 }
 
@@ -30,7 +30,7 @@ fn a_staged_write_waits_for_one_round_of_syncs() {
 }
 
 #[test]
-fn a_power_cut_leaves_each_staged_write_whole_or_absent() {
+pub fn a_power_cut_leaves_each_staged_write_whole_or_absent() {
     for seed in 0..300 {
         let (mut rig, answered) = (Rig::new(seed), Rc::new(RefCell::new(Vec::new())));
         // The pages that the later writes are given hold older blocks with the same CRC-32C.
