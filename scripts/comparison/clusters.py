@@ -21,6 +21,8 @@ NODES = 6
 # Both systems are told to give up on a silent host this soon, so that repair happens while we watch.
 REPAIR_AFTER_SECONDS = 8
 HOST_IMAGES = 3
+# A full host has 200 MB of memory for each TB.
+MEMORY_PER_BYTE = 200e6 / 1e12
 CEPH_SCRIPT = Path(__file__).resolve().parent.parent / "ceph"
 
 
@@ -28,6 +30,11 @@ def host_disks(options):
     """The recorded host's names, and sizes in MiB."""
     listing = call(options.kelpie, "bench", "host", "--list", "--span", f"{options.span_mib}M")
     return {name: int(size) // MIB for name, size in map(str.split, listing.splitlines())}
+
+
+def scaled_cache_bytes(data_mib):
+    """A node's memory, if it has as much for each byte of its three copies as a full host has."""
+    return round(3 * data_mib * MIB / NODES * MEMORY_PER_BYTE)
 
 
 def scrape(api):
@@ -53,6 +60,9 @@ class Cluster:
     def counters(self):
         return machine.counters(self.all_pids(), self.folder)
 
+    def spill(self):
+        """Sends to the drive what a system holds in its write buffers, which at full size would be a tiny share."""
+
     def settle(self):
         """Waits for repair and write-back, so that no row pays for the one before."""
 
@@ -67,13 +77,15 @@ class Kelpie(Cluster):
         self.cache_mib = 1024 if self.setup.large_cache else self.options.cache_mib
         self.cache_mode = "writeback" if self.setup.writeback else "writethrough"
 
-    def start(self, data_mib):
+    def start(self, data_mib, has_scaled_caches):
         # A killed node's sockets stay open until the kernel has finished its I/O.
         ports = range(self.options.base_port, self.options.base_port + 3 * NODES)
         wait_until(lambda: all(map(is_free, ports)), "the last cluster's ports", 30)
         flags = ["--cache-size", f"{self.cache_mib}M", *(["--vhost"] if self.setup.vhost else [])]
+        # The store's memory is in proportion by itself, but for its floor. It has all of the share.
+        scaled = {"KELPIE_STORE_MEMORY": "64K", "KELPIE_BLOCK_CACHE": "64K"} if has_scaled_caches else {}
         call(self.binary, "up", "--detach", "--dir", self.folder, "--nodes", NODES, *flags,
-             "--base-port", self.options.base_port, "--repair-after", f"{REPAIR_AFTER_SECONDS}s")
+             "--base-port", self.options.base_port, "--repair-after", f"{REPAIR_AFTER_SECONDS}s", env=os.environ | scaled)
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.nodes = manifest["nodes"]
         self.env = dict(os.environ, KELPIE_API=self.nodes[0]["api"], KELPIE_SECRET_FILE=manifest["secret_file"])
@@ -173,12 +185,14 @@ class Ceph(Cluster):
         super().__init__(*common)
         self.settings, self.served = settings, {}
 
-    def start(self, data_mib):
+    def start(self, data_mib, has_scaled_caches):
         # Everything must fit on five OSDs once one is out.
         osd_mib = int(3.5 * data_mib / (NODES - 1)) + 1536
         if shutil.disk_usage(self.folder.parent).free < (NODES * osd_mib + 1024) * MIB:
             raise Failure(f"Ceph needs {NODES * osd_mib // 1024 + 1} GiB: give a smaller --span-mib or --disk-mib")
         env = dict(os.environ, CEPH_OSD_MIB=str(osd_mib), CEPH_PORT=str(self.options.base_port + 3 * NODES))
+        if has_scaled_caches:
+            env["CEPH_CACHE_BYTES"] = str(scaled_cache_bytes(data_mib))
         call(CEPH_SCRIPT, "up", self.folder, NODES, env=env, seconds=600)
         self.command("config", "set", "mon", "mon_osd_down_out_interval", REPAIR_AFTER_SECONDS)
         for name, value in self.settings.items():
@@ -234,6 +248,9 @@ class Ceph(Cluster):
     def blames_drive(self, index):
         return f"osd.{index}" in self.command("health", "detail")
 
+    def spill(self):
+        self.command("tell", "osd.*", "compact")
+
     def settle(self):
         wait_until(lambda: self.health() == (True, 0), "Ceph to settle")
 
@@ -246,7 +263,7 @@ class Floor(Cluster):
     def plugin(self):
         return ["--filter=fua", "file", f"dir={self.folder}", "fuamode=force"]
 
-    def start(self, data_mib):
+    def start(self, data_mib, has_scaled_caches):
         port = self.options.base_port
         wait_until(lambda: is_free(port), "the last cluster's ports", 30)
         self.folder.mkdir()
@@ -289,7 +306,7 @@ class Null(Floor):
 class Drive(Cluster):
     """fio on one full file, with direct I/O and no syncs: the most that the drive allows, for one copy."""
 
-    def start(self, data_mib):
+    def start(self, data_mib, has_scaled_caches):
         self.folder.mkdir()
         self.fio("--rw=write", "--bs=1m", "--iodepth=8", "--end_fsync=1")
 

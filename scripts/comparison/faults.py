@@ -77,6 +77,10 @@ def recorded_load(trial, lost, before, after):
     return trial.marked_host_load(before, after)
 
 
+def aged_load(trial, lost, before, after):
+    return trial.marked_host_load(before, after, trial.options.age)
+
+
 def suffer(fault, harm, lost):
     """Runs `harm` on its own thread, and returns the seconds until there are three copies again."""
     errors = []

@@ -15,6 +15,8 @@ class Goal:
     other: str = None
     # Whether it holds only on tmpfs, or only on a drive. None means on both.
     tmpfs: bool = None
+    # If set, `other`'s figure is that of this row.
+    row: str = None
 
 
 class Line:
@@ -24,10 +26,11 @@ class Line:
         self.figure, self.title, self.better, self.goals, self.short = figure, title, better, goals, short
 
 
-def main_number(title):
+def main_number(title, *goals):
     return [
-        Line("p99_after", f"{title}, one host frozen: durable-write p99, ms", LESS, Goal(3, "floor"), Goal(10), short="p99"),
-        Line("p999_after", "p99.9, ms", LESS, Goal(3, "floor"), Goal(50), short="p99.9"),
+        Line("p99_after", f"{title}, one host frozen: durable-write p99, ms", LESS, Goal(3, "floor"), Goal(10), *goals,
+             short="p99"),
+        Line("p999_after", "p99.9, ms", LESS, Goal(3, "floor"), Goal(50), *goals, short="p99.9"),
         Line("p99_growth", "p99 over that before", LESS, Goal(1.5), short="growth"),
         Line("p999_growth", "p99.9 over that before", LESS, Goal(1.5), short="growth99.9"),
         Line("worst_p99_after", "the worst disk's p99, ms", LESS, short="worst-disk"),
@@ -101,6 +104,7 @@ COST = [
 
 LINES = {
     "host": main_number("Recorded guests on one gateway"),
+    "aged": main_number("The same, aged and beyond the caches", Goal(1.5, "kelpie", row="host")),
     "bursts": main_number("Bursts of 512 on one gateway"),
     "freeze": main_number("Mixed sizes on five gateways"),
     "cost": [*COST, Line("rate", "I/Os a second; under the rate offered means overload", MORE)],

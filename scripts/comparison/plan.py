@@ -33,11 +33,15 @@ class Experiment:
     disks: str
     # It leaves the cluster fit for the next row that uses the same disks.
     is_harmless: bool = False
+    # Every cache is cut in proportion to the data, as on a full host.
+    has_scaled_caches: bool = False
 
 
 # In the order of running. Reads come before writes, while every cache is cold.
 EXPERIMENTS = {
     "host": Experiment(fault_row(faults.freeze, 30, 30, 1, faults.recorded_load), WITH_FLOOR | {"null"}, "host"),
+    "aged": Experiment(fault_row(faults.freeze, 30, 30, 1, faults.aged_load), {"kelpie", "ceph", "ceph-quick"}, "host",
+                       has_scaled_caches=True),
     "bursts": Experiment(fault_row(faults.freeze, 30, 30, 1, faults.bursty_load), WITH_FLOOR, "many"),
     "cost": Experiment(rows.cost, WITH_CEPH, "host"),
     "slow-drive": Experiment(faults.slow_drive, WITH_CEPH, "host"),
@@ -75,7 +79,7 @@ GROUPS = {
     "reads": ["read", "read-deep", "read-cached"],
     "writes": ["write-flush", "write-1m", "write-32k-seq", "write-32k", "write-4k"],
     "disk": ["reads", "writes"],
-    "goals": ["main", "main:tmpfs", "host:vhost", "host:writeback", "cost", "slow-drive", "boot",
+    "goals": ["main", "main:tmpfs", "host:vhost", "host:writeback", "aged", "cost", "slow-drive", "boot",
               "takeover", "takeover:1g", "takeover-busy", "takeover-busy:1g",
               "disk", "disk:tmpfs", "disk:tmpfs:vhost", "writes:tmpfs:writeback", "neighbour", "memory"],
     "all": ["goals", *(name for name in EXPERIMENTS if name != "long")],

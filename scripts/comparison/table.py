@@ -1,6 +1,7 @@
 """Turns the figures of all runs into a Markdown table, and into a summary of a few lines."""
 
 import statistics
+from dataclasses import replace
 
 from .goals import LINES, MEMORY, MORE
 
@@ -46,7 +47,7 @@ class Results:
         """For each goal that can be judged: the goal, Kelpie's figure or ratio, and whether it is met."""
         ours = self.median("kelpie", row, line)
         for goal in line.goals:
-            theirs = self.median(goal.other, row, line) if goal.other else 1
+            theirs = self.median(goal.other, replace(row, name=goal.row or row.name), line) if goal.other else 1
             if ours is not None and theirs and goal.tmpfs in (None, row.setup.tmpfs):
                 ratio = ours / theirs
                 yield goal, ratio, ratio >= goal.limit if line.better == MORE else ratio <= goal.limit
@@ -61,7 +62,7 @@ class Results:
     def markdown(self):
         def judgement(line, goal, ratio, is_met):
             limit = f"{'≥' if line.better == MORE else '≤'} {number(goal.limit)}"
-            against = f"{number(ratio)}× {goal.other}, for {limit}" if goal.other else limit
+            against = f"{number(ratio)}× {goal.row or goal.other}, for {limit}" if goal.other else limit
             return f"{against}: {'met' if is_met else '**missed**'}"
 
         systems = [system for system in self.systems if any(run["system"] == system for run in self.runs)]

@@ -128,7 +128,7 @@ class Trial:
         self.plot(report, marks, before + after)
 
     @contextlib.contextmanager
-    def host_load(self, seconds, mark=None, flags=()):
+    def host_load(self, seconds, mark=None, flags=(), age=0):
         """Yields the recorded host's process at its `mark`, or else as the load begins, on a drained cluster.
 
         Making the disks takes an unknown time, so the benchmark says when it has come to each step.
@@ -140,6 +140,8 @@ class Trial:
         words = ["host", *self.cluster.host_flags(), *flags, "--seed", self.seed, "--span", f"{self.options.span_mib}M",
                  "--speed", self.options.rate / HOST_PEAK_RATE, "--when-ready", handshake,
                  "--duration", duration(seconds), "--warm-up", duration(self.seconds(5))]
+        if age:
+            words += ["--age", age]
         if mark is not None:
             words += ["--at", duration(mark), "--run", f"touch {shlex.quote(str(marked))}"]
         with self.started(words, "report") as process:
@@ -149,7 +151,9 @@ class Trial:
                 if not path.exists():
                     raise self.complaint("report")
 
-            await_step(ready, 2 * SLACK_SECONDS)
+            await_step(ready, (2 + 2 * age) * SLACK_SECONDS)
+            if age:
+                self.cluster.spill()
             self.counted_when_ready = self.drain()
             go.touch()
             if mark is not None:
@@ -157,10 +161,10 @@ class Trial:
             yield process
 
     @contextlib.contextmanager
-    def marked_host_load(self, before, after):
+    def marked_host_load(self, before, after, age=0):
         """As `marked_load`."""
         report, marks = {}, []
-        with self.host_load(before + after, before) as process:
+        with self.host_load(before + after, before, age=age) as process:
             yield report, lambda label: marks.append({"unix": time.time(), "label": label})
             report.update(self.finish(process, after, "report"))
         self.plot(report, marks, before + after)

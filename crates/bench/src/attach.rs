@@ -77,13 +77,26 @@ pub fn fill(
     run: u64,
     number_of: impl Fn(usize) -> u32 + Sync,
 ) -> Result<(), Error> {
+    let in_order = |blocks: u64| {
+        Demand::Count(Requests::new(Mix::SeqWrite, blocks, 0.0, 0), blocks.div_ceil(REQUEST_BLOCKS_MAX))
+    };
+    write(plan, shares, run, number_of, in_order)
+}
+
+/// Like [`fill`], with the writes that `demand_of` gives for a disk of so many blocks.
+pub fn write(
+    plan: &Plan,
+    shares: &mut [Vec<Attached>],
+    run: u64,
+    number_of: impl Fn(usize) -> u32 + Sync,
+    demand_of: impl Fn(u64) -> Demand + Sync,
+) -> Result<(), Error> {
     let failed = AtomicBool::new(false);
     let fill_batch = |batch: &mut [Attached]| {
         let now = Instant::now();
         let mut unreported = Tally::new(Window { start: now, mark: None, end: now, interval: plan.interval });
         let disks = batch.iter_mut().map(|disk| {
-            let requests = Requests::new(Mix::SeqWrite, disk.blocks(), 0.0, 0);
-            let demand = Demand::Count(requests, disk.blocks().div_ceil(REQUEST_BLOCKS_MAX));
+            let demand = demand_of(disk.blocks());
             let ledger = Ledger::new(run, number_of(disk.index), None);
             Disk::new(disk.index, &mut disk.link, ledger, demand, FILL_DEPTH)
         });

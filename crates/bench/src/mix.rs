@@ -32,6 +32,7 @@ const DATABASE_PAGE_BLOCKS: u64 = 4;
 pub enum Mix {
     Small,
     Mixed,
+    MixedWrite,
     Commit,
     Boot,
     Write,
@@ -41,9 +42,10 @@ pub enum Mix {
     SeqRead,
 }
 
-const NAMES: [(&str, Mix); 9] = [
+const NAMES: [(&str, Mix); 10] = [
     ("4k", Mix::Small),
     ("mixed", Mix::Mixed),
+    ("mixed-write", Mix::MixedWrite),
     ("commit", Mix::Commit),
     ("boot", Mix::Boot),
     ("write", Mix::Write),
@@ -73,11 +75,11 @@ impl fmt::Display for Mix {
 
 impl Mix {
     pub(crate) fn reads(self) -> bool {
-        !matches!(self, Self::Write | Self::WriteFlush | Self::SeqWrite)
+        !matches!(self, Self::MixedWrite | Self::Write | Self::WriteFlush | Self::SeqWrite)
     }
 
     pub(crate) fn has_one_size(self) -> bool {
-        !matches!(self, Self::Mixed | Self::Commit | Self::Boot)
+        !matches!(self, Self::Mixed | Self::MixedWrite | Self::Commit | Self::Boot)
     }
 }
 
@@ -148,6 +150,11 @@ impl Requests {
         let (kind, blocks) = match self.mix {
             Mix::Small => (usual, self.skewed(small)),
             Mix::Mixed => (usual, self.mixed(usual)),
+            Mix::MixedWrite => {
+                let length = self.mixed_length();
+                let start = self.rng.random_range(0..=self.disk_blocks - length);
+                (USUAL_WRITE, start..start + length)
+            }
             Mix::Commit => match self.rng.random_range(0..4) {
                 0 => (Kind::Read, self.database_page()),
                 1 => (LAZY_WRITE, self.database_page()),
@@ -189,13 +196,17 @@ impl Requests {
         start..*cursor
     }
 
-    fn mixed(&mut self, kind: Kind) -> Range<u64> {
+    fn mixed_length(&mut self) -> u64 {
         let (draw, mut total) = (self.rng.random_range(0..1000), 0);
         let size = MIXED_SIZES.iter().find(|(_, share)| {
             total += share;
             draw < total
         });
-        let length = size.expect("the shares add up to 1000").0;
+        size.expect("the shares add up to 1000").0
+    }
+
+    fn mixed(&mut self, kind: Kind) -> Range<u64> {
+        let length = self.mixed_length();
         if self.rng.random_bool(MIXED_JUMP_SHARE) {
             // A boot reads each file once, and so has no hot blocks.
             let target = if self.mix == Mix::Boot { self.uniform(length) } else { self.skewed(length) };
@@ -214,6 +225,11 @@ impl Requests {
         let length = self.rng.random_range(1..=4);
         self.onward(FLUSHED_WRITE, length, self.disk_blocks / 16)
     }
+}
+
+/// How many requests of the mixed sizes move this many blocks.
+pub fn mixed_requests_for(blocks: u64) -> u64 {
+    1000 * blocks / MIXED_SIZES.iter().map(|&(length, share)| length * u64::from(share)).sum::<u64>()
 }
 
 fn gcd(a: u64, b: u64) -> u64 {

@@ -41,6 +41,8 @@ pub struct Bounds {
     pub sweep_backlog: usize,
     /// The memory that a store may use however little it holds.
     pub store_bytes: usize,
+    /// Caps a gateway's cache of clean blocks, which otherwise has a share of the node's cache size.
+    pub block_cache_bytes: usize,
 }
 
 impl Bounds {
@@ -59,6 +61,7 @@ impl Bounds {
         pins: 131_072,
         sweep_backlog: 262_144,
         store_bytes: 64 << 20,
+        block_cache_bytes: usize::MAX,
     };
 
     /// The bytes queued for one peer at which calls are refused.

@@ -48,8 +48,8 @@ pub(crate) struct Cache {
 }
 
 impl Cache {
-    pub fn new(size: u64) -> Self {
-        let blocks = size / 4 * 3;
+    pub fn new(size: u64, block_bytes_max: u64) -> Self {
+        let blocks = (size / 4 * 3).min(block_bytes_max);
         Self {
             blocks: RefCell::new(Bounded::with(blocks, Scales, FxBuildHasher, DefaultLifecycle::default())),
             inodes: InodeCache::new(size / 4),

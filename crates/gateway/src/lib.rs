@@ -84,7 +84,7 @@ impl Gateway {
             peers: peers.clone(),
             logs,
             catalog,
-            cache: Rc::new(cache::Cache::new(half)),
+            cache: Rc::new(cache::Cache::new(half, peers.rt().bounds().block_cache_bytes as u64)),
             cache_fill: Pacer::new(peers.rt().clone(), Duration::ZERO),
             budget: Rc::new(budget::Budget::new(half)),
             events: events::Events::new(peers.rt().clone()),

@@ -27,7 +27,7 @@ pub struct Bench {
     /// A file of more URIs, one a line
     #[arg(long, value_name = "FILE")]
     uris_from: Option<PathBuf>,
-    /// 4k, mixed, commit, boot, write, write-flush, read, seq-write or seq-read
+    /// 4k, mixed, mixed-write, commit, boot, write, write-flush, read, seq-write or seq-read
     #[arg(long, default_value = "4k")]
     mix: Mix,
     /// For a mix with one size, another: from 4K to 1M
@@ -122,6 +122,9 @@ struct Host {
     /// Passed on to `disk create`
     #[arg(long, value_name = "MODE", requires = "manage")]
     cache: Option<String>,
+    /// First write this many times its size over each disk, at random, with snapshots coming and going
+    #[arg(long, value_name = "TIMES", default_value_t = 0)]
+    age: u32,
     /// Begins the disks' names
     #[arg(long, default_value = "bench")]
     name: String,
@@ -244,6 +247,7 @@ impl Host {
             name: self.name.clone(),
             manage: self.manage.clone(),
             cache: self.cache.clone(),
+            age: self.age,
         };
         let mut plan = Plan {
             pace: Pace::Host { speed: self.speed },

@@ -8,6 +8,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use kelpie_env::Bounds;
 use kelpie_os::Engine;
 use kelpie_turns::Polling;
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -50,6 +51,16 @@ pub fn stage_from() -> Result<Option<Size>> {
 
 pub fn stage_above() -> Result<Option<Size>> {
     parsed("KELPIE_STAGE_ABOVE")
+}
+
+/// The standard ones, but for caches that a benchmark has cut down to suit the little data that it has.
+pub fn bounds() -> Result<Bounds> {
+    let bytes = |name, usual| Ok::<_, Error>(parsed(name)?.map_or(usual, |Size(bytes)| bytes as usize));
+    Ok(Bounds {
+        store_bytes: bytes("KELPIE_STORE_MEMORY", Bounds::STANDARD.store_bytes)?,
+        block_cache_bytes: bytes("KELPIE_BLOCK_CACHE", Bounds::STANDARD.block_cache_bytes)?,
+        ..Bounds::STANDARD
+    })
 }
 
 /// Where systemd waits to hear that the node has started.

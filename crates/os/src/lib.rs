@@ -20,7 +20,7 @@ pub use folder::{DataFolder, Engine, FolderError, UnknownEngine};
 pub use heartbeat::{DatagramKey, HeartbeatSocket};
 pub use peer::{Destination, PeerListener, PeerNetwork, frame};
 pub use run_dir::{RunDirectory, default_run_dir};
-pub use runtime::{raise_file_limit, run};
+pub use runtime::{raise_file_limit, run, set_bounds};
 pub use secret::{Secret, SecretError};
 pub use threads::HolderThread;
 pub use time_slice::shorten_time_slice;

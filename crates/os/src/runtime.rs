@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::io::Write;
 use std::rc::Rc;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use kelpie_env::{Bound, BoundCounts, Bounds, Instant, Local, Rt, Runtime};
@@ -58,6 +58,13 @@ pub(crate) fn entropy() -> [u8; 32] {
     bytes
 }
 
+static BOUNDS: OnceLock<Bounds> = OnceLock::new();
+
+/// For all of the process's threads. To be called at most once, before any of them asks.
+pub fn set_bounds(bounds: Bounds) {
+    BOUNDS.set(bounds).expect("they are set only once");
+}
+
 /// Of the whole process, since any of its threads may meet a limit.
 static REACHED: Mutex<BoundCounts> = Mutex::new(BoundCounts::new());
 
@@ -103,7 +110,7 @@ impl Runtime for Host {
     }
 
     fn bounds(&self) -> Bounds {
-        Bounds::STANDARD
+        BOUNDS.get().copied().unwrap_or(Bounds::STANDARD)
     }
 
     fn reached(&self, bound: Bound) {

@@ -4,11 +4,15 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{disks, draw, filled_as};
-use crate::attach::{attach, disconnect, fill};
+use crate::attach::{attach, disconnect, fill, in_parallel, write};
+use crate::disk::Demand;
+use crate::mix::{Requests, mixed_requests_for};
 use crate::shell::output_of;
-use crate::{Action, Contents, Error, Plan, Uri};
+use crate::{Action, Contents, Error, Mix, Plan, Uri};
 
 const FILL_THREADS: usize = 4;
+/// While disks are aged, a snapshot lasts until half of its disk's size has been written.
+const SNAPSHOTS_PER_OVERWRITE: u32 = 2;
 
 /// Where the host's disks are to be.
 #[derive(Clone, Debug)]
@@ -21,6 +25,8 @@ pub struct Site {
     pub manage: Option<String>,
     /// Given to `manage` as `--cache`.
     pub cache: Option<String>,
+    /// How many times its size is written over each disk, at random, before the load.
+    pub age: u32,
 }
 
 /// A disk or an image that is to be filled.
@@ -61,6 +67,9 @@ pub fn set_up(site: &Site, plan: &mut Plan) -> Result<(), Error> {
         None => Ok(blanks[name].uri.clone()),
     };
     plan.uris = wanted.iter().enumerate().map(uri_of).collect::<Result<_, _>>()?;
+    if let Contents::Host { run, .. } = plan.contents {
+        (0..site.age * SNAPSHOTS_PER_OVERWRITE).try_for_each(|_| age(site, plan, run))?;
+    }
 
     if let Some(manage) = site.manage.as_ref().filter(|_| !plan.duration.is_zero()) {
         for (place, index) in snapshot_order(plan.seed).into_iter().enumerate() {
@@ -80,6 +89,26 @@ fn fill_all(plan: &Plan, blanks: &[&Blank], run: u64) -> Result<(), Error> {
     fill(&plan, &mut shares, run, |index| blanks[index].number)?;
     disconnect(shares);
     Ok(())
+}
+
+/// Takes a snapshot of each disk, overwrites part of it with the fill's own stamps, and deletes the snapshot.
+fn age(site: &Site, plan: &Plan, run: u64) -> Result<(), Error> {
+    let mut wanted = site.names_and_sizes(plan.span);
+    let sizes: Vec<_> = wanted.iter().map(|(_, bytes)| *bytes).collect();
+    let mut tell_all = |verb: &str| {
+        let told = in_parallel(&mut wanted, |(name, _)| site.tell(&format!("snapshot {verb} {name}@ageing")));
+        told.into_iter().try_for_each(|output| output.map(drop))
+    };
+    let at_random = |blocks: u64| {
+        let count = mixed_requests_for(blocks / u64::from(SNAPSHOTS_PER_OVERWRITE));
+        Demand::Count(Requests::new(Mix::MixedWrite, blocks, 0.0, rand::random()), count)
+    };
+    tell_all("create")?;
+    let plan = Plan { threads: FILL_THREADS, ..plan.clone() };
+    let mut shares = attach(&plan, |index| Some(sizes[index]))?;
+    write(&plan, &mut shares, run, |index| filled_as(index, site.manage.is_some()), at_random)?;
+    disconnect(shares);
+    tell_all("delete")
 }
 
 pub(super) fn snapshot_order(seed: u64) -> Vec<usize> {

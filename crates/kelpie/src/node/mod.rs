@@ -50,6 +50,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         }
     });
     logging::start(settings.log_format)?;
+    kelpie_os::set_bounds(crate::environment::bounds()?);
     kelpie_os::shorten_time_slice();
     rt.spawn(crate::allocator::tend(rt.clone()));
 
