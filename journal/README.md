@@ -36,6 +36,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [bounds](bounds.md) | cancelling calls, charging trims, and limits in the simulator |
 | [stopped-logs](stopped-logs.md) | a log that can't be replayed stops one disk |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
+| [connections](connections.md) | one lasting connection that all lanes share, and dedicated ones for busy peers |
 | [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |
 | [nbd-memory](nbd-memory.md), [nbd-backlog](nbd-backlog.md), [queued-requests](queued-requests.md), [deep-queues](deep-queues.md), [vhost-restart](vhost-restart.md) | the front ends |
 | [vm-sockets](vm-sockets.md) | a socket for each VM, and who may come back through it |

@@ -31,7 +31,7 @@ impl fmt::Display for Address {
     }
 }
 
-/// Each lane to a peer has its own connection and queue, so none waits behind another.
+/// Each lane to a peer has its own queue and flow control, so none waits for more than a moment behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small messages that keep things alive: epochs, confirmations, fences, management.
@@ -56,7 +56,7 @@ pub enum Lane {
 const GUEST_BULK_SIZE_MIN: usize = 32 << 10;
 
 impl Lane {
-    /// Whether its connections end on the holder's thread. Either thread passes on calls that are for the other.
+    /// Whether its calls go to the holder's thread. Either thread passes on calls that are for the other.
     pub fn is_for_holder(self) -> bool {
         matches!(self, Self::Read | Self::HolderBulk | Self::Bulk | Self::Repair)
     }

@@ -6,7 +6,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{Folder, Local, Network, Rt, Service, race};
 
-/// What a new thread can touch. It has connections of its own.
+/// What a new thread can touch.
 pub struct Thread {
     pub rt: Rt,
     pub network: Rc<dyn Network>,

@@ -147,6 +147,10 @@ impl Gateway {
         self.open_disks().iter().any(|disk| disk.lacks_space())
     }
 
+    pub fn has_clients(&self) -> bool {
+        self.disks.borrow().values().filter_map(Weak::upgrade).any(|disk| disk.has_client())
+    }
+
     pub fn disks_in_use(&self) -> Vec<DiskRef> {
         self.open_disks().iter().filter_map(|disk| disk.in_use()).collect()
     }

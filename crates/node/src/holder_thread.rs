@@ -1,7 +1,7 @@
 //! Running the holder and its store on a thread of their own.
 //!
 //! Write-back, repair and scrubbing are most of a node's work, and on one thread they stood in the way of its
-//! gateway and its keeper. The holder has its own [`Peers`], and so its own connections. It learns of an epoch
+//! gateway and its keeper. The holder has its own [`Peers`]. It learns of an epoch
 //! a moment after the node does, which is no different from a node that hears of it late.
 
 use std::cell::{OnceCell, RefCell};

@@ -187,6 +187,16 @@ impl Node {
         sets.map(|set| set.into_iter().map(|node| view.name_of(node)).collect()).collect()
     }
 
+    /// The nodes that a guest's next request may need. A disk has objects on all of them.
+    pub fn peers_of_guests(&self) -> Vec<Address> {
+        let (view, has_guests) = (self.peers.view(), self.gateway.has_clients());
+        let others = view.members.iter().filter(|member| has_guests && member.id != self.peers.me());
+        others
+            .filter(|member| member.state == kelpie_epoch::State::Up)
+            .map(|member| member.address.clone())
+            .collect()
+    }
+
     /// Saves every acknowledged write and hands over all logs. The process should then end.
     pub async fn shutdown(&self) -> Result<(), ShutdownError> {
         self.stopping.set(true);

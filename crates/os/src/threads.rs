@@ -6,17 +6,17 @@ use std::sync::{Arc, OnceLock};
 use kelpie_env::{Local, Rt, Thread, Threads};
 
 use crate::peer::Destination;
-use crate::{DataFolder, PeerNetwork, Secret};
+use crate::{DataFolder, PeerNetwork};
 
 pub struct HolderThread {
-    secret: Secret,
+    network: Rc<PeerNetwork>,
     folder: Rc<DataFolder>,
     destination: Arc<OnceLock<Destination>>,
 }
 
 impl HolderThread {
-    pub fn new(secret: &Secret, folder: Rc<DataFolder>) -> Rc<Self> {
-        Rc::new(Self { secret: secret.clone(), folder, destination: Arc::default() })
+    pub fn new(network: Rc<PeerNetwork>, folder: Rc<DataFolder>) -> Rc<Self> {
+        Rc::new(Self { network, folder, destination: Arc::default() })
     }
 
     /// Once the thread has named its service.
@@ -27,10 +27,10 @@ impl HolderThread {
 
 impl Threads for HolderThread {
     fn spawn_holder(&self, main: Box<dyn FnOnce(Thread) -> Local<'static, ()> + Send>) {
-        let (secret, reopen, destination) =
-            (self.secret.clone(), self.folder.for_another_thread(), self.destination.clone());
+        let (connect, reopen, destination) =
+            (self.network.for_another_thread(), self.folder.for_another_thread(), self.destination.clone());
         let work = async move |rt: Rt| {
-            let (network, folder) = (PeerNetwork::new(rt.clone(), &secret), reopen(rt.clone()));
+            let (network, folder) = (connect(rt.clone()), reopen(rt.clone()));
             let here = rt.clone();
             let serve = Box::new(move |service| drop(destination.set(Destination::new(&here, service))));
             main(Thread { rt, network, folder, serve }).await;

@@ -108,6 +108,24 @@ impl Pair {
         self.network.call(&self.to(), lane, request.into())
     }
 
+    /// Makes enough calls on the lane to earn it a connection.
+    async fn dedicate(&self, lane: Lane) {
+        for _ in 0..2000 {
+            self.call(lane, "").await.unwrap();
+        }
+        self.rt.sleep(Duration::from_millis(200)).await;
+        self.state.seen.take();
+    }
+
+    /// How many the server has, as the kernel lists them.
+    fn connections(&self) -> usize {
+        let (table, port) = (std::fs::read_to_string("/proc/net/tcp").unwrap(), self.address.port());
+        let local = format!("0100007F:{port:04X}");
+        let rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
+        let callers = rows.filter(|row| row[1] == local && row[3] == "01").map(|row| row[2].to_string());
+        callers.collect::<std::collections::BTreeSet<_>>().len()
+    }
+
     fn open_gate(&self) {
         self.state.gate_open.set(true);
         self.state.changed.notify();
@@ -141,11 +159,59 @@ fn messages_of_every_size_come_back_on_every_lane() {
         let pair = Pair::new(&rt);
         let sizes = [0, 1, 4096, 16_372, 16_373, 256 << 10, MIB + 1, MESSAGE_SIZE_MAX];
         let requests = sizes.map(|size| (0..size).map(|index| (index % 251) as u8).collect::<Bytes>());
-        for lane in [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair] {
+        let lanes = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair];
+        let exchange = async |lane| {
             let replies = try_join_all(requests.clone().map(|request| pair.call(lane, request))).await;
             assert!(replies.unwrap() == requests);
+        };
+        join_all(lanes.map(&exchange)).await;
+        assert_eq!(pair.connections(), 1);
+        join_all(lanes.map(|lane| pair.dedicate(lane))).await;
+        join_all(lanes.map(&exchange)).await;
+        assert_eq!(pair.connections(), 1 + lanes.len());
+        assert!(pair.network.bytes_sent() > 8 * sizes.iter().sum::<usize>() as u64);
+    });
+}
+
+#[test]
+fn a_connection_is_made_ahead_of_need_and_serves_both_threads() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let to = pair.to();
+        rt.spawn(pair.network.clone().keep_connected(move || vec![to.clone()]));
+        while pair.connections() == 0 {
+            rt.sleep(Duration::from_millis(10)).await;
         }
-        assert!(pair.network.bytes_sent() > 4 * sizes.iter().sum::<usize>() as u64);
+        let (connect, to) = (pair.network.for_another_thread(), pair.to());
+        let (done, reply) = tokio::sync::oneshot::channel();
+        let (_alive, ended) = tokio::sync::oneshot::channel::<()>();
+        std::thread::spawn(move || {
+            run(async |rt| {
+                let network = connect(rt);
+                done.send(network.call(&to, Lane::Repair, "hi".into()).await).unwrap();
+                let _ = ended.await;
+            })
+        });
+        assert_eq!(reply.await.unwrap().unwrap(), "hi");
+        assert_eq!(pair.call(Lane::Read, "ho").await.unwrap(), "ho");
+        assert_eq!(pair.connections(), 1);
+    });
+}
+
+#[test]
+fn a_caller_that_ignores_its_credit_is_cut_off() {
+    run(async |rt| {
+        let pair = Pair::new(&rt);
+        let mut greedy = pair.raw(pair.secret.tls_client("peer"), "kelpie/6/shared").await.unwrap();
+        let [a, b, c, _] = ((frame::HEADER_SIZE + MIB) as u32).to_le_bytes();
+        let segment =
+            [&[a, b, c, Lane::Repair as u8][..], &frame::header(1, MIB as u32), &vec![GATED; MIB]].concat();
+        let mut sent = 0;
+        while greedy.write_all(&segment).await.is_ok() {
+            sent += 1;
+            assert!(sent < 100, "the server keeps whatever it is sent");
+        }
+        assert_eq!(pair.state.seen.borrow().len(), 16);
     });
 }
 
@@ -172,7 +238,8 @@ fn a_turn_of_messages_shares_one_tls_record() {
         for reply in join_all(tasks.map(tokio::task::spawn_local)).await {
             reply.unwrap().unwrap();
         }
-        const RECORD_OVERHEAD: usize = 22;
+        // With one segment's header.
+        const RECORD_OVERHEAD: usize = 22 + 4;
         assert_eq!(pair.network.bytes_sent() - before, (100 * frame::HEADER_SIZE + RECORD_OVERHEAD) as u64);
     });
 }
@@ -317,8 +384,20 @@ fn a_frozen_peer_has_a_bounded_queue_and_never_sees_abandoned_requests() {
 
 #[test]
 fn a_full_lane_stops_reading_without_blocking_control_or_being_cut() {
+    fill_a_lane(true);
+}
+
+#[test]
+fn a_full_lane_of_a_shared_connection_blocks_no_other() {
+    fill_a_lane(false);
+}
+
+fn fill_a_lane(is_dedicated: bool) {
     run(async |rt| {
         let pair = Pair::new(&rt);
+        if is_dedicated {
+            pair.dedicate(Lane::Repair).await;
+        }
         let request = Bytes::from(vec![GATED; MIB]);
         let taken = || pair.state.seen.borrow().len();
         let mut calls = Vec::new();

@@ -69,9 +69,10 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     }
 
     let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
-    let holder_thread = HolderThread::new(&secret, folder.clone());
     let network = PeerNetwork::new(rt.clone(), &secret);
-    let env = Env { rt: rt.clone(), network, folder, run_dir, threads: holder_thread.clone() };
+    let holder_thread = HolderThread::new(network.clone(), folder.clone());
+    let env =
+        Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: holder_thread.clone() };
     let joining = async {
         if settings.rejoin {
             Node::prepare_to_rejoin(&env).await.on("rejoin with", &settings.data)?;
@@ -89,6 +90,8 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         exports.finish(node.clone());
         node.serve_sockets(sockets.clone()).await;
         rt.spawn(node.clone().watch_event_loop());
+        let caller = node.clone();
+        rt.spawn(network.keep_connected(move || caller.peers_of_guests()));
         rt.spawn(calls.serve(node.clone()));
         tracing::info!(api = %settings.api, "serving");
         tokio::select! {

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 
 /// Where a thread's connections take their requests.
+#[derive(Clone)]
 pub enum Handler {
     Here(Rc<dyn Service>),
     /// A request keeps its room in its lane until it is answered, which bounds the queue between the threads.

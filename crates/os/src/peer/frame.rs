@@ -1,4 +1,4 @@
-//! Messages inside the TLS stream: the body's length (4 bytes), the call's number (8), and the body.
+//! Messages in a lane's stream: the body's length (4 bytes), the call's number (8), and the body.
 //! Numbers are little-endian. A reply repeats its request's number. See also [`ABORT`].
 
 use bytes::Bytes;
@@ -45,6 +45,10 @@ pub struct Unfinished {
 }
 
 impl Decoder {
+    pub fn has_begun(&self) -> bool {
+        self.header_filled > 0
+    }
+
     /// The frame in hand, once its header is whole.
     pub fn unfinished(&self) -> Option<Unfinished> {
         let [a, b, c, d, call @ ..] = self.header;

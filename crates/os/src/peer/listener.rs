@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kelpie_env::{Lane, Remote, Rt, Service};
+use kelpie_env::{Remote, Rt, Service};
 use rustls::ServerConnection;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,7 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use super::dispatch::Handler;
 use super::handshakes::Handshakes;
 use super::server::Server;
-use super::{HANDSHAKE_TIME_MAX, LANES, TLS_PURPOSE, is_bulky, protocol_name, tcp};
+use super::{Channel, HANDSHAKE_TIME_MAX, TLS_PURPOSE, is_bulky, tcp};
 use crate::workers::{Workers, thread_count};
 use crate::{BindError, Secret};
 
@@ -47,7 +47,7 @@ impl Destination {
 /// The threads that read one destination's connections.
 struct Readers {
     own: Remote<Server>,
-    /// For the lanes that carry bulk. Each has all its connections on one thread, which keeps its limits.
+    /// For the lanes that carry bulk. Each has all its dedicated connections on one thread, which keeps their limits.
     workers: Workers<Rc<Server>>,
 }
 
@@ -62,6 +62,7 @@ struct Acceptor {
     tls: TlsAcceptor,
     handshakes: Handshakes,
     node: Readers,
+    node_service: Remote<Rc<dyn Service>>,
     holder: Option<Readers>,
 }
 
@@ -69,7 +70,7 @@ struct Acceptor {
 struct Accepted {
     socket: std::net::TcpStream,
     tls: ServerConnection,
-    lane: Lane,
+    channel: Channel,
 }
 
 impl PeerListener {
@@ -93,10 +94,11 @@ impl PeerListener {
     /// `holder` if there is one, and all others to `node`.
     pub fn serve(self, secret: &Secret, node: Destination, holder: Option<Destination>) {
         let mut config = secret.tls_server(TLS_PURPOSE);
-        config.alpn_protocols = LANES.map(|lane| protocol_name(lane).to_vec()).into();
+        config.alpn_protocols = Channel::all().map(|channel| channel.protocol_name().to_vec()).collect();
         let acceptor = Acceptor {
             tls: Arc::new(config).into(),
             handshakes: Handshakes::default(),
+            node_service: node.service.clone(),
             node: Readers::new(node),
             holder: holder.map(Readers::new),
         };
@@ -124,24 +126,34 @@ impl Acceptor {
     async fn admit(self: Rc<Self>, socket: TcpStream, from: SocketAddr) {
         let handshake = self.handshakes.run(from.ip(), Box::pin(self.handshake(socket))).await;
         match handshake.unwrap_or_else(|| Err(io::Error::other("too many unfinished handshakes"))) {
-            Ok(Accepted { socket, tls, lane }) => {
-                let serve = move |server: &Rc<Server>| server.serve(socket, tls, lane, from);
-                let readers = self.holder.as_ref().filter(|_| lane.is_for_holder()).unwrap_or(&self.node);
-                if is_bulky(lane) {
-                    readers.workers.post(lane as usize, serve);
-                } else {
-                    readers.own.post(serve);
-                }
-            }
+            Ok(accepted) => self.hand_over(accepted, from),
             Err(error) => tracing::debug!(%from, %error, "a caller's handshake failed"),
+        }
+    }
+
+    /// Most calls on a shared connection are for the holder, so its thread reads them, and passes the others on.
+    fn hand_over(&self, Accepted { socket, tls, channel }: Accepted, from: SocketAddr) {
+        let is_for_holder = match channel {
+            Channel::Shared => true,
+            Channel::Dedicated(lane) => lane.is_for_holder(),
+        };
+        let holder = self.holder.as_ref().filter(|_| is_for_holder);
+        let node = holder.map(|_| self.node_service.clone());
+        let serve = move |server: &Rc<Server>| {
+            server.serve(socket, tls, channel, node.map(Handler::Elsewhere), from);
+        };
+        let readers = holder.unwrap_or(&self.node);
+        match channel {
+            Channel::Dedicated(lane) if is_bulky(lane) => readers.workers.post(lane as usize, serve),
+            Channel::Dedicated(_) | Channel::Shared => readers.own.post(serve),
         }
     }
 
     async fn handshake(&self, socket: TcpStream) -> io::Result<Accepted> {
         tcp::prepare_for_handshake(&socket)?;
         let (socket, tls) = timeout(HANDSHAKE_TIME_MAX, self.tls.accept(socket)).await??.into_inner();
-        let lane = LANES.into_iter().find(|lane| tls.alpn_protocol() == Some(protocol_name(*lane)));
-        let lane = lane.ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
-        Ok(Accepted { socket: socket.into_std()?, tls, lane })
+        let channel = Channel::all().find(|channel| tls.alpn_protocol() == Some(channel.protocol_name()));
+        let channel = channel.ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
+        Ok(Accepted { socket: socket.into_std()?, tls, channel })
     }
 }

@@ -1,4 +1,8 @@
-//! Calls between nodes, over one TLS connection for each peer and lane.
+//! Calls between nodes, over TLS.
+//!
+//! A node has one lasting connection to each peer, which all lanes share (`streams`). A lane that sends a good
+//! part of its calls to one peer gets a dedicated connection there too (`usage`). So the number of sockets is
+//! little over two for each peer, and no call but a pair's first waits for a handshake.
 //!
 //! Requests flow only from the end that connected. Each connection is one task, which both reads
 //! and writes, and has no timer of its own.
@@ -7,13 +11,18 @@ mod client;
 mod dispatch;
 pub mod frame;
 mod handshakes;
+mod inbound;
+mod link;
 mod listener;
 mod network;
 mod outbox;
 mod room;
+mod segment;
 mod server;
+mod streams;
 mod tcp;
 mod ticker;
+mod usage;
 mod wire;
 
 use std::time::Duration;
@@ -35,21 +44,35 @@ const LANES: [Lane; 8] = [
     Lane::Probe,
 ];
 
-/// Whether the lane's connections are left to worker threads.
+/// Whether the lane's dedicated connections are left to worker threads.
 fn is_bulky(lane: Lane) -> bool {
     matches!(lane, Lane::GuestBulk | Lane::HolderBulk | Lane::Bulk | Lane::Repair)
 }
 
-/// The ALPN name, which tells the server the wire version and the lane.
-fn protocol_name(lane: Lane) -> &'static [u8] {
-    match lane {
-        Lane::Control => b"kelpie/6/control",
-        Lane::Guest => b"kelpie/6/guest",
-        Lane::GuestBulk => b"kelpie/6/guest-bulk",
-        Lane::Read => b"kelpie/6/read",
-        Lane::HolderBulk => b"kelpie/6/holder-bulk",
-        Lane::Bulk => b"kelpie/6/bulk",
-        Lane::Repair => b"kelpie/6/repair",
-        Lane::Probe => b"kelpie/6/probe",
+/// What a connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Channel {
+    Shared,
+    Dedicated(Lane),
+}
+
+impl Channel {
+    fn all() -> impl Iterator<Item = Self> {
+        LANES.into_iter().map(Self::Dedicated).chain([Self::Shared])
+    }
+
+    /// The ALPN name, which tells the server the wire version and the channel.
+    fn protocol_name(self) -> &'static [u8] {
+        match self {
+            Self::Shared => b"kelpie/6/shared",
+            Self::Dedicated(Lane::Control) => b"kelpie/6/control",
+            Self::Dedicated(Lane::Guest) => b"kelpie/6/guest",
+            Self::Dedicated(Lane::GuestBulk) => b"kelpie/6/guest-bulk",
+            Self::Dedicated(Lane::Read) => b"kelpie/6/read",
+            Self::Dedicated(Lane::HolderBulk) => b"kelpie/6/holder-bulk",
+            Self::Dedicated(Lane::Bulk) => b"kelpie/6/bulk",
+            Self::Dedicated(Lane::Repair) => b"kelpie/6/repair",
+            Self::Dedicated(Lane::Probe) => b"kelpie/6/probe",
+        }
     }
 }

@@ -1,9 +1,8 @@
-//! The messages that wait for their turn on a connection.
+//! The messages that wait for their turn on one lane of a connection.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
+use std::io::IoSlice;
 use std::iter::once;
-use std::task::Waker;
 
 use kelpie_env::{MESSAGE_OVERHEAD, MESSAGE_SIZE_MAX, Message};
 
@@ -23,8 +22,8 @@ pub struct Outbox {
     queue: VecDeque<Queued>,
     /// How much of the first message, header included, has been written.
     written: usize,
-    weight: usize,
-    writer: Option<Waker>,
+    /// Of all the messages, without their headers.
+    bytes: usize,
 }
 
 impl Outbox {
@@ -50,20 +49,8 @@ impl Outbox {
     }
 
     fn enqueue(&mut self, queued: Queued) {
-        self.weight += queued.length + MESSAGE_OVERHEAD;
+        self.bytes += queued.length;
         self.queue.push_back(queued);
-        self.wake_writer();
-    }
-
-    pub fn wake_writer(&self) {
-        if let Some(writer) = &self.writer {
-            writer.wake_by_ref();
-        }
-    }
-
-    /// Names the task to wake for every new message.
-    pub fn set_writer(&mut self, writer: &Waker) {
-        self.writer.get_or_insert_with(|| writer.clone()).clone_from(writer);
     }
 
     /// Drops a message unless part of it has left, and says whether it did. Messages must have been
@@ -74,22 +61,22 @@ impl Outbox {
         untouched.inspect(|&index| self.remove(index)).is_some()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+    /// The bytes that are still to be written.
+    pub fn unsent(&self) -> usize {
+        self.bytes + self.queue.len() * HEADER_SIZE - self.written
     }
 
     /// About how much memory the queue holds.
     pub fn weight(&self) -> usize {
-        self.weight
+        self.bytes + self.queue.len() * MESSAGE_OVERHEAD
     }
 
     pub fn shrink(&mut self) {
         self.queue.shrink_to_fit();
     }
 
-    /// Gives `sink` up to `limit` bytes in a single call.
-    pub fn write_to(&mut self, sink: &mut impl Write, limit: usize) -> io::Result<()> {
-        let mut slices = Vec::with_capacity(2 * self.queue.len().min(64));
+    /// Adds the next `limit` bytes to `slices`.
+    pub fn gather<'a>(&'a self, limit: usize, slices: &mut Vec<IoSlice<'a>>) {
         let (mut skip, mut room) = (self.written, limit);
         for part in self.queue.iter().flat_map(|queued| once(&queued.header[..]).chain(queued.body.parts())) {
             let start = skip.min(part.len());
@@ -100,19 +87,22 @@ impl Outbox {
                 break;
             }
         }
-        self.written += sink.write_vectored(&slices)?;
+    }
+
+    /// That many have been written.
+    pub fn advance(&mut self, bytes: usize) {
+        self.written += bytes;
         while let Some(first) = self.queue.front()
             && let Some(beyond) = self.written.checked_sub(HEADER_SIZE + first.length)
         {
             self.written = beyond;
             self.remove(0);
         }
-        Ok(())
     }
 
     fn remove(&mut self, index: usize) {
         if let Some(queued) = self.queue.remove(index) {
-            self.weight -= queued.length + MESSAGE_OVERHEAD;
+            self.bytes -= queued.length;
         }
     }
 }
@@ -121,18 +111,25 @@ impl Outbox {
 mod tests {
     use super::*;
 
+    fn write_a_little(outbox: &mut Outbox, stream: &mut Vec<u8>) {
+        let (length, mut slices) = (outbox.unsent().min(5), Vec::new());
+        outbox.gather(length, &mut slices);
+        slices.iter().for_each(|slice| stream.extend_from_slice(slice));
+        outbox.advance(length);
+    }
+
     #[test]
     fn only_untouched_messages_can_be_withdrawn() {
         let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
         outbox.push(1, Message(vec!["be".into(), "".into(), "gun".into()].into())).unwrap();
         outbox.push(2, "withdrawn".into()).unwrap();
         outbox.push(3, "".into()).unwrap();
-        outbox.write_to(&mut stream, 5).unwrap();
+        write_a_little(&mut outbox, &mut stream);
         assert!(!outbox.withdraw(1));
         outbox.push_abort(1);
         assert!(outbox.withdraw(2));
-        while !outbox.is_empty() {
-            outbox.write_to(&mut stream, 5).unwrap();
+        while outbox.unsent() > 0 {
+            write_a_little(&mut outbox, &mut stream);
         }
         assert_eq!(
             stream,

@@ -11,15 +11,18 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
+use super::Channel;
+
 const HANDSHAKE_SILENCE_MAX: Duration = Duration::from_secs(2);
 /// Timeouts in a row that condemn a path. That is 1.4 s on a fast network; on a slow or crowded one
 /// the kernel's timeout grows with the round trip, and so does this.
 const LOSSES_MAX: u8 = 3;
 const SILENCE_MIN_MS: u32 = 1200;
-/// Finds callers that vanished without closing. Living ones close an idle connection sooner than this,
-/// so the thousands that a node may have cost no packets.
+/// What the kernel may hold unsent on a shared connection, where a small message has to wait behind it.
+const UNSENT_MAX: u32 = 32 << 10;
+/// Finds peers that vanished without closing. With 600 of them, that is up to 40 packets a second.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(30))
+    .with_time(Duration::from_secs(60))
     .with_interval(Duration::from_secs(2))
     .with_retries(3);
 
@@ -28,7 +31,10 @@ pub fn prepare_for_handshake(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_user_timeout(Some(HANDSHAKE_SILENCE_MAX))
 }
 
-pub fn prepare_for_calls(socket: &TcpStream) -> io::Result<()> {
+pub fn prepare_for_calls(socket: &TcpStream, channel: Channel) -> io::Result<()> {
+    if channel == Channel::Shared {
+        SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_MAX)?;
+    }
     SockRef::from(socket).set_tcp_user_timeout(None)?;
     SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
 }

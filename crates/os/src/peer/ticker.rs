@@ -1,4 +1,4 @@
-//! One timer for the housekeeping of all connections. It stops when there are none.
+//! One timer for the housekeeping of all connections. Those with nothing under way don't use it.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,19 +18,27 @@ pub struct Ticker {
     waiting: RefCell<Vec<Waker>>,
 }
 
+/// One connection's wish to be woken at the next tick: the count when it was made.
+#[derive(Default)]
+pub struct Alarm(Option<u64>);
+
 impl Ticker {
-    /// Whether there has been a tick since `seen` was last passed in. Wakes the task at the next.
-    pub fn ticked(self: &Rc<Self>, seen: &mut Option<u64>, context: &Context) -> bool {
-        let before = seen.replace(self.count.get());
-        if before == *seen {
-            return false;
+    /// Wakes the task at the next tick.
+    pub fn set(self: &Rc<Self>, alarm: &mut Alarm, context: &Context) {
+        if alarm.0.is_some() {
+            return;
         }
+        alarm.0 = Some(self.count.get());
         let mut waiting = self.waiting.borrow_mut();
         if waiting.is_empty() {
             tokio::task::spawn_local(self.clone().tick());
         }
         waiting.push(context.waker().clone());
-        before.is_some()
+    }
+
+    /// Whether there has been a tick since the alarm was set. If so, it is set no longer.
+    pub fn has_rung(&self, alarm: &mut Alarm) -> bool {
+        alarm.0.take_if(|count| *count != self.count.get()).is_some()
     }
 
     async fn tick(self: Rc<Self>) {

@@ -1,4 +1,4 @@
-//! An authenticated connection: moves frames between a socket and memory, a bounded step at a time.
+//! An authenticated connection: moves its lanes' bytes between a socket and memory, a bounded step at a time.
 
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, IoSlice};
@@ -8,8 +8,9 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::frame::{Decoder, Frame, Unfinished};
-use super::outbox::Outbox;
+use super::Channel;
+use super::segment::{Demultiplexer, Piece};
+use super::streams::Streams;
 use super::tcp::{self, Delivery};
 
 /// The most that is read or written before other tasks get a turn: about 100 µs of work.
@@ -23,31 +24,33 @@ thread_local! {
 pub struct Wire {
     socket: TcpStream,
     tls: rustls::Connection,
-    decoder: Decoder,
+    segments: Demultiplexer,
     /// Something was sent that the peer's kernel isn't known to have.
     undelivered: bool,
 }
 
 impl Wire {
-    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
-        tcp::prepare_for_calls(&socket)?;
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection, channel: Channel) -> io::Result<Self> {
+        tcp::prepare_for_calls(&socket, channel)?;
         // `send` encrypts one step at a time, which is limit enough.
         tls.set_buffer_limit(None);
-        Ok(Self { socket, tls, decoder: Decoder::default(), undelivered: false })
+        Ok(Self { socket, tls, segments: Demultiplexer::new(channel), undelivered: false })
     }
 
     /// Writes one step, in one system call, and says how many bytes left. Wakes the task when there is more to do.
-    pub fn send(&mut self, context: &mut Context, outbox: &mut Outbox) -> io::Result<usize> {
+    pub fn send(&mut self, context: &mut Context, streams: &mut Streams) -> io::Result<usize> {
         if !self.tls.wants_write() {
-            if outbox.is_empty() {
+            streams.write_step(context, &mut self.tls.writer())?;
+            if !self.tls.wants_write() {
                 return Ok(0);
             }
-            outbox.write_to(&mut self.tls.writer(), STEP_SIZE)?;
+        } else {
+            streams.forget_turn();
         }
         self.undelivered = true;
         match self.tls.write_tls(&mut Sink { socket: &mut self.socket, context }) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-            Ok(sent) if self.tls.wants_write() || !outbox.is_empty() => {
+            Ok(sent) if self.tls.wants_write() || streams.has_more() => {
                 context.waker().wake_by_ref();
                 Ok(sent)
             }
@@ -55,10 +58,14 @@ impl Wire {
         }
     }
 
-    /// Reads one step, and delivers the frames that end in it. Wakes the task when there is more to do.
-    pub fn receive(&mut self, context: &mut Context, mut deliver: impl FnMut(Frame)) -> io::Result<()> {
+    /// Reads one step, and delivers what it brings. Wakes the task when there is more to do.
+    pub fn receive(
+        &mut self,
+        context: &mut Context,
+        mut deliver: impl FnMut(&Context, Piece) -> io::Result<()>,
+    ) -> io::Result<()> {
         // The first request can arrive along with the end of the handshake.
-        self.decode(&mut deliver)?;
+        self.decode(context, &mut deliver)?;
         CIPHERTEXT.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
             if Pin::new(&mut self.socket).poll_read(context, &mut buffer)?.is_pending() {
@@ -70,7 +77,7 @@ impl Wire {
                     return Err(ErrorKind::UnexpectedEof.into());
                 }
                 self.tls.process_new_packets().map_err(io::Error::other)?;
-                self.decode(&mut deliver)?;
+                self.decode(context, &mut deliver)?;
                 if ciphertext.is_empty() {
                     break;
                 }
@@ -85,7 +92,11 @@ impl Wire {
         })
     }
 
-    fn decode(&mut self, deliver: &mut impl FnMut(Frame)) -> io::Result<()> {
+    fn decode(
+        &mut self,
+        context: &Context,
+        deliver: &mut impl FnMut(&Context, Piece) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut reader = self.tls.reader();
         loop {
             let mut plaintext = match reader.fill_buf() {
@@ -94,18 +105,18 @@ impl Wire {
                 outcome => outcome?,
             };
             let length = plaintext.len();
-            while let Some(frame) = self.decoder.decode(&mut plaintext).map_err(io::Error::other)? {
-                deliver(frame);
+            while let Some(piece) = self.segments.next(&mut plaintext).map_err(io::Error::other)? {
+                deliver(context, piece)?;
             }
             reader.consume(length);
         }
     }
 
-    pub fn unfinished(&self) -> Option<Unfinished> {
-        self.decoder.unfinished()
+    pub fn needs_inspection(&self) -> bool {
+        self.undelivered
     }
 
-    /// Fails if the path has died. To be called at every tick.
+    /// Fails if the path has died. To be called at every tick, for as long as it is needed.
     pub fn inspect(&mut self) -> io::Result<()> {
         if !self.undelivered {
             return Ok(());

@@ -1,0 +1,133 @@
+//! Which peers deserve a dedicated connection for one lane: those that get a good part of its calls.
+//!
+//! That is every peer in a small cluster, and in a large one a gateway's keepers and the holders of a hot object.
+//! Calls are counted in rounds and not by the clock, so the answer is the same under any load.
+
+use kelpie_env::Address;
+use rustc_hash::FxHashMap;
+
+const CALLS_PER_ROUND: u32 = 256;
+/// A peer that gets this many of a round's calls is busy in it.
+const BUSY_CALLS_MIN: u32 = 12;
+/// In a row. A stream of writes keeps each object's holders busy for up to two.
+const BUSY_ROUNDS_TO_OPEN: u32 = 3;
+const QUIET_ROUNDS_TO_CLOSE: u32 = 64;
+const DEDICATED_MAX: usize = 16;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Change {
+    /// To be answered with [`Usage::opened`].
+    Open(Address),
+    Close(Address),
+}
+
+/// Of one lane.
+#[derive(Default)]
+pub struct Usage {
+    calls: u32,
+    peers: FxHashMap<Address, Peer>,
+}
+
+#[derive(Default)]
+struct Peer {
+    calls: u32,
+    busy_rounds: u32,
+    quiet_rounds: u32,
+    connection: Dedicated,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Dedicated {
+    #[default]
+    None,
+    Opening,
+    Open,
+}
+
+impl Usage {
+    /// Counts a call, and says whether it has a dedicated connection to go by.
+    pub fn note_call(&mut self, to: &Address) -> bool {
+        self.calls += 1;
+        let peer = match self.peers.get_mut(to) {
+            Some(peer) => peer,
+            None => self.peers.entry(to.clone()).or_default(),
+        };
+        peer.calls += 1;
+        peer.connection == Dedicated::Open
+    }
+
+    /// Ends the round, if it is full.
+    pub fn changes(&mut self) -> Vec<Change> {
+        let mut changes = Vec::new();
+        if self.calls < CALLS_PER_ROUND {
+            return changes;
+        }
+        self.calls = 0;
+        let mut dedicated = self.peers.values().filter(|peer| peer.connection != Dedicated::None).count();
+        self.peers.retain(|address, peer| {
+            let is_busy = std::mem::take(&mut peer.calls) >= BUSY_CALLS_MIN;
+            peer.busy_rounds = if is_busy { peer.busy_rounds.saturating_add(1) } else { 0 };
+            peer.quiet_rounds = if is_busy { 0 } else { peer.quiet_rounds + 1 };
+            match peer.connection {
+                Dedicated::None if peer.busy_rounds >= BUSY_ROUNDS_TO_OPEN && dedicated < DEDICATED_MAX => {
+                    dedicated += 1;
+                    peer.connection = Dedicated::Opening;
+                    changes.push(Change::Open(address.clone()));
+                }
+                Dedicated::Open if peer.quiet_rounds >= QUIET_ROUNDS_TO_CLOSE => {
+                    peer.connection = Dedicated::None;
+                    changes.push(Change::Close(address.clone()));
+                }
+                _ => {}
+            }
+            is_busy || peer.connection != Dedicated::None
+        });
+        changes
+    }
+
+    pub fn opened(&mut self, to: &Address, has_succeeded: bool) {
+        let peer = self.peers.get_mut(to).expect("a peer is listed while its connection opens");
+        peer.connection = if has_succeeded { Dedicated::Open } else { Dedicated::None };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many connections are opened and closed during calls to the peers with these numbers.
+    fn churn(usage: &mut Usage, calls: impl Iterator<Item = u64>) -> (usize, usize) {
+        let (mut opened, mut closed) = (0, 0);
+        for peer in calls {
+            usage.note_call(&peer.to_string().as_str().into());
+            for change in usage.changes() {
+                match change {
+                    Change::Open(peer) => {
+                        usage.opened(&peer, true);
+                        opened += 1;
+                    }
+                    Change::Close(_) => closed += 1,
+                }
+            }
+        }
+        (opened, closed)
+    }
+
+    fn random(peers: u64) -> impl Iterator<Item = u64> {
+        let draw =
+            |n: u64| u64::from_le_bytes(*blake3::hash(&n.to_le_bytes()).as_bytes().first_chunk().unwrap());
+        (0..100_000).map(move |n| draw(n) % peers)
+    }
+
+    #[test]
+    fn only_peers_that_stay_busy_get_a_connection_and_lose_it_when_they_are_not() {
+        let usage = &mut Usage::default();
+        assert_eq!(churn(usage, random(9).take(1024)), (9, 0));
+        assert_eq!(churn(usage, random(9)), (0, 0));
+        assert_eq!(churn(usage, random(599)), (0, 9));
+        assert_eq!(churn(usage, random(99)), (0, 0));
+        let stream = random(599).take(500).flat_map(|holder| (0..192).map(move |n| holder + n % 3));
+        assert!(churn(usage, stream).0 <= 5, "only a holder of two objects in a row is busy for long");
+        assert_eq!(churn(&mut Usage::default(), random(19)), (DEDICATED_MAX, 0));
+    }
+}
