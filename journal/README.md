@@ -35,6 +35,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
 | [bounds](bounds.md) | cancelling calls, charging trims, and limits in the simulator |
 | [stopped-logs](stopped-logs.md) | a log that can't be replayed stops one disk |
+| [checking](checking.md) | reading each copy once, and a scrubber with a deadline |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [connections](connections.md) | one lasting connection that all lanes share, and dedicated ones for busy peers |
 | [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |

@@ -17,4 +17,4 @@ overwrite a newer write. Copying between holders would be cheaper: this way the 
 That later shaped [the time limit of queued requests](queued-requests.md).
 
 **The scrubber takes 4 MiB/s beside guests, and 16 when idle.** Those were guesses. They are too low for the target: by arithmetic, one round of a busy host's 20 TB takes about
-two months. An operator can raise the rate with `kelpie scrub`; it should be set from the size of the drive.
+two months. An operator can raise the rate with `kelpie scrub`; it should be set from the size of the drive. [Now it is](checking.md#the-scrubber).

@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Copies on {{ $labels.instance }} fail their checksums. Check its drive."
+      - alert: KelpieScrubOverdue
+        expr: kelpie_scrub_round_seconds > kelpie_scrub_period_seconds
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hasn't scrubbed its copies in time. See kelpie status."
       - alert: KelpieNodeNearlyFull
         expr: kelpie_free_bytes / (kelpie_free_bytes + kelpie_used_bytes) < 0.15
         for: 10m

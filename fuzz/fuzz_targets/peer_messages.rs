@@ -32,7 +32,7 @@ async fn work(cluster: &Cluster) {
     execute(c, "a", DiskCommand::CreateSnapshot { snapshot: "s".into() }).await.unwrap();
     volume.write(0, vec![2; 4096].into(), false).await.unwrap();
     c.open("a@s").await.unwrap().read(0, 4096).await.unwrap();
-    a.check_disk("a", false).await.unwrap();
+    a.check_disk("a", Default::default()).await.unwrap();
     a.status().await;
 }
 

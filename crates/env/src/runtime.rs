@@ -34,7 +34,7 @@ impl Sub for Instant {
 pub trait Runtime {
     /// It may stop, or run at any rate. So it decides when to try something, and never what is true.
     fn now(&self) -> Instant;
-    /// Seconds since 1970, for labels that people read. Nothing may depend on it.
+    /// Seconds since 1970, for labels that people read, and for work that outlasts a restart. No answer may depend on it.
     fn unix_time(&self) -> u64;
     fn random(&self) -> u64;
     fn spawn(&self, task: Local<'static, ()>);

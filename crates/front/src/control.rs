@@ -198,6 +198,24 @@ pub enum Error {
     Unknown,
 }
 
+/// How a disk is checked. By default every copy is read, and nothing is changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default)]
+pub struct CheckOptions {
+    /// Whether to mend what is found.
+    pub repair: bool,
+    /// Whether to go by what holders know of their copies, and read no data.
+    pub quick: bool,
+    /// A random number for all the disks of one check. A copy that they share is then read only once.
+    pub run: Option<u64>,
+}
+
+impl CheckOptions {
+    pub const PLAIN: Self = Self { repair: false, quick: false, run: None };
+    pub const REPAIR: Self = Self { repair: true, ..Self::PLAIN };
+}
+
 /// The management interface of any node. Every call but `check`, `stakes`, `Remove` and `AcceptLoss` ends within about 25 s.
 pub trait Control: 'static {
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error>;
@@ -224,8 +242,8 @@ pub trait Control: 'static {
 
     /// Asks every node, and answers within 2 s whatever they do.
     async fn status(&self) -> Status;
-    /// Reads every copy of everything that the disk and its snapshots map.
-    async fn check_disk(&self, disk: &str, repair: bool) -> Result<CheckReport, Error>;
+    /// Whether everything that the disk and its snapshots map has three good copies.
+    async fn check_disk(&self, disk: &str, options: CheckOptions) -> Result<CheckReport, Error>;
     /// Has every node look for copies that no inode names.
     async fn check_leaks(&self, repair: bool) -> Result<CheckReport, Error>;
     /// This node's own counters.

@@ -11,7 +11,9 @@ mod reservation;
 mod stakes;
 mod volume;
 
-pub use control::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
+pub use control::{
+    CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket,
+};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{

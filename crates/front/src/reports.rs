@@ -113,6 +113,20 @@ pub struct NodeStatus {
     pub attached_disks: u64,
     /// Bytes that it has received through recovery since it started.
     pub bytes_copied: u64,
+    pub scrub: ScrubProgress,
+}
+
+/// How far a node's scrubber has got in its present round of all the node's copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ScrubProgress {
+    /// It is 100 between rounds.
+    pub percent_done: u64,
+    /// How long the round has taken so far, restarts included.
+    pub round_seconds: u64,
+    /// How long it may take.
+    pub period_seconds: u64,
+    /// When a round last ended, in seconds since 1970.
+    pub last_finished: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -180,6 +194,7 @@ pub struct DiskLoad {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CheckReport {
+    /// One that several disks share counts for each, here and below, though it is read once.
     pub objects: u64,
     pub bytes_read: u64,
     /// Objects with one or two good copies where they belong.
@@ -195,6 +210,21 @@ pub struct CheckReport {
     pub repaired: u64,
     /// The first few of each kind, in plain sentences.
     pub findings: Vec<String>,
+}
+
+impl CheckReport {
+    pub fn add(&mut self, other: Self, findings_max: usize) {
+        self.objects += other.objects;
+        self.bytes_read += other.bytes_read;
+        self.degraded += other.degraded;
+        self.awaiting_holders += other.awaiting_holders;
+        self.lost += other.lost;
+        self.unchecked += other.unchecked;
+        self.leaked += other.leaked;
+        self.repaired += other.repaired;
+        self.findings.extend(other.findings);
+        self.findings.truncate(findings_max);
+    }
 }
 
 /// One node's counters since it started, and its gauges.
@@ -237,6 +267,8 @@ pub struct NodeMetrics {
     pub recovery_objects_left: u64,
     pub recovery_bytes_copied: u64,
     pub scrubbed_bytes: u64,
+    pub scrub: ScrubProgress,
+    pub checked_bytes: u64,
     /// Bytes of requests and replies sent to other nodes.
     pub peer_bytes_sent: u64,
     /// Calls that this node passed on, between two that can't reach each other.

@@ -9,6 +9,7 @@ mod messages;
 mod recovery;
 mod scrub;
 mod serve;
+mod verify;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -16,15 +17,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use client::{
-    Fault, Inspection, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms, Urgency,
+    Fault, Inspection, Inspections, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms,
+    Urgency,
 };
-use kelpie_env::{Instant, Pacer, Signal};
+use kelpie_env::{Folder, Instant, Pacer, Signal};
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
 use kelpie_store::Store;
 use kelpie_types::{ObjectId, Partition};
-pub use messages::Garbage;
+pub use messages::{Garbage, Reading};
 use recovery::Cause;
+pub use scrub::ScrubReport;
 use serde::{Deserialize, Serialize};
 
 /// How far down the placement order a copy is looked for, short of asking everybody.
@@ -55,7 +58,8 @@ pub struct Holder {
     returned: Signal,
     probed: Signal,
     write_time: Cell<Duration>,
-    scrubbed_bytes: Cell<u64>,
+    scrubber: scrub::Scrubber,
+    verifier: verify::Verifier,
     ruined_copies: Cell<u64>,
 }
 
@@ -72,12 +76,13 @@ pub struct HolderReport {
     pub patches: u64,
     pub damaged: u64,
     pub bytes_copied: u64,
-    pub scrubbed_bytes: u64,
+    pub scrub: ScrubReport,
+    pub checked_bytes: u64,
 }
 
 impl Holder {
-    /// Starts answering. Background work waits for [`run`](Self::run).
-    pub fn start(peers: Peers, store: Store) -> Rc<Self> {
+    /// Starts answering. Background work waits for [`run`](Self::run). The scrubber keeps its place in `folder`.
+    pub fn start(peers: Peers, store: Store, folder: Rc<dyn Folder>, scrub_period: Duration) -> Rc<Self> {
         let holder = Rc::new(Self {
             doubts: recovery::Doubts::default(),
             intake: recovery::Intake::new(peers.rt()),
@@ -89,7 +94,8 @@ impl Holder {
             returned: Signal::default(),
             probed: Signal::default(),
             write_time: Cell::default(),
-            scrubbed_bytes: Cell::new(0),
+            scrubber: scrub::Scrubber::new(scrub_period, folder),
+            verifier: verify::Verifier::default(),
             ruined_copies: Cell::new(0),
             peers: peers.clone(),
             store,
@@ -102,6 +108,7 @@ impl Holder {
         peers.serve(&holder, Self::free);
         peers.serve(&holder, Self::take_doubts);
         peers.serve(&holder, Self::inspect);
+        peers.serve(&holder, Self::verify);
         peers.serve(&holder, Self::outrun);
         peers.serve(&holder, Self::missed);
         peers.serve(&holder, Self::compare);
@@ -156,7 +163,8 @@ impl Holder {
             patches: self.store.incomplete().iter().filter(|it| !final_patches.contains(it)).count() as u64,
             damaged: self.store.damaged().len() as u64,
             bytes_copied: self.intake.bytes_copied(),
-            scrubbed_bytes: self.scrubbed_bytes.get(),
+            scrub: self.scrubber.report(self.peers.rt().unix_time()),
+            checked_bytes: self.verifier.bytes_read.get(),
         }
     }
 }

@@ -151,7 +151,6 @@ impl Inspect {
 pub(crate) struct Inspected {
     /// One for each object, in order.
     pub copies: Vec<Option<CopyInfo>>,
-    pub bytes_read: u64,
 }
 
 impl Inspected {
@@ -159,6 +158,46 @@ impl Inspected {
     pub fn into_copy(mut self) -> Option<CopyInfo> {
         self.copies.pop().flatten()
     }
+}
+
+pub(crate) const VERIFICATIONS_PER_MESSAGE: usize = 256;
+
+/// The terms on which a check has copies read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// A copy that has been read under this number isn't read again.
+    pub run: u64,
+    /// A disk that has no clones, so that nobody will ask again about its own objects.
+    pub unshared: Option<DiskId>,
+    /// Whether damage is marked, and so repaired.
+    pub repair: bool,
+}
+
+/// Has copies read from the drive, for about a second, at a pace that suits their holder.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Verify {
+    pub objects: Vec<ObjectId>,
+    pub reading: Reading,
+}
+
+impl Call for Verify {
+    const KIND: Kind = Kind::Verify;
+    type Reply = Verified;
+
+    fn lane(&self) -> Lane {
+        Lane::Repair
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.objects.len() <= VERIFICATIONS_PER_MESSAGE
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Verified {
+    /// One for each of the first few objects, or for none. The next call goes on where this one stopped.
+    pub copies: Vec<Option<CopyInfo>>,
+    pub bytes_read: u64,
 }
 
 /// Asks whether later changes have replaced any of these blocks.

@@ -143,12 +143,11 @@ impl Holder {
     }
 
     pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> Inspected {
-        let mut bytes = 0;
         for &object in inspect.objects.iter().filter(|_| inspect.verify) {
             // What it finds shows in the copy's description.
-            bytes += self.store.verify(object).await.unwrap_or(0);
+            self.store.verify(object).await.ok();
         }
         let copies = inspect.objects.into_iter().map(|object| self.store.info(object)).collect();
-        Inspected { copies, bytes_read: bytes }
+        Inspected { copies }
     }
 }

@@ -8,7 +8,7 @@ use crate::ancestry::Witness;
 use crate::checkpoint::is_snapshot_list;
 use crate::fold::YieldBudget;
 use crate::page::page_of;
-use crate::{Child, Inode, Layer, Meta, Pages, Span, Unreadable};
+use crate::{Child, Inode, Layer, Meta, Pages, Region, Span, Unreadable};
 
 /// An object that may have something to free, among the writes in `span`.
 #[derive(Clone, Copy, Debug)]
@@ -176,10 +176,11 @@ impl<P: Pages> Census<'_, P> {
         Ok(false)
     }
 
-    /// Every object that the inodes name, this disk's or not, with the highest version needed of each.
-    pub async fn named(&self) -> Result<BTreeMap<ObjectId, Position>, Unreadable> {
+    /// Every object that the inodes name in a region, this disk's or not, with the highest version needed of each.
+    pub async fn named(&self, region: &Region) -> Result<BTreeMap<ObjectId, Position>, Unreadable> {
         let lists = self.meta.snapshot_lists.iter().map(|list| list.id(self.meta.disk));
-        let mut named: BTreeMap<_, _> = lists.map(|id| (id, id.birth)).collect();
+        let mut named: BTreeMap<_, _> =
+            lists.filter(|_| region.has_start()).map(|id| (id, id.birth)).collect();
         let mut budget = YieldBudget::default();
         let (mut walked, mut pages) = (Set::default(), Vec::new());
         let snapshots = self.meta.snapshots.iter().filter_map(|snapshot| snapshot.root);
@@ -187,9 +188,9 @@ impl<P: Pages> Census<'_, P> {
         for (root, is_live) in
             snapshots.map(|root| (root, false)).chain(self.meta.inode.root.map(|it| (it, true)))
         {
-            named.insert(root, root.birth);
-            for directory in self.pages.root(root).await?.children().iter().filter(|it| walked.insert(it.id))
-            {
+            named.extend(region.has_start().then_some((root, root.birth)));
+            let is_due = |it: &&Child| region.has(it.id.slot) && walked.insert(it.id);
+            for directory in self.pages.root(root).await?.children().iter().filter(is_due) {
                 named.insert(directory.id, directory.id.birth);
                 for page in self.pages.directory(directory).await?.children() {
                     let is_patched = is_live && self.meta.inode.patch(page.id.slot).is_some();
@@ -208,7 +209,7 @@ impl<P: Pages> Census<'_, P> {
             self.pages.page(&page).await?.layers().for_each(&mut name);
             budget.spend(64).await;
         }
-        for patch in &self.meta.inode.patches {
+        for patch in self.meta.inode.patches.iter().filter(|patch| region.has(patch.number())) {
             self.meta.inode.page(self.pages, patch.number()).await?.layers().for_each(&mut name);
             budget.spend(64).await;
         }

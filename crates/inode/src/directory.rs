@@ -1,9 +1,11 @@
 //! The upper two levels of a stored inode. Its root lists directories, and each of those lists pages.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use kelpie_types::{DiskId, ObjectId, Slot};
+use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId, Slot};
 use serde::{Deserialize, Serialize};
+
+use crate::BLOCKS_PER_PAGE;
 
 /// A directory maps 64 GiB, and about fills one block.
 const PAGES_PER_DIRECTORY: u32 = 128;
@@ -45,6 +47,34 @@ pub(crate) fn directory_of(page: Slot) -> Slot {
         return page;
     }
     Slot(FIRST_DIRECTORY.0 + (page.0 - Slot::FIRST_PAGE.0) / PAGES_PER_DIRECTORY)
+}
+
+/// A stretch of a disk that is made of whole directories, so that a large disk can be gone through bit by bit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region(Range<u32>);
+
+impl Region {
+    pub const ALL: Self = Self(0..u32::MAX);
+    /// Each has 256 GiB, which is 65,536 slots.
+    pub const FIRST: Self = Self(0..4);
+
+    /// The one after this, if a disk of `size` bytes reaches into it.
+    pub fn next(&self, size: u64) -> Option<Self> {
+        const DIRECTORY_BYTES: u64 = PAGES_PER_DIRECTORY as u64 * BLOCKS_PER_PAGE * BLOCK_SIZE as u64;
+        let start = self.0.end;
+        let has_more = u64::from(start) < size.div_ceil(DIRECTORY_BYTES);
+        has_more.then(|| Self(start..start + Self::FIRST.0.end))
+    }
+
+    /// Roots and lists of snapshots count as being at the start.
+    pub(crate) fn has_start(&self) -> bool {
+        self.0.start == 0
+    }
+
+    /// Whether it has the page or directory with this number.
+    pub(crate) fn has(&self, number: Slot) -> bool {
+        self.0.contains(&directory_of(number).0.saturating_sub(FIRST_DIRECTORY.0))
+    }
 }
 
 impl Child {

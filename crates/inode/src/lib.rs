@@ -27,7 +27,7 @@ use std::rc::Rc;
 pub use ancestry::{Ancestry, Span};
 pub use census::{Census, Proof, Suspect};
 pub use checkpoint::{Checkpoint, SnapshotList};
-pub use directory::{Child, Directory};
+pub use directory::{Child, Directory, Region};
 pub use fold::{Folded, fold};
 pub use inode::{Allocation, Inode};
 use kelpie_types::ObjectId;

@@ -258,6 +258,7 @@ fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
         logs: 0,
         attached_disks: 0,
         bytes_copied: 0,
+        scrub: kelpie_front::ScrubProgress::default(),
     };
     rig.node.state().status.nodes = vec![
         node("a", NodeState::Up, true),

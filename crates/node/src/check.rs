@@ -1,27 +1,54 @@
 //! Inodes against copies: whether everything that a disk names has three good ones.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::View;
-use kelpie_front::{CheckReport, Error};
-use kelpie_holder::{Fault, Inspection};
+use kelpie_epoch::{State, View};
+use kelpie_front::{CheckOptions, CheckReport, Error};
+use kelpie_holder::{Fault, Inspection, Reading};
+use kelpie_inode::Region;
 use kelpie_membership::Request;
-use kelpie_types::{BLOCK_SIZE, BlockMask, COPIES, DiskId, ObjectId, Position};
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{BLOCK_SIZE, BlockMask, COPIES, DiskId, NodeId, ObjectId};
+use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::inventory::{Inventory, Named, OBJECTS_AT_ONCE};
 
-const FINDINGS_MAX: usize = 20;
+pub(crate) const FINDINGS_MAX: usize = 20;
 /// How many stretches of lost bytes one finding lists.
 const RANGES_MAX: usize = 16;
 const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 /// Repair is given up after this many pauses in a row with no progress.
 const REPAIR_STALLS_MAX: u32 = 8;
+/// A node works on this many regions at once. It deals out any more that its API is asked for.
+pub(crate) const REGIONS_AT_ONCE: usize = 4;
+/// Three holders with guests may take this long to read a full region.
+const REGION_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The objects that lack a good copy on some home, with the version needed of each.
-type Faulty = BTreeMap<ObjectId, (Position, Inspection)>;
+/// The objects that lack a good copy on some home.
+type Faulty = BTreeMap<ObjectId, Inspection>;
+
+/// Has a node check one region of a disk.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CheckRegion {
+    name: String,
+    disk: DiskId,
+    region: Region,
+    options: CheckOptions,
+}
+
+/// What was found in a region, and the next one, if the disk or a snapshot reaches that far.
+type Checked = Result<(CheckReport, Option<Region>), Error>;
+
+impl Call for CheckRegion {
+    const KIND: Kind = Kind::CheckRegion;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Checked;
+}
 
 pub(crate) fn note(report: &mut CheckReport, finding: impl FnOnce() -> String) {
     if report.findings.len() < FINDINGS_MAX {
@@ -30,14 +57,49 @@ pub(crate) fn note(report: &mut CheckReport, finding: impl FnOnce() -> String) {
 }
 
 impl Node {
+    /// It goes a region at a time, so that its memory doesn't grow with the disk.
     pub(crate) async fn check_copies(
         &self,
         name: &str,
         disk: DiskId,
-        repair: bool,
+        options: CheckOptions,
     ) -> Result<CheckReport, Error> {
+        let (mut report, mut next) = (CheckReport::default(), Some(Region::FIRST));
+        while let Some(region) = next {
+            let found;
+            (found, next) = self.deal_out(CheckRegion { name: name.into(), disk, region, options }).await?;
+            report.add(found, FINDINGS_MAX);
+        }
+        report.unchecked = report.unchecked.min(1);
+        Ok(report)
+    }
+
+    /// One node's thread can't walk a fleet's inodes, so what it has no room for goes to any other.
+    async fn deal_out(&self, request: CheckRegion) -> Checked {
+        if self.check_permits.available_permits() == 0 {
+            let view = self.peers.view();
+            let up: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
+            if let Some(member) = up.get(self.rt().random() as usize % up.len().max(1)) {
+                let call =
+                    self.peers.call_while_alive(member.id, request.clone(), REGION_TIMEOUT, SILENCE_TIMEOUT);
+                match call.await {
+                    Ok(Err(Error::Unavailable)) | Err(_) => {}
+                    Ok(checked) => return checked,
+                }
+            }
+        }
+        self.check_region(&request).await
+    }
+
+    pub(crate) async fn check_for_peer(self: Rc<Self>, _: NodeId, request: CheckRegion) -> Checked {
+        self.check_region(&request).await
+    }
+
+    async fn check_region(&self, request: &CheckRegion) -> Checked {
+        let _permit = self.check_permits.acquire().await;
+        let &CheckRegion { ref name, disk, ref region, options } = request;
         let mut report = CheckReport::default();
-        let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk).await?;
+        let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk, region).await?;
         if is_behind {
             report.unchecked = 1;
             note(&mut report, || {
@@ -45,19 +107,18 @@ impl Node {
             });
         }
         report.objects = named.len() as u64;
-        let mut faulty = self.inspect(named, &mut report).await;
-        self.drop_unnamed(disk, &mut faulty).await?;
-        let lost_blocks = self.excuse_sufficient_patches(disk, &mut faulty).await?;
+        let has_clones = meta.snapshots.iter().any(|snapshot| !snapshot.holds.is_empty());
+        let (mut faulty, lost_blocks) = self.find_faulty(request, named, has_clones, &mut report).await?;
         let found = faulty.len();
-        if repair {
-            faulty = self.repair(disk, faulty, &mut report).await?;
+        if options.repair {
+            faulty = self.repair(request, faulty, &mut report).await?;
         }
         // The page is well by now, but nothing that it or the others name has been looked at.
         if !is_whole && faulty.is_empty() {
             return Err(Error::Unavailable);
         }
         report.repaired = (found - faulty.len()) as u64;
-        let outrun = if meta.salvaged.is_some() { self.outrun(disk).await? } else { Vec::new() };
+        let outrun = if meta.salvaged.is_some() { self.outrun(disk, region).await? } else { Vec::new() };
         for object in &outrun {
             faulty.remove(object);
             report.lost += 1;
@@ -66,12 +127,12 @@ impl Node {
             });
         }
         let view = self.peers.view();
-        let is_lost = faulty.values().any(|(_, inspection)| inspection.good + inspection.silent() == 0);
+        let is_lost = faulty.values().any(|inspection| inspection.good + inspection.silent() == 0);
         if (is_lost || !outrun.is_empty()) && !view.losses.found {
             // So that health shows it. If the voters can't be had, health isn't ok anyway.
             let _ = self.membership.request(Request::ReportLoss).await;
         }
-        for (object, (_, inspection)) in faulty {
+        for (object, inspection) in faulty {
             count_fault(&mut report, &inspection);
             let lost = lost_blocks.get(&object).filter(|_| inspection.is_lacking_everywhere());
             let lost = lost.map(|blocks| describe_lost(object, blocks)).unwrap_or_default();
@@ -79,7 +140,29 @@ impl Node {
                 format!("{name}: object {object} has {}{lost}", describe(&view, &inspection))
             });
         }
-        Ok(report)
+        let size = meta.snapshots.iter().map(|snapshot| snapshot.size).fold(meta.size, u64::max);
+        Ok((report, region.next(size)))
+    }
+
+    /// Also gives the blocks that the live disk has lost.
+    async fn find_faulty(
+        &self,
+        CheckRegion { disk, region, options, .. }: &CheckRegion,
+        objects: Named,
+        has_clones: bool,
+        report: &mut CheckReport,
+    ) -> Result<(Faulty, BTreeMap<ObjectId, BlockMask>), Error> {
+        let reading = (!options.quick).then(|| Reading {
+            run: options.run.unwrap_or_else(|| self.rt().random()),
+            unshared: (!has_clones).then_some(*disk),
+            repair: options.repair,
+        });
+        let found = self.gateway.objects().inspect(objects, reading).await;
+        report.bytes_read += found.bytes_read;
+        let mut faulty = found.faulty;
+        self.drop_unnamed(*disk, region, &mut faulty).await?;
+        let lost_blocks = self.excuse_sufficient_patches(*disk, region, &mut faulty).await?;
+        Ok((faulty, lost_blocks))
     }
 
     /// Counts as good each copy that is behind only in blocks that nothing needs. Returns, of the objects that
@@ -87,14 +170,15 @@ impl Node {
     async fn excuse_sufficient_patches(
         &self,
         disk: DiskId,
+        region: &Region,
         faulty: &mut Faulty,
     ) -> Result<BTreeMap<ObjectId, BlockMask>, Error> {
         let is_partial = |inspection: &Inspection| {
             inspection.is_lacking_everywhere() || inspection.faults.iter().any(|(_, it)| *it == Fault::Behind)
         };
-        let partial = faulty.iter().filter(|(_, (_, inspection))| is_partial(inspection));
-        let remains = self.remains(disk, partial.map(|(&object, _)| object).collect()).await?;
-        faulty.retain(|object, (_, inspection)| {
+        let partial = faulty.iter().filter(|(_, inspection)| is_partial(inspection));
+        let remains = self.remains(disk, region, partial.map(|(&object, _)| object).collect()).await?;
+        faulty.retain(|object, inspection| {
             let suffices =
                 |node| remains.get(object).is_some_and(|remains| remains.sufficient.contains(node));
             let excused =
@@ -110,10 +194,12 @@ impl Node {
     /// Prompts recovery for as long as that helps, and returns what is still faulty.
     async fn repair(
         &self,
-        disk: DiskId,
+        request: &CheckRegion,
         mut faulty: Faulty,
         report: &mut CheckReport,
     ) -> Result<Faulty, Error> {
+        // Each round is a run of its own, so that what has been repaired is read.
+        let again = CheckRegion { options: CheckOptions { run: None, ..request.options }, ..request.clone() };
         let mut stalls = 0;
         while !faulty.is_empty() && stalls < REPAIR_STALLS_MAX {
             let prompts =
@@ -121,28 +207,11 @@ impl Node {
             prompts.buffer_unordered(OBJECTS_AT_ONCE).count().await;
             self.rt().sleep(REPAIR_PAUSE).await;
             let before = faulty.len();
-            let named = faulty.into_iter().map(|(object, (version, _))| (object, version)).collect();
-            faulty = self.inspect(named, report).await;
-            self.drop_unnamed(disk, &mut faulty).await?;
-            self.excuse_sufficient_patches(disk, &mut faulty).await?;
+            let named = faulty.into_iter().map(|(object, inspection)| (object, inspection.version)).collect();
+            (faulty, _) = self.find_faulty(&again, named, false, report).await?;
             stalls = if faulty.len() < before { 0 } else { stalls + 1 };
         }
         Ok(faulty)
-    }
-
-    async fn inspect(&self, objects: Named, report: &mut CheckReport) -> Faulty {
-        let inspect = async |(object, version)| {
-            (object, (version, self.gateway.objects().inspect(object, version).await))
-        };
-        let mut inspections = stream::iter(objects).map(inspect).buffer_unordered(OBJECTS_AT_ONCE);
-        let mut faulty = BTreeMap::new();
-        while let Some((object, (version, inspection))) = inspections.next().await {
-            report.bytes_read += inspection.bytes_read;
-            if inspection.good < COPIES {
-                faulty.insert(object, (version, inspection));
-            }
-        }
-        faulty
     }
 }
 

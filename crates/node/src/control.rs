@@ -2,9 +2,9 @@
 
 use kelpie_env::Instant;
 use kelpie_front::{
-    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Exports, Grant,
-    Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status,
-    Ticket, VolumeInfo, check_name, check_size, is_reserved,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error,
+    Exports, Grant, Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo,
+    Stakes, Status, Ticket, VolumeInfo, check_name, check_size, is_reserved,
 };
 use kelpie_gateway::{Handle, Settle};
 use kelpie_inode::{Action, Inode, Reservation};
@@ -188,8 +188,8 @@ impl Control for Node {
         self.assess(&self.peers.view(), Scope::Everything).await
     }
 
-    async fn check_disk(&self, name: &str, repair: bool) -> Result<CheckReport, Error> {
-        self.check_copies(name, DiskId(self.find(name, self.deadline()).await?.id), repair).await
+    async fn check_disk(&self, name: &str, options: CheckOptions) -> Result<CheckReport, Error> {
+        self.check_copies(name, DiskId(self.find(name, self.deadline()).await?.id), options).await
     }
 
     async fn check_leaks(&self, repair: bool) -> Result<CheckReport, Error> {

@@ -79,13 +79,19 @@ impl Auditor for HolderThread {
 
 impl HolderThread {
     /// Opens the store there. Also gives what the node's [`Peers`] needs to reach the holder.
-    pub async fn start(env: &Env, membership: &Membership) -> Result<(Remote<Self>, Sibling), OpenError> {
+    pub async fn start(
+        env: &Env,
+        membership: &Membership,
+        scrub_period: Duration,
+    ) -> Result<(Remote<Self>, Sibling), OpenError> {
         let (me, mut views) = (membership.identity().node, membership.views());
         let epoch = Epoch::clone(&views.borrow_and_update());
         let membership = Remote::new(&env.rt, Rc::new(membership.clone()));
         let (sender, opened) = oneshot::channel();
         env.threads.spawn_holder(Box::new(move |thread| {
-            Box::pin(async move { drop(sender.send(Self::open(thread, me, epoch, membership).await)) })
+            Box::pin(async move {
+                drop(sender.send(Self::open(thread, me, epoch, membership, scrub_period).await))
+            })
         }));
         let (remote, sibling) = opened.await.expect("the thread lasts for as long as the process")?;
         env.rt.spawn(Self::pass_epochs_on(views, remote.clone()));
@@ -97,6 +103,7 @@ impl HolderThread {
         me: NodeId,
         epoch: Epoch,
         membership: Remote<Membership>,
+        scrub_period: Duration,
     ) -> Result<(Remote<Self>, Sibling), OpenError> {
         let options = Options { base_memory: rt.bounds().store_bytes as u64, ..Options::default() };
         let store = Store::open(rt.clone(), folder.clone(), options).await?;
@@ -104,7 +111,7 @@ impl HolderThread {
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =
             Peers::new(rt.clone(), me, network, receiver, Members { membership, moved: moved.clone() });
-        let holder = Holder::start(peers.clone(), store);
+        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period);
         let sibling = peers.introduce();
         let this = Rc::new(Self { holder, folder, peers, views, moved, node: OnceCell::new() });
         serve(this.clone());

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_front::Error;
 use kelpie_gateway::Settle;
 use kelpie_holder::Remains;
-use kelpie_inode::{Census, Inode, Meta, Suspect};
+use kelpie_inode::{Census, Inode, Meta, Region, Suspect};
 use kelpie_types::{DiskId, ObjectId, Position};
 
 use crate::Node;
@@ -29,8 +29,8 @@ pub(crate) struct Inventory {
 }
 
 impl Node {
-    /// What the disk's inodes name, once write-back has caught up with this moment, or has had its time.
-    pub(crate) async fn inventory(&self, disk: DiskId) -> Result<Inventory, Error> {
+    /// What the disk's inodes name in a region, once write-back has caught up with this moment, or has had its time.
+    pub(crate) async fn inventory(&self, disk: DiskId, region: &Region) -> Result<Inventory, Error> {
         let (mut unreadable, mut due) = (None, None);
         let give_up = self.rt().now() + WRITE_BACK_PATIENCE;
         loop {
@@ -42,23 +42,23 @@ impl Node {
                 continue;
             }
             let meta = description.stored();
-            let (named, is_whole) = match (Census { meta: &meta, as_of, pages: &*self.gateway }).named().await
-            {
-                Ok(named) => (named, true),
-                // A newer checkpoint may have freed it, but then it isn't named a second time.
-                Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
-                Err(page) => (Named::from([(page.0, page.0.birth)]), false),
-            };
+            let (named, is_whole) =
+                match (Census { meta: &meta, as_of, pages: &*self.gateway }).named(region).await {
+                    Ok(named) => (named, true),
+                    // A newer checkpoint may have freed it, but then it isn't named a second time.
+                    Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
+                    Err(page) => (Named::from([(page.0, page.0.birth)]), false),
+                };
             return Ok(Inventory { meta, as_of, named, is_whole, is_behind });
         }
     }
 
     /// The objects of a salvaged disk in which records that were lost have replaced blocks that it names.
-    pub(crate) async fn outrun(&self, disk: DiskId) -> Result<Vec<ObjectId>, Error> {
+    pub(crate) async fn outrun(&self, disk: DiskId, region: &Region) -> Result<Vec<ObjectId>, Error> {
         let mut found = None;
         // The disk is live, so they count only if its inodes still name the same blocks afterwards.
         loop {
-            let Inventory { meta, as_of, named, is_whole, .. } = self.inventory(disk).await?;
+            let Inventory { meta, as_of, named, is_whole, .. } = self.inventory(disk, region).await?;
             let Some(salvaged) = meta.salvaged.filter(|_| is_whole) else { return Ok(Vec::new()) };
             let is_suspect = |object: &ObjectId| {
                 object.birth <= salvaged
@@ -88,13 +88,14 @@ impl Node {
     pub(crate) async fn remains(
         &self,
         disk: DiskId,
+        region: &Region,
         mut objects: Vec<ObjectId>,
     ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
         let mut found = BTreeMap::new();
         objects.retain(|object| !object.slot.is_inode());
         // A newer checkpoint may free a page meanwhile. One that is lost leaves the inventory short.
         while !objects.is_empty()
-            && let Inventory { meta, as_of, is_whole: true, .. } = self.inventory(disk).await?
+            && let Inventory { meta, as_of, is_whole: true, .. } = self.inventory(disk, region).await?
         {
             let census = Census { meta: &meta, as_of, pages: &*self.gateway };
             let looks = stream::iter(&objects).map(async |&object| {
@@ -115,10 +116,12 @@ impl Node {
     pub(crate) async fn drop_unnamed<T>(
         &self,
         disk: DiskId,
+        region: &Region,
         faulty: &mut BTreeMap<ObjectId, T>,
     ) -> Result<(), Error> {
         if !faulty.is_empty()
-            && let Inventory { named, is_whole: true, is_behind: false, .. } = self.inventory(disk).await?
+            && let Inventory { named, is_whole: true, is_behind: false, .. } =
+                self.inventory(disk, region).await?
         {
             faulty.retain(|object, _| named.contains_key(object));
         }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::State;
+use kelpie_epoch::{Member, State};
 use kelpie_front::CheckReport;
 use kelpie_holder::{Garbage, Holder};
 use kelpie_peers::{Call, Handling, Kind};
@@ -12,7 +12,7 @@ use kelpie_types::{NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::check::note;
+use crate::check::{FINDINGS_MAX, note};
 use crate::holder_thread::HolderThread;
 
 const COPIES_PER_CALL: usize = 512;
@@ -48,36 +48,33 @@ impl Node {
     pub(crate) async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
         let view = self.peers.view();
         let up = view.members.iter().filter(|member| member.state == State::Up);
-        let searches = stream::iter(up).map(async |member| (member, self.search(member.id, repair).await));
+        let searches = stream::iter(up).map(|member| self.search(member, repair));
         let mut searches = searches.buffer_unordered(NODES_AT_ONCE);
         let mut report = CheckReport::default();
-        while let Some((member, (leaks, is_complete))) = searches.next().await {
-            if repair {
-                report.repaired += leaks.len() as u64;
-            } else {
-                report.leaked += leaks.len() as u64;
-                for object in leaks {
-                    note(&mut report, || {
-                        format!("{} holds blocks of {object} that nothing names", member.name)
-                    });
-                }
-            }
-            if !is_complete {
-                note(&mut report, || format!("{} could not be searched for leaks", member.name));
-            }
+        while let Some(found) = searches.next().await {
+            report.add(found, FINDINGS_MAX);
         }
         report
     }
 
-    /// One node's leaks, and whether it answered to the end.
-    async fn search(&self, node: NodeId, repair: bool) -> (Vec<ObjectId>, bool) {
-        let (mut leaks, mut after) = (Vec::new(), None);
+    async fn search(&self, member: &Member, repair: bool) -> CheckReport {
+        let (mut report, mut after, name) = (CheckReport::default(), None, &member.name);
         loop {
-            let call = self.peers.call_by_any_way(node, FindLeaks { after, repair }, PATIENCE, SILENCE);
-            let Ok(Leaks { found, next }) = call.await else { return (leaks, false) };
-            leaks.extend(found);
+            let call = self.peers.call_by_any_way(member.id, FindLeaks { after, repair }, PATIENCE, SILENCE);
+            let Ok(Leaks { found, next }) = call.await else {
+                note(&mut report, || format!("{name} could not be searched for leaks"));
+                return report;
+            };
+            if repair {
+                report.repaired += found.len() as u64;
+            } else {
+                report.leaked += found.len() as u64;
+                for object in found {
+                    note(&mut report, || format!("{name} holds blocks of {object} that nothing names"));
+                }
+            }
             if next.is_none() {
-                return (leaks, true);
+                return report;
             }
             after = next;
         }

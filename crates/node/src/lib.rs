@@ -46,6 +46,8 @@ use kelpie_wal::Wal;
 /// Other nodes that are stopping at the same moment may still need this one as a keeper.
 const LINGER: Duration = Duration::from_millis(200);
 
+pub const SCRUB_PERIOD_DEFAULT: Duration = Duration::from_secs(14 * 24 * 3600);
+
 pub struct Config {
     pub membership: kelpie_membership::Config,
     /// The gateway's memory for data, clean and dirty.
@@ -53,6 +55,8 @@ pub struct Config {
     pub staging: StagingPolicy,
     /// Guests' requests that take this long are logged.
     pub slow_request: Duration,
+    /// The scrubber reads all that the node holds within this long.
+    pub scrub_period: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -88,6 +92,7 @@ pub struct Node {
     /// How many of the copies that the holder has found ruined the epoch's losses account for.
     ruined_copies_reported: Cell<u64>,
     event_loop_delays: RefCell<Histogram>,
+    check_permits: tokio::sync::Semaphore,
 }
 
 /// A node that has loaded its folder and is yet to find its cluster.
@@ -113,7 +118,7 @@ impl Node {
         let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
         let (wal, store) = futures::join!(
             Wal::open(env.rt.clone(), env.folder.clone(), marker),
-            HolderThread::start(&env, &membership)
+            HolderThread::start(&env, &membership, config.scrub_period)
         );
         let ((wal, recovered), (holder, sibling)) = (wal?, store?);
         membership.set_keeper_incarnation(recovered.incarnation);
@@ -144,8 +149,10 @@ impl Node {
             harmed_disks: RefCell::default(),
             ruined_copies_reported: Cell::new(0),
             event_loop_delays: RefCell::default(),
+            check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),
         });
         peers.serve(&node, Self::report);
+        peers.serve(&node, Self::check_for_peer);
         peers.serve(&node, Self::find_leaks);
         peers.serve(&node, Self::salvage);
         peers.serve(&node, Self::survey);

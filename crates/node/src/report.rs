@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_epoch::{Member, State, View};
-use kelpie_front::{DiskLoad, NodeMetrics, Traffic};
-use kelpie_holder::HolderReport;
+use kelpie_front::{DiskLoad, NodeMetrics, ScrubProgress, Traffic};
+use kelpie_holder::{HolderReport, ScrubReport};
 use kelpie_log::KeeperReport;
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{LogId, NodeId};
@@ -56,6 +56,11 @@ pub(crate) struct NodeReport {
     pub attached_disks: u64,
     pub traffic: Traffic,
     pub busiest: Vec<DiskLoad>,
+}
+
+pub(crate) fn scrub_progress(report: ScrubReport) -> ScrubProgress {
+    let ScrubReport { percent_done, round_seconds, period_seconds, last_finished, .. } = report;
+    ScrubProgress { percent_done, round_seconds, period_seconds, last_finished }
 }
 
 impl Node {
@@ -136,7 +141,9 @@ impl Node {
             damaged_objects: holder.damaged,
             recovery_objects_left: holder.objects_left,
             recovery_bytes_copied: holder.bytes_copied,
-            scrubbed_bytes: holder.scrubbed_bytes,
+            scrubbed_bytes: holder.scrub.bytes_read,
+            scrub: scrub_progress(holder.scrub),
+            checked_bytes: holder.checked_bytes,
             peer_bytes_sent: sent.bytes,
             relayed_calls: sent.relayed_calls,
             contended_steps: kelpie_env::contended_steps(),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
 use kelpie_front::{Error, Health, Refusal};
-use kelpie_inode::Action;
+use kelpie_inode::{Action, Region};
 use kelpie_membership::Request;
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
@@ -152,16 +152,16 @@ impl Node {
     }
 
     async fn is_sound(&self, disk: DiskId) -> Result<bool, Error> {
-        let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk).await?;
+        let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk, &Region::ALL).await?;
         let mut missing = self.gateway.objects().missing(named, &[]).await;
-        self.drop_unnamed(disk, &mut missing).await?;
-        let remains = self.remains(disk, missing.keys().copied().collect()).await?;
+        self.drop_unnamed(disk, &Region::ALL, &mut missing).await?;
+        let remains = self.remains(disk, &Region::ALL, missing.keys().copied().collect()).await?;
         missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
         // Writes then go to new objects, which can be whole.
         if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
             self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
         }
         let has_copies = is_whole && !is_behind && missing.is_empty();
-        Ok(has_copies && (meta.salvaged.is_none() || self.outrun(disk).await?.is_empty()))
+        Ok(has_copies && (meta.salvaged.is_none() || self.outrun(disk, &Region::ALL).await?.is_empty()))
     }
 }

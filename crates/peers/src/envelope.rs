@@ -42,6 +42,7 @@ pub enum Kind {
     ProbeStore = 44,
     Outrun = 45,
     Missed = 46,
+    Verify = 43,
 
     Catalog = 50,
     Disk = 51,
@@ -58,6 +59,7 @@ pub enum Kind {
     Salvage = 62,
     Survey = 63,
     FindNameless = 64,
+    CheckRegion = 69,
     Holdings = 70,
     Examine = 71,
 }

@@ -54,6 +54,7 @@ fn invent(state: &mut State, nodes: u64) {
             logs: 330,
             attached_disks: 60 + index % 15,
             bytes_copied: 0,
+            scrub: kelpie_front::ScrubProgress::default(),
         }
     };
     let load = |rank: u64| {

@@ -1,8 +1,8 @@
 //! The pretend node's answers to management calls.
 
 use kelpie_front::{
-    CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Grant, Location,
-    NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Grant,
+    Location, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
 };
 
 use crate::Pretend;
@@ -80,7 +80,7 @@ impl Control for Pretend {
         self.state().status.clone()
     }
 
-    async fn check_disk(&self, disk: &str, _: bool) -> Result<CheckReport, Error> {
+    async fn check_disk(&self, disk: &str, _: CheckOptions) -> Result<CheckReport, Error> {
         self.with(disk, |_| ())?;
         Ok(CheckReport { leaked: 0, ..self.state().report.clone() })
     }

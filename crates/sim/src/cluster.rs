@@ -28,6 +28,7 @@ pub struct Layout {
     pub cache_size: u64,
     pub staging: StagingPolicy,
     pub repair_after: Duration,
+    pub scrub_period: Duration,
     pub bounds: Bounds,
     /// The longest that a message between a node's threads is now and then held up.
     pub thread_stall_max: Duration,
@@ -43,6 +44,7 @@ impl Layout {
             cache_size: 8 << 20,
             staging: StagingPolicy::default(),
             repair_after: Duration::from_secs(600),
+            scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,
             bounds: Bounds::STANDARD,
             thread_stall_max: Duration::ZERO,
         }
@@ -256,6 +258,7 @@ impl Cluster {
             cache_size: self.layout.cache_size,
             staging: self.layout.staging,
             slow_request: Duration::from_secs(1),
+            scrub_period: self.layout.scrub_period,
         };
         let (process, agreement_halted) = (member.machine.boot(), self.agreement_halted.clone());
         member.node.take();

@@ -51,15 +51,8 @@ impl Store {
         are_current.await.then_some(blocks)
     }
 
-    /// Like [`blocks`](Self::blocks), but it waits until damage is recorded.
-    pub(crate) async fn verify_blocks(&self, object: ObjectId, entries: &[Entry]) {
-        let (_, mut news) = self.read_pages(object, entries, Prefetched::new()).await;
-        self.drop_outdated(object, &mut news).await;
-        self.record(object, news).await;
-    }
-
     /// Also gives the entries that turned out to be of another kind: suspect, or sound after all.
-    async fn read_pages(
+    pub(crate) async fn read_pages(
         &self,
         object: ObjectId,
         entries: &[Entry],
@@ -98,7 +91,7 @@ impl Store {
     }
 
     /// Drops the news of blocks that are no longer in the pages that were read, and says whether there was none.
-    async fn drop_outdated(&self, object: ObjectId, news: &mut Vec<Entry>) -> bool {
+    pub(crate) async fn drop_outdated(&self, object: ObjectId, news: &mut Vec<Entry>) -> bool {
         let (shared, count) = (&self.shared, news.len());
         if count == 0 {
             return true;
@@ -117,7 +110,7 @@ impl Store {
         news.len() == count
     }
 
-    async fn record(&self, object: ObjectId, news: Vec<Entry>) {
+    pub(crate) async fn record(&self, object: ObjectId, news: Vec<Entry>) {
         match news.iter().filter(|entry| entry.kind == Kind::Suspect).count() {
             0 if news.is_empty() => return,
             0 => tracing::info!(%object, blocks = news.len(), "damaged blocks read well again"),

@@ -46,6 +46,7 @@ mod store;
 mod table;
 mod upkeep;
 mod varint;
+mod verify;
 mod watch;
 mod writer;
 
@@ -55,6 +56,7 @@ use serde::{Deserialize, Serialize};
 
 pub use options::Options;
 pub use store::{Store, Transfer};
+pub use verify::{OnDamage, Verified, VerifyCursor};
 
 /// What is known of a copy without reading the drive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

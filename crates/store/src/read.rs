@@ -1,4 +1,4 @@
-//! Reading blocks, for guests, for peers and for the scrubber. `fetch.rs` gets their bytes.
+//! Reading blocks, for guests and for peers. `fetch.rs` gets their bytes.
 
 use std::ops::Range;
 
@@ -148,36 +148,6 @@ impl Store {
                 return Ok(blocks);
             }
         }
-    }
-
-    /// Reads a copy's map and all its blocks from the drive, and returns how many bytes that was.
-    /// Damage to blocks is no error: it shows in [`info`](Self::info) afterwards.
-    pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
-        self.info(object).ok_or(ReadError::Unknown)?;
-        let mut bytes = self.scrub_log().await;
-        let stored = self.shared.map_from_drive(object).await?.ok_or(ReadError::Unknown)?;
-        // Every chunk's pages are safe from reuse, however long the whole takes.
-        let _reading = self.shared.gauge.reading();
-        let watch = self.shared.watches.watch(object);
-        for chunk in stored.leaves().flat_map(|leaf| leaf.chunks(2 * MIB as usize)) {
-            if watch.is_interrupted() {
-                return Err(ReadError::Unknown);
-            }
-            self.verify_blocks(object, chunk).await;
-            let mirrors = 2;
-            bytes += BLOCK_SIZE * (mirrors + chunk.iter().filter(|entry| entry.kind.has_page()).count());
-        }
-        Ok(bytes as u64)
-    }
-
-    /// Reads one copy's share of the log, so that a round of all copies covers it. Returns the bytes.
-    async fn scrub_log(&self) -> usize {
-        let share = self.shared.log.extent().length.div_ceil(self.usage().objects.max(1)).min(MIB);
-        self.shared.log.scrub(share).await;
-        if self.shared.log.is_flawed() {
-            self.shared.work.notify();
-        }
-        2 * share as usize * BLOCK_SIZE
     }
 
     /// Reads again what has failed in a copy. Whatever reads well now is no longer damaged.

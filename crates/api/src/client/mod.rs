@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Method;
 use kelpie_front::{
-    CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, Grant, Location, NodeMetrics,
-    Refusal, ReservationCommand, SnapshotInfo, Stakes, Status, Ticket, check_name,
+    CheckOptions, CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, Grant, Location,
+    NodeMetrics, Refusal, ReservationCommand, SnapshotInfo, Stakes, Status, Ticket, check_name,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -114,8 +114,10 @@ impl Client {
         self.get(path(disk, &format!("/location?offset={offset}"))?).await
     }
 
-    pub async fn check_disk(&self, disk: &str, repair: bool) -> Result<CheckReport, ClientError> {
-        let target = path(disk, &format!("/check?repair={repair}"))?;
+    pub async fn check_disk(&self, disk: &str, options: CheckOptions) -> Result<CheckReport, ClientError> {
+        let CheckOptions { repair, quick, run } = options;
+        let run = run.map(|run| format!("&run={run}")).unwrap_or_default();
+        let target = path(disk, &format!("/check?repair={repair}&quick={quick}{run}"))?;
         self.query(Call { patience: Patience::WhileAlive, ..Call::new(Method::POST, target) }).await
     }
 

@@ -8,8 +8,8 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_front::{
-    CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, Exports, Grant, Health, Location,
-    NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, check_name,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, Exports, Grant, Health,
+    Location, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -238,14 +238,14 @@ async fn reserve<N: Control>(
     Ok(Json(outcome?))
 }
 
-/// Reads every copy of everything that a disk and its snapshots map. It has no time limit.
-#[utoipa::path(post, path = "/v1/disks/{name}/check", params(("name" = String, Path), Repair),
+/// Checks every copy of everything that a disk and its snapshots map. It has no time limit.
+#[utoipa::path(post, path = "/v1/disks/{name}/check", params(("name" = String, Path), CheckOptions),
     responses((status = 200, body = CheckReport), (status = "default", body = Failure)))]
 async fn check_disk<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
-    Query(query): Query<Repair>,
+    Query(options): Query<CheckOptions>,
 ) -> Answer<CheckReport> {
     check_name(&name)?;
-    Ok(Json(link.await_long(move |node| async move { node.check_disk(&name, query.repair).await }).await??))
+    Ok(Json(link.await_long(move |node| async move { node.check_disk(&name, options).await }).await??))
 }

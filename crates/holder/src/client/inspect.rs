@@ -1,8 +1,6 @@
-//! Asking what an object's homes have, for checks and surveys.
+//! Asking what an object's homes have, for surveys and for what a check finds wanting.
 
 use std::collections::BTreeMap;
-use std::fmt;
-use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -13,21 +11,9 @@ use crate::NEAR_NODES;
 use crate::messages::{Doubt, INSPECTIONS_PER_MESSAGE, Inspect, Missed, Outrun};
 
 const CALLS_AT_ONCE: usize = 16;
-const VERIFY_PATIENCE: Duration = Duration::from_secs(60);
-const VERIFY_SILENCE: Duration = Duration::from_secs(2);
 
 /// Objects, and the version that is needed of each.
-type Versions = BTreeMap<ObjectId, Position>;
-
-/// What the homes of one object have.
-#[derive(Clone, Debug, Default)]
-pub struct Inspection {
-    /// Homes with an undamaged copy of the version asked for.
-    pub good: usize,
-    /// The others, and what is wrong with each.
-    pub faults: Vec<(NodeId, Fault)>,
-    pub bytes_read: u64,
-}
+pub(super) type Versions = BTreeMap<ObjectId, Position>;
 
 /// What the homes of an object can serve of the blocks that are needed, when none has all of the object.
 #[derive(Clone, Debug, Default)]
@@ -38,63 +24,7 @@ pub struct Remains {
     pub lost: BlockMask,
 }
 
-/// Why a home doesn't count as having a good copy. It displays as the end of a sentence about the node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    Silent,
-    Absent,
-    Behind,
-    Damaged,
-}
-
-impl fmt::Display for Fault {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Silent => "doesn't answer",
-            Self::Absent => "has no copy",
-            Self::Behind => "is behind",
-            Self::Damaged => "has damaged blocks",
-        })
-    }
-}
-
-impl Inspection {
-    /// Whether every home has said that it lacks the object, or a part of it.
-    pub fn is_lacking_everywhere(&self) -> bool {
-        self.good == 0 && self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind))
-    }
-
-    /// How many homes didn't answer.
-    pub fn silent(&self) -> usize {
-        self.faults.iter().filter(|(_, fault)| *fault == Fault::Silent).count()
-    }
-}
-
 impl Objects {
-    /// Has each home read its copy from its drive.
-    pub async fn inspect(&self, object: ObjectId, version: Position) -> Inspection {
-        let homes = self.peers.view().homes(object.partition());
-        let verify = |&home| {
-            self.peers.call_by_any_way(home, Inspect::verify(object), VERIFY_PATIENCE, VERIFY_SILENCE)
-        };
-        let mut inspection = Inspection::default();
-        for (&home, reply) in homes.iter().zip(join_all(homes.iter().map(verify)).await) {
-            inspection.bytes_read += reply.as_ref().map_or(0, |reply| reply.bytes_read);
-            let fault = match reply.map(|reply| reply.into_copy()) {
-                Err(_) => Fault::Silent,
-                Ok(None) => Fault::Absent,
-                Ok(Some(copy)) if copy.coverage.version() < version => Fault::Behind,
-                Ok(Some(copy)) if copy.damaged => Fault::Damaged,
-                Ok(Some(_)) => {
-                    inspection.good += 1;
-                    continue;
-                }
-            };
-            inspection.faults.push((home, fault));
-        }
-        inspection
-    }
-
     /// Those of the objects that no home is seen to have an undamaged copy of, at the version given.
     /// No drive is read, and the `absent` nodes aren't asked.
     pub async fn missing(&self, mut objects: Versions, absent: &[NodeId]) -> Versions {

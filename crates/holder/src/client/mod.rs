@@ -1,5 +1,6 @@
 //! Using the cluster's objects from any node.
 
+mod check;
 mod inherited;
 mod inspect;
 mod lateness;
@@ -14,8 +15,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use check::{Fault, Inspection, Inspections};
 use futures::{StreamExt, stream};
-pub use inspect::{Fault, Inspection, Remains};
+pub use inspect::Remains;
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
 use kelpie_types::{NodeId, ObjectId, Position, codec};

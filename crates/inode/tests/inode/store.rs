@@ -120,7 +120,7 @@ impl Store {
     }
 
     pub fn assert_no_garbage(&self, meta: &Meta, as_of: Position) {
-        let named = run(Census { meta, as_of, pages: self }.named()).unwrap();
+        let named = run(Census { meta, as_of, pages: self }.named(&kelpie_inode::Region::ALL)).unwrap();
         let is_own = |object: &&ObjectId| object.disk == meta.disk;
         assert!(
             self.objects.keys().filter(is_own).eq(named.keys().filter(is_own)),

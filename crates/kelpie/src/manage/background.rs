@@ -61,13 +61,7 @@ async fn watch(work: Work, client: &Client, output: Output) -> Result {
                 Some(problem) => format!("{:?}: {problem}", status.health),
                 None => format!("{:?}: {}", status.health, status::recovery(progress)),
             },
-            Work::Scrub => {
-                format!(
-                    "{} scrubbed{}",
-                    Size(progress.scrubbed_bytes),
-                    status::pace(progress.scrub_rate_limit)
-                )
-            }
+            Work::Scrub => format!("{} scrubbed; {}", Size(progress.scrubbed_bytes), status::scrub(&status)),
         };
         if line != previous {
             write(format_args!("{line}\n"))?;

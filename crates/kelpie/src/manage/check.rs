@@ -1,11 +1,12 @@
 //! `kelpie check`: every disk in turn, and then every node for leaks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use indicatif::ProgressBar;
 use kelpie_api::Client;
-use kelpie_front::{CheckReport, Refusal};
+use kelpie_front::{CheckOptions, CheckReport, DiskSummary, Refusal};
 use serde::Serialize;
 
 use crate::error::{Error, Result};
@@ -13,10 +14,12 @@ use crate::output::{Output, count_bar};
 use crate::units::{Size, count};
 
 /// Many disks mean many hosts to share the reading, and mostly waiting for round trips.
-const DISKS_PER_WORKER: usize = 500;
+const DISKS_PER_WORKER: usize = 100;
 const WORKERS_MIN: usize = 4;
 const WORKERS_MAX: usize = 64;
 const FINDINGS_MAX: usize = 200;
+/// Where no bar can be drawn, as in a log, there is a line this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default, Serialize)]
 struct Summary {
@@ -28,15 +31,7 @@ struct Summary {
 
 impl Summary {
     fn add(&mut self, report: CheckReport) {
-        self.total.objects += report.objects;
-        self.total.bytes_read += report.bytes_read;
-        self.total.degraded += report.degraded;
-        self.total.awaiting_holders += report.awaiting_holders;
-        self.total.unchecked += report.unchecked;
-        self.total.lost += report.lost;
-        self.total.leaked += report.leaked;
-        self.total.repaired += report.repaired;
-        report.findings.into_iter().for_each(|finding| self.find(finding));
+        self.total.add(report, FINDINGS_MAX);
     }
 
     fn find(&mut self, finding: String) {
@@ -77,14 +72,18 @@ impl Summary {
     }
 }
 
-pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
+pub async fn run(client: &Client, repair: bool, quick: bool, output: Output) -> Result {
     let (bar, mut summary) = (count_bar("Checking", 0), Summary::default());
-    check_disks(client, repair, &bar, &mut summary).await?;
-    bar.set_message("looking for leaks");
-    // Leaks don't fail the check, so neither does being unable to look for them.
-    match client.check_leaks(repair).await {
-        Ok(report) => summary.add(CheckReport { objects: 0, ..report }),
-        Err(error) => summary.find(format!("Leaks could not be looked for: {error}.")),
+    let options = CheckOptions { repair, quick, run: Some(fastrand::u64(..)) };
+    check_disks(client, options, &bar, &mut summary).await?;
+    // The search reads every block map.
+    if !quick {
+        bar.set_message("looking for leaks");
+        // Leaks don't fail the check, so neither does being unable to look for them.
+        match client.check_leaks(repair).await {
+            Ok(report) => summary.add(CheckReport { objects: 0, ..report }),
+            Err(error) => summary.find(format!("Leaks could not be looked for: {error}.")),
+        }
     }
     drop(bar);
 
@@ -96,14 +95,20 @@ pub async fn run(client: &Client, repair: bool, output: Output) -> Result {
 
 /// What a disk had when the check began may live on in a clone made since, though the disk, or its name,
 /// is gone by its turn. So the list is read again until none has gone.
-async fn check_disks(client: &Client, repair: bool, bar: &ProgressBar, summary: &mut Summary) -> Result {
-    let mut seen = BTreeSet::new();
+async fn check_disks(
+    client: &Client,
+    options: CheckOptions,
+    bar: &ProgressBar,
+    summary: &mut Summary,
+) -> Result {
+    let (mut seen, mut last_told) = (BTreeSet::new(), Instant::now());
     let mut disks = client.disks().await?;
     while !disks.is_empty() {
         seen.extend(disks.iter().map(|disk| disk.id));
+        sort_by_family(&mut disks);
         bar.inc_length(disks.len() as u64);
         let mut reports = futures::stream::iter(&disks)
-            .map(|disk| async { (&disk.name, client.check_disk(&disk.name, repair).await) })
+            .map(|disk| async { (&disk.name, client.check_disk(&disk.name, options).await) })
             .buffer_unordered((disks.len() / DISKS_PER_WORKER).clamp(WORKERS_MIN, WORKERS_MAX));
         while let Some((name, report)) = reports.next().await {
             match report {
@@ -118,6 +123,12 @@ async fn check_disks(client: &Client, repair: bool, bar: &ProgressBar, summary: 
                 }
             }
             bar.inc(1);
+            let read = format!("{} read", Size(summary.total.bytes_read));
+            if bar.is_hidden() && last_told.elapsed() >= PROGRESS_INTERVAL {
+                eprintln!("Checked {} of {} disks, {read}.", bar.position(), seen.len());
+                last_told = Instant::now();
+            }
+            bar.set_message(read);
         }
         drop(reports);
         let mut listed = client.disks().await?;
@@ -127,4 +138,13 @@ async fn check_disks(client: &Client, repair: bool, bar: &ProgressBar, summary: 
         disks = listed;
     }
     Ok(())
+}
+
+/// Puts an image and its clones together, since holders remember only the copies that they have read lately.
+fn sort_by_family(disks: &mut [DiskSummary]) {
+    let parents: BTreeMap<_, _> =
+        disks.iter().filter_map(|it| Some((it.id, it.parent.as_ref()?.id))).collect();
+    let founder =
+        |id| std::iter::successors(Some(id), |id| parents.get(id).copied()).take(parents.len() + 1).last();
+    disks.sort_by_cached_key(|disk| founder(disk.id));
 }

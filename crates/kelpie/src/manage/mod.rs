@@ -33,6 +33,9 @@ pub enum Command {
         /// Also mend bad copies and free leaked ones
         #[arg(long)]
         repair: bool,
+        /// Read no data: find missing and outdated copies, but not rotten or leaked ones
+        #[arg(long)]
+        quick: bool,
     },
     /// Create, inspect, copy and delete disks
     #[command(subcommand)]
@@ -59,7 +62,7 @@ impl Command {
         let client = &target.client().await?;
         match self {
             Self::Status => output.show(&client.status().await?, status::describe),
-            Self::Check { repair } => check::run(client, repair, output).await,
+            Self::Check { repair, quick } => check::run(client, repair, quick, output).await,
             Self::Disk(command) => command.run(client, output).await,
             Self::Snapshot(command) => command.run(client, output).await,
             Self::Member(command) => command.run(client, output).await,

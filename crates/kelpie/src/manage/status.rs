@@ -31,11 +31,8 @@ pub fn describe(status: &Status) -> String {
         format!("Voters    {}", status.voters.join(", ")),
         format!("Space     {} used, counting every copy", Size(total(|node| node.used_bytes))),
         format!("Recovery  {}", recovery(&status.recovery)),
+        format!("Scrub     {}", scrub(status)),
     ]);
-    lines.extend(status.recovery.scrub_rate_limit.map(|rate| match rate {
-        0 => "Scrub     paused".into(),
-        _ => format!("Scrub     limited to {}/s on each node", Size(rate)),
-    }));
     lines.push(String::new());
     let unusual = |node: &&NodeStatus| standing(node) != "up";
     if nodes.len() <= LISTED_MAX {
@@ -54,13 +51,31 @@ pub fn recovery(recovery: &Recovery) -> String {
         left => format!("{} to copy, at {}/s", count(left, "object"), Size(recovery.bytes_per_second)),
     };
     if let Some(seconds @ 1..) = recovery.seconds_left {
-        let rounded = if seconds > 300 { seconds / 60 * 60 } else { seconds };
-        text += &format!(", about {} left", humantime::format_duration(Duration::from_secs(rounded)));
+        text += &format!(", about {} left", roughly(seconds));
     }
     text + &pace(recovery.rate_limit)
 }
 
-pub fn pace(limit: Option<u64>) -> String {
+/// Of the node that has been at its round the longest.
+pub fn scrub(status: &Status) -> String {
+    let slowest =
+        status.nodes.iter().filter(|node| node.reporting).max_by_key(|node| node.scrub.round_seconds);
+    let text = match slowest.filter(|node| node.scrub.round_seconds > 0) {
+        None => "between rounds".to_owned(),
+        Some(NodeStatus { name, scrub, .. }) => {
+            let (taken, period) = (roughly(scrub.round_seconds), roughly(scrub.period_seconds));
+            format!("{}% done on {name}, which began first: {taken} into its {period}", scrub.percent_done)
+        }
+    };
+    text + &pace(status.recovery.scrub_rate_limit)
+}
+
+fn roughly(seconds: u64) -> humantime::FormattedDuration {
+    let unit = [3600, 60].into_iter().find(|unit| seconds > 5 * unit).unwrap_or(1);
+    humantime::format_duration(Duration::from_secs(seconds / unit * unit))
+}
+
+fn pace(limit: Option<u64>) -> String {
     match limit {
         None => String::new(),
         Some(0) => " (paused)".into(),

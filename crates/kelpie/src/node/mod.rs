@@ -170,5 +170,6 @@ fn config(settings: &Settings) -> Config {
         cache_size: settings.cache_size,
         staging: settings.staging,
         slow_request: settings.slow_request,
+        scrub_period: settings.scrub_period,
     }
 }

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use kelpie_nbd::Endpoint;
-use kelpie_node::StagingPolicy;
+use kelpie_node::{SCRUB_PERIOD_DEFAULT, StagingPolicy};
 use kelpie_os::Engine;
 use kelpie_turns::Polling;
 use serde::{Deserialize, Deserializer};
@@ -24,6 +24,7 @@ const CACHE_SIZE_MIN: Size = Size(1 << 20);
 /// As long as a DNS name. Every epoch carries every node's labels, and must fit in one message.
 const LABEL_LENGTH_MAX: usize = 255;
 const REPAIR_AFTER_DEFAULT: Duration = Duration::from_secs(300);
+const SCRUB_PERIOD_MIN: Duration = Duration::from_secs(10);
 const SLOW_REQUEST_DEFAULT: Duration = Duration::from_millis(50);
 const WEIGHT_DEFAULT: u32 = 100;
 
@@ -99,6 +100,9 @@ pub struct Flags {
     /// Log where guests' requests spent their time, if they take this long [default: 50ms]
     #[arg(long, value_name = "DURATION")]
     slow_request: Option<Parsed<humantime::Duration>>,
+    /// How long the scrubber may take to read all that this node holds [default: 14d]
+    #[arg(long, value_name = "DURATION")]
+    scrub_period: Option<Parsed<humantime::Duration>>,
     /// How to log to stderr; KELPIE_LOG sets how much, such as `debug` [default: text]
     #[arg(long)]
     log_format: Option<LogFormat>,
@@ -132,6 +136,7 @@ pub struct Settings {
     pub staging: StagingPolicy,
     pub repair_after: Duration,
     pub slow_request: Duration,
+    pub scrub_period: Duration,
     pub log_format: LogFormat,
     pub io_engine: Engine,
     pub polling: Polling,
@@ -188,10 +193,19 @@ impl Flags {
                 .slow_request
                 .or(file.slow_request)
                 .map_or(SLOW_REQUEST_DEFAULT, |time| *time.0),
+            scrub_period: self
+                .scrub_period
+                .or(file.scrub_period)
+                .map_or(SCRUB_PERIOD_DEFAULT, |time| *time.0),
             log_format: self.log_format.or(file.log_format).unwrap_or(LogFormat::Text),
             io_engine: environment::io_engine()?,
             polling: environment::polling(),
         };
+        if settings.scrub_period < SCRUB_PERIOD_MIN {
+            return Err(Error::Usage(
+                "--scrub-period must be at least 10s; `kelpie scrub pause` stops scrubbing".into(),
+            ));
+        }
         kelpie_front::check_name(&settings.name).map_err(|error| Error::Usage(error.to_string()))?;
         if settings.host.len().max(settings.rack.len()) > LABEL_LENGTH_MAX {
             return Err(Error::Usage(format!("--host and --rack may have up to {LABEL_LENGTH_MAX} bytes")));
@@ -267,6 +281,7 @@ mod tests {
         assert_eq!(flags.cache_size.map(|size| size.0), Some(Size(CACHE_SIZE_DEFAULT)));
         assert_eq!(flags.repair_after.map(|time| *time.0), Some(REPAIR_AFTER_DEFAULT));
         assert_eq!(flags.slow_request.map(|time| *time.0), Some(SLOW_REQUEST_DEFAULT));
+        assert_eq!(flags.scrub_period.map(|time| *time.0), Some(SCRUB_PERIOD_DEFAULT));
         assert!(toml::from_str::<Flags>("cache_size = '1G'").is_err());
     }
 }

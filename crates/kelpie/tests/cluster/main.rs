@@ -6,6 +6,7 @@
 mod bad_input;
 mod bench;
 mod bounds;
+mod checking;
 mod clients;
 mod damage;
 mod data_path;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::DiskRef;
-use kelpie_inode::{Census, Checkpoint, Op, Unreadable};
+use kelpie_inode::{Census, Checkpoint, Op, Region, Unreadable};
 use kelpie_log::KeptLog;
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Position, Slot, codec};
@@ -122,11 +122,13 @@ impl Node {
             Ok(meta) => meta,
             Err(Unreadable(list)) => return Some(vec![list]),
         };
-        let mut named =
-            match (Census { meta: &meta, as_of: mark.through(), pages: &*self.gateway }).named().await {
-                Ok(named) => named,
-                Err(Unreadable(page)) => return Some(vec![page]),
-            };
+        let mut named = match (Census { meta: &meta, as_of: mark.through(), pages: &*self.gateway })
+            .named(&Region::ALL)
+            .await
+        {
+            Ok(named) => named,
+            Err(Unreadable(page)) => return Some(vec![page]),
+        };
         let is_unspent = |birth: Position| birth >= meta.staging_horizon;
         let staged = request.staged.iter().filter(|object| is_unspent(object.birth));
         named.extend(staged.map(|&object| (object, object.birth)));

@@ -6,7 +6,7 @@ use kelpie_epoch::{Member, State};
 use kelpie_front::{DiskLoad, NodeState, NodeStatus, Recovery, Traffic};
 
 use super::RollCall;
-use crate::report::{BUSIEST, NodeReport};
+use crate::report::{BUSIEST, NodeReport, scrub_progress};
 
 impl RollCall<'_> {
     /// Sorted so that `node9` comes before `node10`.
@@ -29,7 +29,7 @@ impl RollCall<'_> {
             bytes_per_second,
             seconds_left: seconds_left.filter(|_| objects_left > 0),
             rate_limit: self.view.settings.recovery_rate,
-            scrubbed_bytes: self.sum(|report| report.holder.scrubbed_bytes),
+            scrubbed_bytes: self.sum(|report| report.holder.scrub.bytes_read),
             scrub_rate_limit: self.view.settings.scrub_rate,
         }
     }
@@ -77,5 +77,6 @@ fn node_status(member: &Member, state: State, report: Option<&NodeReport>) -> No
         logs: figure(|r| r.keeper.logs),
         attached_disks: figure(|r| r.attached_disks),
         bytes_copied: figure(|r| r.holder.bytes_copied),
+        scrub: report.map(|report| scrub_progress(report.holder.scrub)).unwrap_or_default(),
     }
 }

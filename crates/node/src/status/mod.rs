@@ -128,6 +128,7 @@ impl Node {
                 roll.critical_racks(),
                 roll.broken_links(),
                 roll.slow_drives(),
+                roll.overdue_scrubs(),
             ]
             .concat(),
             stranded: self.name_logs(stranded.logs, deadline).await,

@@ -208,6 +208,17 @@ impl RollCall<'_> {
         slow.map(describe).take(SENTENCES_MAX).collect()
     }
 
+    pub fn overdue_scrubs(&self) -> Vec<String> {
+        let is_overdue =
+            |report: &NodeReport| report.holder.scrub.round_seconds > report.holder.scrub.period_seconds;
+        let overdue = self.answered().filter(|(_, report)| is_overdue(report)).map(|(member, _)| member);
+        let cause = match self.view.settings.scrub_rate {
+            Some(_) => "`kelpie scrub resume` lifts the limit on its pace",
+            None => "it is catching up",
+        };
+        Vec::from_iter(name_some(overdue).map(|names| format!("scrubbing is overdue on {names}; {cause}")))
+    }
+
     pub fn broken_links(&self) -> Vec<String> {
         let mut cut_off: Vec<_> = self.answered().filter(|(_, report)| !report.relayed.is_empty()).collect();
         // A node that has lost many links is the likeliest culprit.

@@ -16,7 +16,7 @@ use std::time::Duration;
 pub use bounds::scaled_bounds;
 use futures::future::join_all;
 use kelpie_env::{Bound, BoundCounts};
-use kelpie_front::Control;
+use kelpie_front::{CheckOptions, Control};
 use nemesis::Nemesis;
 pub use plan::Extras;
 use plan::Plan;
@@ -118,12 +118,14 @@ async fn watch_status(stage: Rc<Stage>) {
 /// Everything named must have three good copies, and in time nothing else may have any.
 async fn check_copies(cluster: &Cluster, names: Vec<String>, rotted: bool) {
     cluster.until_healthy(RECOVERY).await;
+    let run = cluster.random().u64();
     let checks = async move |node: Rc<kelpie_node::Node>| {
         let listed = node.disks().await.expect("a healthy cluster lists its disks");
         assert!(listed.iter().map(|disk| &disk.name).eq(&names), "wrong answer: {listed:?}, not {names:?}");
+        let options = CheckOptions { repair: rotted, quick: false, run: Some(run) };
         for name in names {
             // Health can't know of rot that nothing has read, but it must be possible to repair it.
-            let report = node.check_disk(&name, rotted).await.expect("a healthy cluster can be checked");
+            let report = node.check_disk(&name, options).await.expect("a healthy cluster can be checked");
             assert_eq!((report.degraded, report.lost), (0, 0), "missing copies: {:?}", report.findings);
         }
     };

@@ -110,6 +110,11 @@ impl Plan {
                 logged_rate: 0,
             },
             repair_after: Duration::from_secs(*random.pick(&[3, 8, 600])),
+            scrub_period: if seed.is_multiple_of(5) {
+                Duration::from_secs(30)
+            } else {
+                kelpie_node::SCRUB_PERIOD_DEFAULT
+            },
             bounds: scaled_bounds(seed).unwrap_or(Bounds::STANDARD),
         };
         let reach = *random.pick(&[16, 32, 64]);

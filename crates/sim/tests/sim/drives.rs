@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::{Drive, Machine};
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health, NodeState};
+use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -23,7 +23,7 @@ fn restart_the_dead(cluster: &Cluster) {
 
 /// Has every holder read all that it has of the disk.
 async fn scrub(cluster: &Cluster) {
-    cluster.any_server().await.call(async |node| node.check_disk("disk", true).await).await;
+    cluster.any_server().await.call(async |node| node.check_disk("disk", CheckOptions::REPAIR).await).await;
 }
 
 #[test]

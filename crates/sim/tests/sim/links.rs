@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use kelpie_env::race;
-use kelpie_front::{CacheMode, Control, DiskCommand, Health, IoError, Refusal};
+use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Health, IoError, Refusal};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -143,7 +143,8 @@ fn the_first_check_across_a_cut_finds_every_copy() {
         write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 40, 1).await;
         cluster.sleep(QUIET).await;
         (2..4).for_each(|other| cluster.world.cut(&cluster.machine(1), &cluster.machine(other)));
-        let report = cluster.server(1).call(async |node| node.check_disk("disk", false).await).await;
+        let report =
+            cluster.server(1).call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await).await;
         assert_eq!(report.unwrap().unwrap().findings, [""; 0]);
         (4..6).for_each(|other| cluster.world.cut(&cluster.machine(6), &cluster.machine(other)));
         let report = cluster.server(6).call(async |node| node.check_leaks(false).await).await;

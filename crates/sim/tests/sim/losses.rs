@@ -1,7 +1,9 @@
 //! More losses than promised: health and `check` must say so, and there must be a way back to ok.
 
 use kelpie_env::Bounds;
-use kelpie_front::{CacheMode, CheckReport, ClusterCommand, Control, DiskCommand, Error, Health, Refusal};
+use kelpie_front::{
+    CacheMode, CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, Error, Health, Refusal,
+};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -13,7 +15,11 @@ const BESIDE_INODE: u64 = 0;
 const APART_FROM_INODE: u64 = 1;
 
 async fn check(cluster: &Cluster) -> CheckReport {
-    let report = cluster.any_server().await.call(async |node| node.check_disk("disk", false).await).await;
+    let report = cluster
+        .any_server()
+        .await
+        .call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await)
+        .await;
     report.unwrap().unwrap()
 }
 

@@ -1,6 +1,7 @@
 //! Whole clusters in the fake world: scripted scenarios, and a sample of seeds. Times are virtual.
 
 mod bounds;
+mod checking;
 mod clocks;
 mod confirming;
 mod drives;
@@ -24,6 +25,7 @@ mod resting;
 mod rig;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod scrubbing;
 mod seeds;
 mod sessions;
 mod sickness;

@@ -2,7 +2,7 @@
 //!
 //! Recovery is paused, and the homes go one by one. So logs and votes move away in time, and objects don't.
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health};
+use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -96,7 +96,11 @@ fn a_stand_in_serves_what_it_was_sent_and_that_gets_three_copies_again() {
         assert!(status.problems[0].contains("lost or out of reach in: clone, disk;"), "{status:?}");
         execute(&cluster, "clone", DiskCommand::Delete { with_snapshots: false }).await;
         execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "then".into() }).await;
-        let report = cluster.any_server().await.call(async |node| node.check_disk("disk", false).await).await;
+        let report = cluster
+            .any_server()
+            .await
+            .call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await)
+            .await;
         let findings = report.unwrap().unwrap().findings;
         assert!(findings[0].ends_with("lost 8192 bytes at 0, 12288 bytes at 20480"), "{findings:?}");
 

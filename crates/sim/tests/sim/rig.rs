@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
+use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 pub const BLOCK: usize = 4096;
@@ -113,7 +113,23 @@ pub async fn draw_log(cluster: &Cluster, disk: &'static str, guest: &Guest, offs
 }
 
 pub async fn expect_three_copies(cluster: &Cluster, disk: &'static str) {
-    let report = cluster.any_server().await.call(async |node| node.check_disk(disk, false).await).await;
+    let report =
+        cluster.any_server().await.call(async |node| node.check_disk(disk, CheckOptions::PLAIN).await).await;
     let report = report.unwrap().unwrap();
     assert!(report.objects > 0 && report.degraded + report.lost == 0, "missing copies: {report:?}");
+}
+
+/// Fills the start of a disk with blocks that all hold `number`, and waits for write-back.
+pub async fn fill_mebibytes(cluster: &Cluster, guest: &Guest, mebibytes: u64, number: u64) {
+    for nth in 0..mebibytes {
+        guest.write(nth << 20, block(number).repeat(256)).await.unwrap();
+    }
+    cluster.sleep(2 * QUIET).await;
+}
+
+/// Flips a bit in the last block of a node's store that holds `number`.
+pub fn rot_block(cluster: &Cluster, node: usize, number: u64) {
+    let drive = cluster.machine(node).drive();
+    let page = drive.read_file("store-data-0").unwrap().chunks(BLOCK).rposition(|page| page == block(number));
+    drive.flip_bit_at("store-data-0", (page.expect("the node has the block") * BLOCK) as u64);
 }

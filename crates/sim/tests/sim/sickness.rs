@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use kelpie_env::race;
 use kelpie_fake::Filter;
-use kelpie_front::{CacheMode, Control, DiskCommand, Health, NodeState, Status};
+use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Health, NodeState, Status};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -78,7 +78,8 @@ fn is_repaired(seed: u64, cause: &str, restarts: bool, strike: impl Fn(&Cluster,
             stop.set(true);
         };
         let (number, ()) = join(keep_writing(&cluster, &guest, &stop), trouble).await;
-        let check = cluster.server(well).call(async |node| node.check_disk("disk", false).await).await;
+        let check =
+            cluster.server(well).call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await).await;
         assert_eq!(check.unwrap().unwrap().findings, [""; 0]);
         assert_eq!(
             cluster.server(well).call(async |node| node.disks().await).await.unwrap().unwrap().len(),

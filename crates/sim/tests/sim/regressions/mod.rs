@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::race;
-use kelpie_front::{CacheMode, Control, DiskCommand, Error, NodeState, Refusal};
+use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Error, NodeState, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::confirming::calls;
@@ -169,7 +169,9 @@ fn check_while_inode_is_away(seed: u64) -> bool {
             std::future::pending().await
         };
         let checker = cluster.server(others[1]);
-        let report = race(checker.call(async |node| node.check_disk("disk", true).await), outage).await;
+        let report =
+            race(checker.call(async |node| node.check_disk("disk", CheckOptions::REPAIR).await), outage)
+                .await;
         assert!(matches!(report, Some(Err(Error::Unavailable))), "seed {seed}: {report:?}");
         if has_returned.get() {
             cluster.until_healthy(RECOVERY).await;

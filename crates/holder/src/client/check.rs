@@ -1,0 +1,171 @@
+//! Asking all three homes about each of many objects, for `kelpie check`.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::View;
+use kelpie_peers::CallError;
+use kelpie_store::CopyInfo;
+use kelpie_types::{COPIES, NodeId, ObjectId, Position};
+
+use super::Objects;
+use super::inspect::Versions;
+use crate::messages::{
+    INSPECTIONS_PER_MESSAGE, Inspect, Reading, VERIFICATIONS_PER_MESSAGE, Verified, Verify,
+};
+
+const HOMES_AT_ONCE: usize = 64;
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the homes of one object have.
+#[derive(Clone, Debug)]
+pub struct Inspection {
+    /// The version that was asked for.
+    pub version: Position,
+    /// Homes with an undamaged copy of it.
+    pub good: usize,
+    /// The others, and what is wrong with each.
+    pub faults: Vec<(NodeId, Fault)>,
+}
+
+/// The objects that have fewer than three good copies, and what it took to find them.
+#[derive(Default)]
+pub struct Inspections {
+    pub faulty: BTreeMap<ObjectId, Inspection>,
+    pub bytes_read: u64,
+}
+
+/// Why a home doesn't count as having a good copy. It displays as the end of a sentence about the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Silent,
+    Absent,
+    Behind,
+    Damaged,
+}
+
+impl Fault {
+    fn of(copy: Option<CopyInfo>, version: Position) -> Option<Self> {
+        match copy {
+            None => Some(Self::Absent),
+            Some(copy) if copy.coverage.version() < version => Some(Self::Behind),
+            Some(copy) => copy.damaged.then_some(Self::Damaged),
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Silent => "doesn't answer",
+            Self::Absent => "has no copy",
+            Self::Behind => "is behind",
+            Self::Damaged => "has damaged blocks",
+        })
+    }
+}
+
+impl Inspection {
+    /// Before any fault is known.
+    fn new(view: &View, object: ObjectId, version: Position) -> Self {
+        Self { version, good: view.homes(object.partition()).len(), faults: Vec::new() }
+    }
+
+    /// Whether every home has said that it lacks the object, or a part of it.
+    pub fn is_lacking_everywhere(&self) -> bool {
+        self.good == 0 && self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind))
+    }
+
+    /// How many homes didn't answer.
+    pub fn silent(&self) -> usize {
+        self.faults.iter().filter(|(_, fault)| *fault == Fault::Silent).count()
+    }
+}
+
+impl Objects {
+    /// With `reading`, each home first reads its copies from its drive. No data leaves it.
+    pub async fn inspect(&self, mut objects: Versions, reading: Option<Reading>) -> Inspections {
+        let mut all = Inspections::default();
+        while !objects.is_empty() {
+            let before = self.peers.view();
+            let found = self.inspect_under(&before, &objects, reading).await;
+            all.bytes_read += found.bytes_read;
+            objects.clear();
+            // That took a while, and a node that has ceased to be a home may rightly have dropped its copy.
+            let after = self.peers.view();
+            for (object, inspection) in found.faulty {
+                if before.homes(object.partition()) == after.homes(object.partition()) {
+                    all.faulty.insert(object, inspection);
+                } else {
+                    objects.insert(object, inspection.version);
+                }
+            }
+        }
+        all
+    }
+
+    async fn inspect_under(&self, view: &View, objects: &Versions, reading: Option<Reading>) -> Inspections {
+        let (mut found, mut by_home) = (Inspections::default(), BTreeMap::<NodeId, Vec<ObjectId>>::new());
+        for (count, (&object, &version)) in objects.iter().enumerate() {
+            let homes = view.homes(object.partition());
+            if homes.len() < COPIES {
+                found.faulty.insert(object, Inspection::new(view, object, version));
+            }
+            homes.into_iter().for_each(|home| by_home.entry(home).or_default().push(object));
+            if count % VERIFICATIONS_PER_MESSAGE == 0 {
+                kelpie_env::yield_now().await;
+            }
+        }
+        let found = RefCell::new(found);
+        let note = |object, home, fault| {
+            let faulty = &mut found.borrow_mut().faulty;
+            let inspection =
+                faulty.entry(object).or_insert_with(|| Inspection::new(view, object, objects[&object]));
+            inspection.good -= 1;
+            inspection.faults.push((home, fault));
+            inspection.faults.sort_by_key(|&(node, _)| node);
+        };
+        let ask_home = async |(home, held): (NodeId, Vec<ObjectId>)| {
+            let mut rest = &held[..];
+            while !rest.is_empty() {
+                let Ok(reply) = self.ask_about(home, rest, reading).await else { break };
+                found.borrow_mut().bytes_read += reply.bytes_read;
+                let answered = rest.split_off(..reply.copies.len().min(rest.len())).unwrap_or_default();
+                for (&object, copy) in answered.iter().zip(reply.copies) {
+                    Fault::of(copy, objects[&object]).inspect(|&fault| note(object, home, fault));
+                }
+            }
+            for unanswered in rest.chunks(VERIFICATIONS_PER_MESSAGE) {
+                unanswered.iter().for_each(|&object| note(object, home, Fault::Silent));
+                kelpie_env::yield_now().await;
+            }
+        };
+        // Disks that are checked side by side would otherwise all call on the same homes at once.
+        let mut by_home = Vec::from_iter(by_home);
+        let first = self.peers.rt().random() as usize % by_home.len().max(1);
+        by_home.rotate_left(first);
+        stream::iter(by_home).for_each_concurrent(HOMES_AT_ONCE, ask_home).await;
+        found.into_inner()
+    }
+
+    /// The reply is about the first few of `objects`.
+    async fn ask_about(
+        &self,
+        home: NodeId,
+        objects: &[ObjectId],
+        reading: Option<Reading>,
+    ) -> Result<Verified, CallError> {
+        let first = |count: usize| objects[..count.min(objects.len())].to_vec();
+        let Some(reading) = reading else {
+            let inspect = Inspect { objects: first(INSPECTIONS_PER_MESSAGE), verify: false };
+            let reply = self.peers.call_by_any_way(home, inspect, CALL_TIMEOUT, SILENCE_TIMEOUT).await?;
+            return Ok(Verified { copies: reply.copies, bytes_read: 0 });
+        };
+        let verify = Verify { objects: first(VERIFICATIONS_PER_MESSAGE), reading };
+        self.peers.call_by_any_way(home, verify, CALL_TIMEOUT, SILENCE_TIMEOUT).await
+    }
+}

@@ -1,0 +1,169 @@
+//! What `kelpie check` reads, what it leaves alone, and what guests feel of it.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use kelpie_front::{CacheMode, CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand};
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+const IMAGE_MIB: u64 = 16;
+const CLONES: u64 = 12;
+const QUICK: CheckOptions = CheckOptions { quick: true, ..CheckOptions::PLAIN };
+
+/// All at once, as one run, through one node.
+async fn check_all(cluster: &Cluster, options: CheckOptions) -> CheckReport {
+    let options = CheckOptions { run: Some(cluster.random().u64()), ..options };
+    let checks = async move |node: std::rc::Rc<kelpie_node::Node>| {
+        let disks = node.disks().await.unwrap();
+        join_all(disks.iter().map(|disk| node.check_disk(&disk.name, options))).await
+    };
+    let mut total = CheckReport::default();
+    for report in cluster.server(0).call(checks).await.unwrap() {
+        total.add(report.unwrap(), usize::MAX);
+    }
+    total
+}
+
+/// An image whose first block is the only one to hold 7, and clones that have each overwritten one other.
+async fn make_clones(cluster: &Cluster) {
+    administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+    let image = create(cluster, "image", CacheMode::Writethrough, 0).await;
+    fill_mebibytes(cluster, &image, IMAGE_MIB, 1).await;
+    image.write(0, block(7)).await.unwrap();
+    snapshot(cluster, "image", "gold").await;
+    for nth in 0..CLONES {
+        let (name, parent) = (format!("clone{nth}"), "image".into());
+        execute(cluster, &name, DiskCommand::Clone { parent, snapshot: "gold".into(), cache: None }).await;
+        open(cluster, &name).await.write(SLOT, block(2)).await.unwrap();
+    }
+    cluster.sleep(2 * QUIET).await;
+}
+
+/// The bytes that all nodes have read from their drives, and sent.
+fn read_and_sent(cluster: &Cluster) -> (u64, u64) {
+    let machines = || cluster.nodes().map(|node| cluster.machine(node));
+    let read = machines().map(|machine| machine.drive().counters().bytes_read).sum();
+    (read, machines().map(|machine| machine.sent().total_bytes()).sum())
+}
+
+#[test]
+fn what_clones_share_is_read_once_and_where_it_lies() {
+    for is_image_deleted in [false, true] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            make_clones(&cluster).await;
+            if is_image_deleted {
+                execute(&cluster, "image", DiskCommand::Delete { with_snapshots: true }).await;
+            }
+            let held = (3 * IMAGE_MIB) << 20;
+            for (options, expected) in [(CheckOptions::PLAIN, held), (QUICK, 0), (CheckOptions::PLAIN, held)]
+            {
+                let before = read_and_sent(&cluster);
+                let report = check_all(&cluster, options).await;
+                let (read, sent) = read_and_sent(&cluster);
+                assert_eq!(report.degraded + report.lost + report.unchecked, 0, "{report:?}");
+                for read in [read - before.0, report.bytes_read] {
+                    assert!((expected..expected + held / 20).contains(&read), "{read} read for {options:?}");
+                }
+                assert!(sent - before.1 < held / 50, "{} sent", sent - before.1);
+            }
+            let metrics = cluster.server(0).call(async |node| node.metrics().await).await.unwrap();
+            assert!(metrics.peer_calls["checkregion"] > 0, "one node did it all");
+        });
+    }
+}
+
+#[test]
+fn rot_is_reported_for_every_clone_and_left_until_repair_is_asked_for() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        make_clones(&cluster).await;
+        rot_block(&cluster, 1, 7);
+        let rotten = cluster.machine(1).drive().read_file("store-data-0");
+        for _ in 0..2 {
+            let report = check_all(&cluster, CheckOptions::PLAIN).await;
+            assert_eq!((report.degraded, report.lost), (CLONES + 1, 0), "{report:?}");
+            assert!(report.findings.iter().all(|it| it.ends_with("n1 has damaged blocks")), "{report:?}");
+            cluster.sleep(2 * QUIET).await;
+            assert!(cluster.machine(1).drive().read_file("store-data-0") == rotten, "the copy has changed");
+        }
+        let report = check_all(&cluster, CheckOptions::REPAIR).await;
+        assert!(report.repaired > 0 && report.degraded == 0, "{report:?}");
+        assert_eq!(check_all(&cluster, CheckOptions::PLAIN).await.degraded, 0);
+    });
+}
+
+#[test]
+fn a_quick_check_finds_copies_that_are_missing_or_behind() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 1, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let older = cluster.machine(2).drive().copy();
+        write_slots(&guest, 2, 2).await;
+        cluster.sleep(2 * QUIET).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        cluster.machine(2).reboot();
+        cluster.machine(2).drive().restore(&older);
+        cluster.start(2);
+        cluster.sleep(2 * QUIET).await;
+        let report = check_all(&cluster, QUICK).await;
+        assert_eq!((report.degraded, report.bytes_read), (2, 0), "{report:?}");
+        assert!(
+            report.findings[0].ends_with("n2 is behind") && report.findings[1].ends_with("n2 has no copy")
+        );
+    });
+}
+
+#[test]
+fn the_far_end_of_a_snapshot_is_checked_though_the_disk_has_shrunk() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        snapshot(&cluster, "disk", "small").await;
+        let size = (1 << 40) + SLOT;
+        execute(&cluster, "disk", DiskCommand::Resize { size }).await;
+        let guest = open(&cluster, "disk").await;
+        for (offset, number) in [(0, 1), ((256 << 30) - SLOT, 2), (256 << 30, 3), (size - SLOT, 4)] {
+            guest.write(offset, block(number)).await.unwrap();
+        }
+        drop(guest);
+        snapshot(&cluster, "disk", "large").await;
+        cluster.sleep(QUIET).await;
+        execute(&cluster, "disk", DiskCommand::Rollback { snapshot: "small".into() }).await;
+        (1..=4).for_each(|number| rot_block(&cluster, 1, number));
+        let report = check_all(&cluster, CheckOptions::PLAIN).await;
+        // Each slot has a page and a directory of its own, and they share a root.
+        assert_eq!((report.objects, report.degraded), (3 * 4 + 1, 4), "{report:?}");
+    });
+}
+
+/// How long each of a guest's uncached reads takes, sorted.
+async fn time_reads(cluster: &Cluster, guest: &Guest, mebibytes: u64) -> Vec<Duration> {
+    let mut waits = Vec::new();
+    for _ in 0..1000 {
+        let began = cluster.rt().now();
+        guest.read(cluster.random().below(mebibytes << 8) * BLOCK as u64, BLOCK).await.unwrap();
+        waits.push(cluster.rt().now() - began);
+        cluster.sleep(Duration::from_millis(2)).await;
+    }
+    waits.sort();
+    waits
+}
+
+#[test]
+fn a_guest_waits_behind_a_check_seldom_and_for_one_short_read() {
+    Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(3) }, async |cluster| {
+        administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        fill_mebibytes(&cluster, &guest, 64, 1).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(200 << 20));
+        let alone = time_reads(&cluster, &guest, 64).await;
+        let (beside, report) =
+            join(time_reads(&cluster, &guest, 64), check_all(&cluster, CheckOptions::PLAIN)).await;
+        assert!(report.bytes_read >= (3 * 64) << 20);
+        let one_read = Duration::from_secs_f64(128.0 / (200 << 10) as f64);
+        assert!(beside[500] < alone[500] * 11 / 10, "median: {:?}, alone {:?}", beside[500], alone[500]);
+        assert!(beside[990] < alone[990] + one_read, "p99: {:?}, alone {:?}", beside[990], alone[990]);
+    });
+}

@@ -1,0 +1,109 @@
+//! Reading a copy from the drive to find damage, for the scrubber and for `kelpie check`.
+//!
+//! It goes in short steps, so that a caller can pause between them without keeping any page from being reused.
+
+use std::ops::Range;
+
+use kelpie_types::{BLOCK_SIZE, ObjectId, Position};
+
+use crate::entry::{Entry, Kind};
+use crate::fetch::Prefetched;
+use crate::load::Loader;
+use crate::pages::MIB;
+use crate::{ReadError, Store};
+
+const BLOCKS_PER_STEP: usize = MIB as usize;
+/// A guest's read may have to wait behind this many.
+const BLOCKS_PER_READ: usize = 32;
+
+/// Where in a copy a step begins: at an index and a position. The default is the copy's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct VerifyCursor((u16, Position));
+
+/// What is done about blocks that fail their checksums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnDamage {
+    /// They are marked, which shows in [`Store::info`], and has them repaired.
+    Mark,
+    Report,
+}
+
+/// The outcome of one step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verified {
+    pub bytes_read: u64,
+    /// Whether it found damage and left it unmarked.
+    pub has_unmarked_damage: bool,
+    /// `None` after the copy's last block.
+    pub next: Option<VerifyCursor>,
+}
+
+impl Store {
+    /// Reads a whole copy, marks any damage, and returns how many bytes that was.
+    pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
+        let (mut bytes, mut next) = (0, Some(VerifyCursor::default()));
+        while let Some(from) = next {
+            let step = self.verify_step(object, from, OnDamage::Mark).await?;
+            bytes += step.bytes_read;
+            next = step.next;
+        }
+        Ok(bytes)
+    }
+
+    /// Reads both mirrors of one leaf of a copy's map, and up to a MiB of its blocks.
+    ///
+    /// A block that is written or moved between two steps may be left out. It was checked on its way in.
+    pub async fn verify_step(
+        &self,
+        object: ObjectId,
+        from: VerifyCursor,
+        on_damage: OnDamage,
+    ) -> Result<Verified, ReadError> {
+        self.info(object).ok_or(ReadError::Unknown)?;
+        let takes_in_log = on_damage == OnDamage::Mark && from == VerifyCursor::default();
+        let log_pages = if takes_in_log { self.scrub_log().await } else { 0 };
+
+        let VerifyCursor(from) = from;
+        let has_cursor = |leaf: &Range<u16>| leaf.contains(&from.0);
+        let map = self.shared.map(object, &has_cursor, Loader::Scrubber).await?.ok_or(ReadError::Unknown)?;
+        let _reading = self.shared.gauge.reading();
+        let (indices, entries) = &map.0[0];
+        let rest = &entries[entries.partition_point(|entry| entry.key() < from)..];
+        let (taken, left) = rest.split_at(rest.len().min(BLOCKS_PER_STEP));
+        let pages = log_pages
+            + self.count_leaf_pages(object, from.0)
+            + taken.iter().filter(|entry| entry.kind.has_page()).count();
+
+        let mut news = Vec::new();
+        for chunk in taken.chunks(BLOCKS_PER_READ) {
+            news.extend(self.read_pages(object, chunk, Prefetched::new()).await.1);
+        }
+        self.drop_outdated(object, &mut news).await;
+        if on_damage == OnDamage::Mark {
+            self.record(object, std::mem::take(&mut news)).await;
+        }
+        let next_leaf = crate::root::ALL.contains(&indices.end).then_some((indices.end, Position::ZERO));
+        Ok(Verified {
+            bytes_read: (pages * BLOCK_SIZE) as u64,
+            has_unmarked_damage: news.iter().any(|entry| entry.kind == Kind::Suspect),
+            next: left.first().map(Entry::key).or(next_leaf).map(VerifyCursor),
+        })
+    }
+
+    /// Of both mirrors of the leaf that has this index.
+    fn count_leaf_pages(&self, object: ObjectId, index: u16) -> usize {
+        let roots = self.shared.index.borrow();
+        let listing = roots.root(object).and_then(|root| root.listings().find(|it| index < it.indices.end));
+        listing.and_then(|listing| listing.leaf()).map_or(0, |leaf| leaf.pages.len())
+    }
+
+    /// Reads one copy's share of the log, so that a round of all copies covers it. Returns the pages.
+    async fn scrub_log(&self) -> usize {
+        let share = self.shared.log.extent().length.div_ceil(self.usage().objects.max(1)).min(MIB);
+        self.shared.log.scrub(share).await;
+        if self.shared.log.is_flawed() {
+            self.shared.work.notify();
+        }
+        2 * share as usize
+    }
+}
