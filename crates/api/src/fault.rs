@@ -48,9 +48,9 @@ pub(crate) struct Failure {
 impl IntoResponse for Fault {
     fn into_response(self) -> Response {
         let status = match &self {
-            Self::Refused(Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::NoSuchNode) => {
-                StatusCode::NOT_FOUND
-            }
+            Self::Refused(
+                Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::NoSuchNode | Refusal::NoSuchDrive,
+            ) => StatusCode::NOT_FOUND,
             Self::Refused(Refusal::BadName { .. } | Refusal::BadSize { .. } | Refusal::BadOwner)
             | Self::Malformed { .. } => StatusCode::BAD_REQUEST,
             Self::Refused(_) => StatusCode::CONFLICT,

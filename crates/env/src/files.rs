@@ -56,3 +56,11 @@ pub trait Folder {
     /// Bytes that can still be written to the drive, as of about a second ago at worst.
     fn free_space(&self) -> u64;
 }
+
+/// The folders on a machine's other drives, by absolute path. Neither call holds up the thread, even on a hung drive.
+pub trait Mounts {
+    /// Where the file system that has this path is mounted. The path need not exist.
+    fn mount_point(&self, path: &str) -> Local<'static, Result<String, FileError>>;
+    /// Fails while anybody has the folder open, or has operations under way there, this process included.
+    fn open(&self, path: &str, create: bool) -> Local<'static, Result<Rc<dyn Folder>, FileError>>;
+}

@@ -14,6 +14,7 @@ mod reread;
 mod run_dir;
 mod runtime;
 pub mod sabotage;
+pub mod small_file;
 mod steps;
 mod threads;
 mod waits;
@@ -21,7 +22,7 @@ mod waits;
 use std::rc::Rc;
 
 pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
-pub use files::{ALIGNMENT, File, FileError, Folder};
+pub use files::{ALIGNMENT, File, FileError, Folder, Mounts};
 pub use network::{
     Address, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,
 };

@@ -31,6 +31,8 @@ pub enum Rule {
     CheckpointOnOneCopy,
     /// A surplus copy is dropped without asking the holders.
     DropSurplusUnconfirmed,
+    /// A copy is dropped once it has been moved to another drive, though it has grown meanwhile.
+    MoveDropsGrownCopy,
     /// Write-back replaces blocks that a snapshot needs.
     IgnoreSnapshotFloor,
     /// A deleted snapshot is freed though a clone holds it.

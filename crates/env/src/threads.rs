@@ -4,13 +4,14 @@ use std::rc::Rc;
 
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Folder, Local, Network, Rt, Service, race};
+use crate::{Folder, Local, Mounts, Network, Rt, Service, race};
 
 /// What a new thread can touch.
 pub struct Thread {
     pub rt: Rt,
     pub network: Rc<dyn Network>,
     pub folder: Rc<dyn Folder>,
+    pub mounts: Rc<dyn Mounts>,
     /// Names the service for the lanes that are [the holder's](crate::Lane::is_for_holder).
     pub serve: Box<dyn FnOnce(Rc<dyn Service>)>,
 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use kelpie_env::Folder;
 use crate::contents::{Contents, Edit, PAGE};
 use crate::directory::{Directory, Names, Renaming};
 use crate::executor::{Executor, Group};
-use crate::folder::Mount;
+use crate::folder::{Lock, Mount};
 use crate::inode::{Inode, SharedInode};
 
 const CAPACITY: u64 = 1 << 40;
@@ -46,6 +46,8 @@ pub(crate) struct Device {
     pub bad_sectors: RefCell<Vec<(SharedInode, u64)>>,
     pub failing_writes: Cell<f64>,
     pub failing_syncs: Cell<f64>,
+    /// Of whoever opened it last.
+    lock: RefCell<Weak<Lock>>,
     capacity: Cell<u64>,
     latency: RefCell<RangeInclusive<Duration>>,
     bytes_per_second: Cell<u64>,
@@ -107,6 +109,7 @@ impl Drive {
             bad_sectors: RefCell::default(),
             failing_writes: Cell::default(),
             failing_syncs: Cell::default(),
+            lock: RefCell::default(),
             capacity: Cell::new(CAPACITY),
             latency: RefCell::new(LATENCY),
             bytes_per_second: Cell::new(BYTES_PER_SECOND),
@@ -118,7 +121,18 @@ impl Drive {
     }
 
     pub(crate) fn folder(&self, owner: Rc<Group>) -> Rc<dyn Folder> {
-        Rc::new(Mount { device: self.0.clone(), owner })
+        let lock = Rc::new(Lock { owner });
+        self.0.lock.replace(Rc::downgrade(&lock));
+        Rc::new(Mount { device: self.0.clone(), lock })
+    }
+
+    pub(crate) fn is_in_use_by(&self, process: &Rc<Group>) -> bool {
+        self.0.lock.borrow().upgrade().is_some_and(|lock| Rc::ptr_eq(&lock.owner, process))
+    }
+
+    /// Whether a process that is alive has it open.
+    pub fn is_open(&self) -> bool {
+        self.0.lock.borrow().upgrade().is_some_and(|lock| lock.owner.is_alive())
     }
 
     pub(crate) fn abandon_operations(&self) {
@@ -270,6 +284,14 @@ impl Drive {
     /// Makes each sync fail with this chance, tearing what it should have saved.
     pub fn fail_syncs(&self, chance: f64) {
         self.0.failing_syncs.set(chance);
+    }
+
+    /// Makes everything fail, even if it was frozen.
+    pub fn die(&self) {
+        self.mend();
+        self.fail_reads(1.0);
+        self.fail_writes(1.0);
+        self.fail_syncs(1.0);
     }
 
     /// Gives back the room and the latency that it started with, and ends all failures but bad sectors.

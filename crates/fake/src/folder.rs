@@ -19,12 +19,17 @@ type Outcome<T> = Local<'static, Result<T, FileError>>;
 #[derive(Clone)]
 pub(crate) struct Mount {
     pub device: Rc<Device>,
+    pub lock: Rc<Lock>,
+}
+
+/// Shared by a folder, its files and their operations, as a real folder's lock is.
+pub(crate) struct Lock {
     pub owner: Rc<Group>,
 }
 
 impl Mount {
     fn start(&self, bytes: u64, operation: impl FnOnce(Ending) + 'static) {
-        if self.owner.is_alive() {
+        if self.lock.owner.is_alive() {
             self.device.start(bytes, operation);
         }
     }

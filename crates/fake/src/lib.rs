@@ -24,6 +24,7 @@ mod folder;
 mod inode;
 mod link;
 mod machine;
+mod mounts;
 mod network;
 mod process;
 mod promise;

@@ -18,6 +18,8 @@ pub(crate) struct Host {
     pub address: RefCell<Address>,
     pub clock: Rc<Clock>,
     pub drive: Drive,
+    /// Its other drives, by path.
+    pub mounts: RefCell<BTreeMap<String, Drive>>,
     /// The run directory.
     pub markers: RefCell<BTreeMap<String, Vec<u8>>>,
     reboots: Cell<u64>,
@@ -35,6 +37,10 @@ pub(crate) struct Host {
 impl Host {
     pub fn process(&self) -> Option<Process> {
         self.process.borrow().clone()
+    }
+
+    pub fn drives(&self) -> Vec<Drive> {
+        [self.drive.clone()].into_iter().chain(self.mounts.borrow().values().cloned()).collect()
     }
 
     /// Breaks the reference cycles that pass through this host.
@@ -60,6 +66,7 @@ impl Machine {
             address: RefCell::new(address.clone()),
             clock: Clock::new(executor.clone(), clock_reading),
             drive: Drive::new(executor.clone()),
+            mounts: RefCell::default(),
             markers: RefCell::default(),
             reboots: Cell::default(),
             process: RefCell::default(),
@@ -111,17 +118,44 @@ impl Machine {
     /// Peers see the connections break; to have the machine fall silent instead, isolate it first.
     pub fn power_cut(&self) {
         self.reboot();
-        self.0.drive.lose_power();
+        self.drives().iter().for_each(Drive::lose_power);
     }
 
     /// A power cut that leaves nothing to chance: all that wasn't synced is lost.
     pub fn power_cut_losing_all(&self) {
         self.reboot();
-        self.0.drive.drop_unsynced();
+        self.drives().iter().for_each(Drive::drop_unsynced);
     }
 
+    /// The one with its data directory.
     pub fn drive(&self) -> Drive {
         self.0.drive.clone()
+    }
+
+    /// That one, and then those that are mounted, in the order of their paths.
+    pub fn drives(&self) -> Vec<Drive> {
+        self.0.drives()
+    }
+
+    pub fn mounted(&self, path: &str) -> Option<Drive> {
+        self.0.mounts.borrow().get(path).cloned()
+    }
+
+    /// Puts an empty drive at the path, in place of any that is there.
+    pub fn mount_new(&self, path: &str) -> Drive {
+        let drive = Drive::new(self.0.fabric.executor.clone());
+        self.mount(path, drive.clone());
+        drive
+    }
+
+    /// No process may be using it, or the one that it replaces.
+    pub fn mount(&self, path: &str, drive: Drive) {
+        self.0.mounts.borrow_mut().insert(path.into(), drive);
+    }
+
+    /// No process may be using it.
+    pub fn unmount(&self, path: &str) -> Option<Drive> {
+        self.0.mounts.borrow_mut().remove(path)
     }
 
     pub fn address(&self) -> Address {

@@ -43,7 +43,7 @@ impl Running {
             self.host.process.take();
             self.host.clock.set_stopped(false);
             self.executor().kill(&self.group);
-            self.host.drive.abandon_operations();
+            self.host.drives().iter().for_each(crate::Drive::abandon_operations);
             self.inbox.take();
             // Dropped by the event loop, as the caller may be inside it.
             let service = (self.service.take(), self.holder_service.take());
@@ -113,7 +113,7 @@ impl Threads for Process {
     fn spawn_holder(&self, main: Box<dyn FnOnce(Thread) -> Local<'static, ()> + Send>) {
         let (Env { rt, network, folder, .. }, running) = (self.env(), self.0.clone());
         let serve = Box::new(move |service| drop(running.holder_service.replace(Some(service))));
-        self.0.spawn(main(Thread { rt, network, folder, serve }));
+        self.0.spawn(main(Thread { rt, network, folder, mounts: Rc::new(self.clone()), serve }));
     }
 }
 

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    CheckReport, DiskDetails, DiskSummary, Grant, Location, NodeMetrics, ReservationCommand, SnapshotInfo,
-    Stakes, Status,
+    CheckReport, DiskDetails, DiskSummary, DriveCommand, Grant, Location, NodeDrives, NodeMetrics,
+    ReservationCommand, SnapshotInfo, Stakes, Status,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -132,6 +132,10 @@ pub enum Refusal {
     NoSuchSnapshot,
     #[error("there is no such node; `kelpie member list` shows them all")]
     NoSuchNode,
+    #[error("that node has no such drive; `kelpie drive list` shows them all")]
+    NoSuchDrive,
+    #[error("nothing was done to that drive: {why}")]
+    Drive { why: String },
     #[error("that name is taken; choose another")]
     NameTaken,
     #[error("the disk has a client on node {node}; disconnect it first")]
@@ -232,6 +236,9 @@ pub trait Control: 'static {
     /// What it would cost to give these nodes up. It needs no majority of anything, changes nothing, and may
     /// take a minute or so.
     async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error>;
+    /// Both of these go straight to the named node, even if it is down or out.
+    async fn drives(&self, node: &str) -> Result<NodeDrives, Error>;
+    async fn change_drive(&self, node: &str, command: DriveCommand) -> Result<(), Error>;
 
     /// Sorted by name.
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error>;

@@ -5,6 +5,7 @@
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
 mod control;
+mod drives;
 mod names;
 mod reports;
 mod reservation;
@@ -14,6 +15,7 @@ mod volume;
 pub use control::{
     CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket,
 };
+pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{

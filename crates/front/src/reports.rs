@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CacheMode, Limits, ReservationInfo};
+use crate::{CacheMode, DriveStatus, Limits, ReservationInfo};
 
 /// The snapshot that a clone was made from, under the names that it had then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -114,6 +114,7 @@ pub struct NodeStatus {
     /// Bytes that it has received through recovery since it started.
     pub bytes_copied: u64,
     pub scrub: ScrubProgress,
+    pub drives: Vec<DriveStatus>,
 }
 
 /// How far a node's scrubber has got in its present round of all the node's copies.
@@ -264,6 +265,7 @@ pub struct NodeMetrics {
     pub used_bytes: u64,
     pub free_bytes: u64,
     pub damaged_objects: u64,
+    pub drives: Vec<DriveStatus>,
     pub recovery_objects_left: u64,
     pub recovery_bytes_copied: u64,
     pub scrubbed_bytes: u64,

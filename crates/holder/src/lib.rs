@@ -20,10 +20,10 @@ pub use client::{
     Fault, Inspection, Inspections, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms,
     Urgency,
 };
+use kelpie_drives::Drives;
 use kelpie_env::{Folder, Instant, Pacer, Signal};
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
-use kelpie_store::Store;
 use kelpie_types::{ObjectId, Partition};
 pub use messages::{Garbage, Reading};
 use recovery::Cause;
@@ -43,7 +43,9 @@ pub trait Auditor {
 
 pub struct Holder {
     peers: Peers,
-    store: Store,
+    store: Rc<Drives>,
+    /// Partitions that a lost drive had, and whose other holders are yet to be told.
+    unannounced: RefCell<BTreeSet<Partition>>,
     doubts: recovery::Doubts,
     intake: recovery::Intake,
     repairs: RefCell<recovery::Summary>,
@@ -82,7 +84,12 @@ pub struct HolderReport {
 
 impl Holder {
     /// Starts answering. Background work waits for [`run`](Self::run). The scrubber keeps its place in `folder`.
-    pub fn start(peers: Peers, store: Store, folder: Rc<dyn Folder>, scrub_period: Duration) -> Rc<Self> {
+    pub fn start(
+        peers: Peers,
+        store: Rc<Drives>,
+        folder: Rc<dyn Folder>,
+        scrub_period: Duration,
+    ) -> Rc<Self> {
         let holder = Rc::new(Self {
             doubts: recovery::Doubts::default(),
             intake: recovery::Intake::new(peers.rt()),
@@ -99,6 +106,7 @@ impl Holder {
             ruined_copies: Cell::new(0),
             peers: peers.clone(),
             store,
+            unannounced: RefCell::default(),
         });
         holder.store.partitions().into_iter().for_each(|partition| holder.doubt(partition, Cause::Started));
         peers.serve(&holder, Self::read);
@@ -123,13 +131,14 @@ impl Holder {
     pub fn run(self: &Rc<Self>, auditor: Rc<dyn Auditor>) {
         let rt = self.peers.rt();
         rt.spawn(self.clone().follow_epochs());
+        rt.spawn(self.clone().follow_drives());
         rt.spawn(self.clone().settle_doubts(auditor.clone()));
         rt.spawn(self.clone().mend(auditor.clone()));
         rt.spawn(self.clone().collect_garbage(auditor));
         rt.spawn(self.clone().scrub());
     }
 
-    pub fn store(&self) -> &Store {
+    pub fn store(&self) -> &Rc<Drives> {
         &self.store
     }
 
@@ -146,6 +155,7 @@ impl Holder {
     }
 
     /// How many copies it has had to drop since it started, because their block maps were ruined.
+    /// A lost drive counts as one.
     pub fn ruined_copies(&self) -> u64 {
         self.ruined_copies.get()
     }
@@ -158,7 +168,7 @@ impl Holder {
             objects: usage.objects,
             used_bytes: usage.used_bytes,
             free_bytes: usage.free_bytes,
-            doubted_partitions,
+            doubted_partitions: doubted_partitions + self.partitions_awaiting_drives(),
             objects_left,
             patches: self.store.incomplete().iter().filter(|it| !final_patches.contains(it)).count() as u64,
             damaged: self.store.damaged().len() as u64,

@@ -244,6 +244,7 @@ fn changing_one_limit_keeps_the_others() {
 fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
     let rig = Rig::new();
     let node = |name: &str, state, reporting| NodeStatus {
+        drives: Vec::new(),
         name: name.into(),
         state,
         reporting,

@@ -2,9 +2,9 @@
 
 use kelpie_env::Instant;
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error,
-    Exports, Grant, Limits, Location, NodeMetrics, Refusal, ReservationCommand, ReservedExport, SnapshotInfo,
-    Stakes, Status, Ticket, VolumeInfo, check_name, check_size, is_reserved,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DriveCommand,
+    Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
+    ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo, check_name, check_size, is_reserved,
 };
 use kelpie_gateway::{Handle, Settle};
 use kelpie_inode::{Action, Inode, Reservation};
@@ -120,6 +120,14 @@ impl Control for Node {
         let view = self.peers.view();
         let nodes = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<Vec<_>, _>>()?;
         Ok(self.work_out_stakes(&view, &nodes).await)
+    }
+
+    async fn drives(&self, node: &str) -> Result<NodeDrives, Error> {
+        self.ask_for_drives(node).await
+    }
+
+    async fn change_drive(&self, node: &str, command: DriveCommand) -> Result<(), Error> {
+        self.send_drive_command(node, command).await
     }
 
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {

@@ -39,7 +39,10 @@ impl Node {
             rt.sleep(STALL).await;
             let probe_stall = probing_since.get().map_or(Duration::ZERO, |since| rt.now() - since);
             // Both files, because gateways send no write-back to a node that has left an append unanswered.
-            let store_stall = self.holder.read(|there| there.holder.store().stall()).await;
+            let (store_stall, has_usable_drive) = self
+                .holder
+                .read(|there| (there.holder.store().stall(), there.holder.store().has_usable_drive()))
+                .await;
             let stall = self.wal.stall().max(store_stall).max(probe_stall);
             // A drive is fit again only by a probe that has ended before the next look.
             let awaits_proof = has_stalled && !begins_probe;
@@ -49,7 +52,7 @@ impl Node {
                 (true, false) => tracing::info!("the drive answers again"),
                 _ => {}
             }
-            self.membership.set_fit(stalled_looks < STALLED_LOOKS);
+            self.membership.set_fit(stalled_looks < STALLED_LOOKS && has_usable_drive);
         }
     }
 

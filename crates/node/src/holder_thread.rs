@@ -1,4 +1,4 @@
-//! Running the holder and its store on a thread of their own.
+//! Running the holder and its stores on a thread of their own.
 //!
 //! Write-back, repair and scrubbing are most of a node's work, and on one thread they stood in the way of its
 //! gateway and its keeper. The holder has its own [`Peers`]. It learns of an epoch
@@ -10,12 +10,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kelpie_drives::{Config, Drives, StartError};
 use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, Thread};
 use kelpie_epoch::{Epoch, View, Views};
+use kelpie_front::DriveStatus;
 use kelpie_holder::{Auditor, Holder, HolderReport};
 use kelpie_membership::Membership;
 use kelpie_peers::{Peers, Sent, Sibling};
-use kelpie_store::{OpenError, Options, Store};
 use kelpie_types::{NodeId, ObjectId};
 use tokio::sync::{oneshot, watch};
 
@@ -38,6 +39,7 @@ pub(crate) struct HolderState {
     /// The newest that it has acted on.
     pub epoch: u64,
     pub report: HolderReport,
+    pub drives: Vec<DriveStatus>,
     pub ruined_copies: u64,
     pub write_time: Duration,
     pub sent: Sent,
@@ -78,19 +80,20 @@ impl Auditor for HolderThread {
 }
 
 impl HolderThread {
-    /// Opens the store there. Also gives what the node's [`Peers`] needs to reach the holder.
+    /// Opens the drives there. Also gives what the node's [`Peers`] needs to reach the holder.
     pub async fn start(
         env: &Env,
         membership: &Membership,
+        config: Config,
         scrub_period: Duration,
-    ) -> Result<(Remote<Self>, Sibling), OpenError> {
+    ) -> Result<(Remote<Self>, Sibling), StartError> {
         let (me, mut views) = (membership.identity().node, membership.views());
         let epoch = Epoch::clone(&views.borrow_and_update());
         let membership = Remote::new(&env.rt, Rc::new(membership.clone()));
         let (sender, opened) = oneshot::channel();
         env.threads.spawn_holder(Box::new(move |thread| {
             Box::pin(async move {
-                drop(sender.send(Self::open(thread, me, epoch, membership, scrub_period).await))
+                drop(sender.send(Self::open(thread, me, epoch, membership, config, scrub_period).await))
             })
         }));
         let (remote, sibling) = opened.await.expect("the thread lasts for as long as the process")?;
@@ -99,14 +102,14 @@ impl HolderThread {
     }
 
     async fn open(
-        Thread { rt, network, folder, serve }: Thread,
+        Thread { rt, network, folder, mounts, serve }: Thread,
         me: NodeId,
         epoch: Epoch,
         membership: Remote<Membership>,
+        config: Config,
         scrub_period: Duration,
-    ) -> Result<(Remote<Self>, Sibling), OpenError> {
-        let options = Options { base_memory: rt.bounds().store_bytes as u64, ..Options::default() };
-        let store = Store::open(rt.clone(), folder.clone(), options).await?;
+    ) -> Result<(Remote<Self>, Sibling), StartError> {
+        let store = Drives::open(rt.clone(), folder.clone(), mounts, config).await?;
         let (views, receiver) = watch::channel(View::new(epoch));
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =
@@ -126,6 +129,7 @@ impl HolderThread {
     }
 
     fn adopt(&self, epoch: Epoch) {
+        self.holder.store().set_cluster(epoch.cluster);
         self.views.send_replace(View::new(epoch));
     }
 
@@ -155,6 +159,7 @@ impl HolderThread {
         HolderState {
             epoch: self.holder.epoch(),
             report: self.holder.report(),
+            drives: self.holder.store().describe().drives,
             ruined_copies: self.holder.ruined_copies(),
             write_time: self.holder.write_time(),
             sent: self.peers.sent(),

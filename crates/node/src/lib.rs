@@ -10,6 +10,7 @@ mod control;
 mod create;
 mod drive_timing;
 mod drive_watch;
+mod drives;
 mod event_loop;
 mod holder_thread;
 mod inventory;
@@ -32,6 +33,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use holder_thread::HolderThread;
 use kelpie_catalog::Catalog;
+pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
 use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service};
 use kelpie_epoch::Epoch;
 use kelpie_front::{Histogram, PATIENCE};
@@ -50,6 +52,7 @@ pub const SCRUB_PERIOD_DEFAULT: Duration = Duration::from_secs(14 * 24 * 3600);
 
 pub struct Config {
     pub membership: kelpie_membership::Config,
+    pub drives: DrivesConfig,
     /// The gateway's memory for data, clean and dirty.
     pub cache_size: u64,
     pub staging: StagingPolicy,
@@ -65,8 +68,8 @@ pub enum StartError {
     Membership(#[from] kelpie_membership::StartError),
     #[error("can't open the keeper's files: {0}")]
     Wal(#[from] kelpie_wal::OpenError),
-    #[error("can't open the object store: {0}")]
-    Store(#[from] kelpie_store::OpenError),
+    #[error(transparent)]
+    Drives(#[from] kelpie_drives::StartError),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -118,7 +121,7 @@ impl Node {
         let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
         let (wal, store) = futures::join!(
             Wal::open(env.rt.clone(), env.folder.clone(), marker),
-            HolderThread::start(&env, &membership, config.scrub_period)
+            HolderThread::start(&env, &membership, config.drives, config.scrub_period)
         );
         let ((wal, recovered), (holder, sibling)) = (wal?, store?);
         membership.set_keeper_incarnation(recovered.incarnation);
@@ -159,6 +162,8 @@ impl Node {
         peers.serve(&node, Self::find_nameless);
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::update_socket);
+        peers.serve(&node, Self::list_own_drives);
+        peers.serve(&node, Self::change_own_drive);
         node.serve_stakes();
         peers.meet(sibling);
         let sibling = peers.introduce();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_epoch::{Member, State, View};
-use kelpie_front::{DiskLoad, NodeMetrics, ScrubProgress, Traffic};
+use kelpie_front::{DiskLoad, DriveStatus, NodeMetrics, ScrubProgress, Traffic};
 use kelpie_holder::{HolderReport, ScrubReport};
 use kelpie_log::KeeperReport;
 use kelpie_peers::{Call, Kind};
@@ -39,6 +39,7 @@ pub(crate) struct NodeReport {
     /// The epoch whose consequences the rest takes into account.
     pub epoch: u64,
     pub holder: HolderReport,
+    pub drives: Vec<DriveStatus>,
     pub keeper: KeeperReport,
     pub shards: Vec<LogId>,
     /// Some of the logs that it can't replay, and why.
@@ -79,6 +80,7 @@ impl Node {
         NodeReport {
             epoch: holder.epoch,
             holder: holder.report,
+            drives: holder.drives,
             keeper: self.keeper_report(&request.absent),
             shards: self.catalog.served(),
             stopped: self.logs.list_stopped(STOPPED_MAX),
@@ -123,7 +125,7 @@ impl Node {
     }
 
     pub(crate) async fn own_metrics(&self) -> NodeMetrics {
-        let HolderState { report: holder, sent, .. } = self.holder.read(HolderThread::state).await;
+        let HolderState { report: holder, sent, drives, .. } = self.holder.read(HolderThread::state).await;
         let sent = sent + self.peers.sent();
         let (view, keeper) = (self.peers.view(), self.keeper_report(&[]));
         let count = |state| view.members.iter().filter(|member| member.state == state).count() as u64;
@@ -139,6 +141,7 @@ impl Node {
             used_bytes: holder.used_bytes,
             free_bytes: holder.free_bytes,
             damaged_objects: holder.damaged,
+            drives,
             recovery_objects_left: holder.objects_left,
             recovery_bytes_copied: holder.bytes_copied,
             scrubbed_bytes: holder.scrub.bytes_read,

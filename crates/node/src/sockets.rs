@@ -11,18 +11,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_env::{ALIGNMENT, FileError, Folder};
+use kelpie_env::{FileError, Folder, small_file};
 use kelpie_front::{Error, GuestSocket, Listeners, OutagePolicy, Refusal, ReservedExport, Token};
 use kelpie_gateway::Settle;
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Node;
 
 const FILE: &str = "sockets";
-const DRAFT_FILE: &str = "sockets.new";
 /// Each takes a file descriptor, and the whole file is written at every change.
 const SOCKETS_MAX: usize = 1024;
 const LOOK_TIMEOUT: Duration = Duration::from_secs(6);
@@ -116,24 +114,13 @@ impl Sockets {
     }
 
     async fn load(&self) -> Option<BTreeMap<DiskId, Served>> {
-        self.folder.list().await.ok()?.iter().find(|name| *name == FILE)?;
-        let file = self.folder.open(FILE).await.ok()?;
-        let bytes = file.read(0, (file.size() as usize).next_multiple_of(ALIGNMENT)).await.ok()?;
-        let (checksum, rest) = bytes.split_first_chunk()?;
-        let (length, rest) = rest.split_first_chunk()?;
-        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-        (u64::from_le_bytes(*checksum) == xxh3_64(body)).then(|| codec::decode(body).ok())?
+        codec::decode(&small_file::load(&*self.folder, FILE).await.ok()??).ok()
     }
 
     async fn save(&self) -> Result<(), FileError> {
         let _saving = self.saving.lock().await;
         let body = codec::encode(&*self.served.borrow());
-        let mut bytes =
-            [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat();
-        bytes.resize(bytes.len().next_multiple_of(ALIGNMENT), 0);
-        self.folder.open(DRAFT_FILE).await?.write_synced(0, vec![bytes.into()]).await?;
-        self.folder.rename(DRAFT_FILE, FILE).await?;
-        self.folder.sync().await
+        small_file::save(&*self.folder, FILE, &body).await
     }
 }
 

@@ -31,9 +31,9 @@ impl Threads for HolderThread {
             (self.network.for_another_thread(), self.folder.for_another_thread(), self.destination.clone());
         let work = async move |rt: Rt| {
             let (network, folder) = (connect(rt.clone()), reopen(rt.clone()));
-            let here = rt.clone();
+            let (mounts, here) = (folder.other_drives(&rt), rt.clone());
             let serve = Box::new(move |service| drop(destination.set(Destination::new(&here, service))));
-            main(Thread { rt, network, folder, serve }).await;
+            main(Thread { rt, network, folder, mounts, serve }).await;
             std::future::pending::<()>().await
         };
         let thread = std::thread::Builder::new().name("kelpie-holder".into());

@@ -62,6 +62,8 @@ pub enum Kind {
     CheckRegion = 69,
     Holdings = 70,
     Examine = 71,
+    ListDrives = 80,
+    ChangeDrive = 81,
 }
 
 /// How the answering node treats a kind of call.

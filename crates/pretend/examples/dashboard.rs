@@ -40,6 +40,7 @@ fn invent(state: &mut State, nodes: u64) {
     let node = |index: u64| {
         let (down, used) = (matches!(index, 77 | 342), (700 + index * 7919 % 500) << 34);
         NodeStatus {
+            drives: Vec::new(),
             name: format!("n{index}"),
             state: if down { NodeState::Down } else { NodeState::Up },
             address: format!("10.0.{}.{}:7400", index / 20, index % 20 + 1),

@@ -1,8 +1,9 @@
 //! The pretend node's answers to management calls.
 
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, Error, Grant,
-    Location, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DriveCommand,
+    Error, Grant, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo,
+    Stakes, Status, Ticket,
 };
 
 use crate::Pretend;
@@ -32,6 +33,14 @@ impl Control for Pretend {
 
     async fn stakes(&self, _: &[String]) -> Result<Stakes, Error> {
         Ok(self.state().stakes.clone())
+    }
+
+    async fn drives(&self, _: &str) -> Result<NodeDrives, Error> {
+        Ok(NodeDrives::default())
+    }
+
+    async fn change_drive(&self, _: &str, _: DriveCommand) -> Result<(), Error> {
+        Err(Refusal::NoSuchDrive.into())
     }
 
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::abortable;
 use kelpie_env::{Bounds, Local, Message, Rt, Service};
-use kelpie_fake::{Machine, Process, Random, World};
-use kelpie_front::{Control, DiskCommand, Error, Health, Status};
-use kelpie_node::{Config, Node, ShutdownError, StagingPolicy, StartError};
+use kelpie_fake::{Drive, Machine, Process, Random, World};
+use kelpie_front::{Control, DiskCommand, DriveAction, DriveCommand, Error, Health, Status};
+use kelpie_node::{Config, DrivesConfig, Node, ShutdownError, StagingPolicy, StartError};
 
 use crate::logging;
 
@@ -25,6 +25,8 @@ pub struct Layout {
     /// Nodes are dealt out to hosts in turn, and hosts to racks.
     pub hosts: usize,
     pub racks: usize,
+    /// How many drives each node has for objects. With none, they share the data directory's.
+    pub drives: usize,
     pub cache_size: u64,
     pub staging: StagingPolicy,
     pub repair_after: Duration,
@@ -41,6 +43,7 @@ impl Layout {
             nodes,
             hosts: nodes,
             racks: 1,
+            drives: 0,
             cache_size: 8 << 20,
             staging: StagingPolicy::default(),
             repair_after: Duration::from_secs(600),
@@ -48,6 +51,11 @@ impl Layout {
             bounds: Bounds::STANDARD,
             thread_stall_max: Duration::ZERO,
         }
+    }
+
+    /// Where every node's drives are mounted.
+    pub fn drive_paths(&self) -> Vec<String> {
+        (0..self.drives).map(|index| format!("/drives/{index}")).collect()
     }
 }
 
@@ -185,6 +193,7 @@ impl Cluster {
         let index = self.size();
         let (process, node) = Default::default();
         let machine = self.world.machine(format!("n{index}:1").as_str());
+        self.layout.drive_paths().iter().for_each(|path| drop(machine.mount_new(path)));
         self.members.borrow_mut().push(Rc::new(Member {
             name: format!("n{index}"),
             host,
@@ -255,6 +264,11 @@ impl Cluster {
         };
         let config = Config {
             membership,
+            drives: DrivesConfig {
+                data_path: "/data".into(),
+                paths: self.layout.drive_paths(),
+                repair_after: self.layout.repair_after,
+            },
             cache_size: self.layout.cache_size,
             staging: self.layout.staging,
             slow_request: Duration::from_secs(1),
@@ -283,10 +297,25 @@ impl Cluster {
         });
     }
 
-    /// Ends the node and empties its folder.
+    /// Ends the node and empties its drives.
     pub fn destroy(&self, index: usize) {
         self.machine(index).kill();
-        self.machine(index).drive().wipe();
+        self.machine(index).drives().iter().for_each(Drive::wipe);
+    }
+
+    /// Gives a command on one of the node's drives, through any node. `None` if that one dies meanwhile.
+    pub async fn change_drive(
+        &self,
+        index: usize,
+        path: &str,
+        action: DriveAction,
+    ) -> Option<Result<(), Error>> {
+        let (name, path) = (self.member(index).name.clone(), path.to_owned());
+        let change = async move |node: Rc<Node>| {
+            let revision = node.drives(&name).await?.revision;
+            node.change_drive(&name, DriveCommand { path, action, revision }).await
+        };
+        self.any_server().await.call(change).await
     }
 
     /// Loses every call about epochs. Heartbeats still get through.

@@ -16,14 +16,20 @@ use crate::pages::PAGES_MAX;
 /// Every format must keep the first 24 bytes' layout, so that older releases can tell it from damage.
 const FORMAT: u32 = 3;
 const MAGIC: &[u8; 8] = b"kelpieST";
+const NAMES: [&str; 2] = ["store-head-a", "store-head-b"];
 const SECTOR: usize = 512;
 
 pub struct Head([Rc<dyn File>; 2]);
 
+/// Whether a store has been opened in the folder.
+pub async fn exists_in(folder: &dyn Folder) -> Result<bool, FileError> {
+    Ok(folder.list().await?.iter().any(|name| NAMES.contains(&name.as_str())))
+}
+
 impl Head {
     /// Also gives the log's first page, unless the store is new or nothing of its head is left.
     pub async fn open(witness: &Witness, folder: &dyn Folder) -> Result<(Self, Option<u64>), OpenError> {
-        let files = [folder.open("store-head-a").await?, folder.open("store-head-b").await?];
+        let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
         let read = |at: usize| witness.read_surely(&*files[at], 0, ALIGNMENT, is_intact);
         let reads = [read(0).await, read(1).await];
         let sectors = reads.iter().flatten().flat_map(|page| page.chunks(SECTOR));

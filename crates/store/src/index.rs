@@ -198,7 +198,9 @@ impl Index {
     pub fn relist(&mut self, old: Option<&CopyInfo>, new: Option<&CopyInfo>) {
         let Some(object) = old.or(new).map(|info| info.object).filter(|_| old != new) else { return };
         let members = self.partitions.entry(object.partition()).or_default();
-        members.digest ^= old.map_or(0, fingerprint) ^ new.map_or(0, fingerprint);
+        // A sum and not an exclusive or, so that the same copy on two of a node's drives doesn't cancel out.
+        let change = new.map_or(0, fingerprint).wrapping_sub(old.map_or(0, fingerprint));
+        members.digest = members.digest.wrapping_add(change);
         let (slots, member) = (&mut members.slots, (object.disk.0.to_le_bytes(), object.slot));
         if old.is_none() {
             if slots.len() == slots.capacity() {

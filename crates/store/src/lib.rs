@@ -54,6 +54,7 @@ use kelpie_env::FileError;
 use kelpie_types::{Block, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
+pub use head::exists_in;
 pub use options::Options;
 pub use store::{Store, Transfer};
 pub use verify::{OnDamage, Verified, VerifyCursor};

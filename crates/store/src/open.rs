@@ -52,7 +52,7 @@ pub async fn open(
         index: RefCell::new(index),
         leaves: Leaves::new(options.budget(totals.used).cache),
         cleaning: Cleaning::new(options.cleaning_percent),
-        options,
+        options: options.into(),
         unlogged: suspects.into(),
         is_overwriting: false.into(),
         overwritten: Default::default(),

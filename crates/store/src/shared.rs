@@ -22,7 +22,7 @@ use crate::{ReadError, Space, WriteError};
 
 pub struct Shared {
     pub rt: Rt,
-    pub options: Options,
+    pub options: Cell<Options>,
     pub data: Pages,
     pub log: Log,
     /// Held by whoever changes the log.
@@ -111,7 +111,7 @@ pub enum Amendment {
 
 impl Shared {
     pub fn budget(&self) -> Budget {
-        self.options.budget(self.gauge.used.get())
+        self.options.get().budget(self.gauge.used.get())
     }
 
     pub async fn submit<T>(&self, job: impl FnOnce(oneshot::Sender<T>) -> Job) -> T {

@@ -83,6 +83,11 @@ impl Store {
         self.shared.submit(|reply| Job::Merge(Merge { changes, watches, space, reply })).await
     }
 
+    pub fn set_base_memory(&self, base_memory: u64) {
+        self.shared.options.update(|options| Options { base_memory, ..options });
+        self.shared.leaves.resize(self.shared.budget().cache);
+    }
+
     pub fn transfer(&self, object: ObjectId) -> Transfer {
         Transfer { store: self.clone(), watch: self.shared.watches.watch(object) }
     }

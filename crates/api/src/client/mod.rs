@@ -10,8 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Method;
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, Grant, Location,
-    NodeMetrics, Refusal, ReservationCommand, SnapshotInfo, Stakes, Status, Ticket, check_name,
+    CheckOptions, CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, DriveAction,
+    DriveCommand, Grant, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SnapshotInfo,
+    Stakes, Status, Ticket, check_name,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -170,6 +171,19 @@ impl Client {
         until_not_superseded(|| async { send(self.ticket(disk).await?).await }).await
     }
 
+    pub async fn drives(&self, node: &str) -> Result<NodeDrives, ClientError> {
+        self.get(drives_path(node)?).await
+    }
+
+    pub async fn change_drive(&self, node: &str, path: &str, action: DriveAction) -> Result<(), ClientError> {
+        let attempt = || async {
+            let revision = self.drives(node).await.map_err(ClientError::in_change)?.revision;
+            let command = DriveCommand { path: path.into(), action, revision };
+            self.command(drives_path(node)?, &command, Patience::Limited).await.map(drop)
+        };
+        until_not_superseded(attempt).await
+    }
+
     pub async fn administer(&self, command: ClusterCommand) -> Result<(), ClientError> {
         let slow = matches!(command, ClusterCommand::AcceptLoss { .. } | ClusterCommand::Remove { .. });
         let patience = if slow { Patience::WhileAlive } else { Patience::Limited };
@@ -217,6 +231,10 @@ async fn until_not_superseded<T, F: Future<Output = Result<T, ClientError>>>(
         }
     }
     Err(Refusal::Superseded.into())
+}
+
+fn drives_path(node: &str) -> Result<String, Refusal> {
+    check_name(node).map(|()| format!("/v1/nodes/{node}/drives"))
 }
 
 /// A valid name needs no escaping.

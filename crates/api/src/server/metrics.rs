@@ -6,7 +6,7 @@ use std::fmt::{self, Display};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use kelpie_front::{Control, Histogram, NodeMetrics};
+use kelpie_front::{Control, DriveStatus, Histogram, NodeMetrics};
 
 use super::routes::Node;
 use crate::Fault;
@@ -73,6 +73,7 @@ impl Display for Page {
             ("peer_sent_bytes_total", m.peer_bytes_sent, "Bytes sent to other nodes."),
         ];
         scalars.into_iter().try_for_each(|(name, value, help)| scalar(f, name, value, help))?;
+        drives(f, &m.drives)?;
         heading(f, "peer_calls_total", "counter", "Calls made to other nodes.")?;
         for (kind, count) in &m.peer_calls {
             writeln!(f, "kelpie_peer_calls_total{{kind=\"{kind}\"}} {count}")?;
@@ -100,8 +101,44 @@ fn heading(f: &mut fmt::Formatter<'_>, name: &str, kind: &str, help: &str) -> fm
 }
 
 fn scalar(f: &mut fmt::Formatter<'_>, name: &str, value: u64, help: &str) -> fmt::Result {
-    heading(f, name, if name.ends_with("_total") { "counter" } else { "gauge" }, help)?;
+    heading(f, name, kind_of(name), help)?;
     writeln!(f, "kelpie_{name} {value}")
+}
+
+fn drives(f: &mut fmt::Formatter<'_>, drives: &[DriveStatus]) -> fmt::Result {
+    let label =
+        |drive: &DriveStatus| drive.path.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+    heading(f, "drive_state", "gauge", "One for each drive, labelled with its state.")?;
+    for drive in drives {
+        writeln!(f, "kelpie_drive_state{{drive=\"{}\",state=\"{}\"}} 1", label(drive), drive.state)?;
+    }
+    let mut series = |name: &str, value: fn(&DriveStatus) -> f64, help: &str| {
+        heading(f, name, kind_of(name), help)?;
+        drives.iter().try_for_each(|it| writeln!(f, "kelpie_{name}{{drive=\"{}\"}} {}", label(it), value(it)))
+    };
+    series("drive_draining", |it| it.draining.into(), "Whether the drive is being emptied.")?;
+    series("drive_objects", |it| it.objects as f64, "Copies of objects on the drive.")?;
+    series("drive_used_bytes", |it| it.used_bytes as f64, "Space taken by objects on the drive.")?;
+    series("drive_free_bytes", |it| it.free_bytes as f64, "Space left for objects on the drive.")?;
+    series(
+        "drive_damaged_objects",
+        |it| it.damaged_objects as f64,
+        "Copies on the drive that await repair.",
+    )?;
+    series(
+        "drive_write_seconds",
+        |it| it.write_micros as f64 / 1e6,
+        "What a small synced write lately took.",
+    )?;
+    series(
+        "drive_moved_bytes_total",
+        |it| it.moved_bytes as f64,
+        "Bytes moved off the drive to the node's others.",
+    )
+}
+
+fn kind_of(name: &str) -> &'static str {
+    if name.ends_with("_total") { "counter" } else { "gauge" }
 }
 
 fn by_wait(

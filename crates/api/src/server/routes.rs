@@ -8,8 +8,8 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, Exports, Grant, Health,
-    Location, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, check_name,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, DriveCommand, Exports,
+    Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -30,7 +30,7 @@ type Answer<T> = Result<Json<T>, Fault>;
     info(title = "Kelpie"),
     security(("signature" = [])),
     paths(
-        nonce, about, counters, status, administer, stakes, check_leaks, disks, disk, snapshots, locate,
+        nonce, about, counters, status, administer, stakes, drives, change_drive, check_leaks, disks, disk, snapshots, locate,
         ticket, execute, reserve, check_disk, session::open, metrics::scrape
     )
 )]
@@ -59,6 +59,7 @@ pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Rout
         .route("/v1/cluster/commands", post(administer::<N>))
         .route("/v1/cluster/stakes", post(stakes::<N>))
         .route("/v1/cluster/check", post(check_leaks::<N>))
+        .route("/v1/nodes/{name}/drives", get(drives::<N>).post(change_drive::<N>))
         .route("/v1/disks", get(disks::<N>))
         .route("/v1/disks/{name}", get(disk::<N>))
         .route("/v1/disks/{name}/snapshots", get(snapshots::<N>))
@@ -160,6 +161,28 @@ async fn stakes<N: Control>(State(link): Node<N>, Json(nodes): Json<Vec<String>>
     responses((status = 200, body = CheckReport), (status = "default", body = Failure)))]
 async fn check_leaks<N: Control>(State(link): Node<N>, Query(query): Query<Repair>) -> Answer<CheckReport> {
     Ok(Json(link.await_long(move |node| async move { node.check_leaks(query.repair).await }).await??))
+}
+
+/// One node's drives, and the revision that a command on them must name.
+#[utoipa::path(get, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
+    responses((status = 200, body = NodeDrives), (status = "default", body = Failure)))]
+async fn drives<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<NodeDrives> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.drives(&name).await }).await??))
+}
+
+/// Adds, drains or removes one of a node's drives.
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
+    request_body = DriveCommand,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+async fn change_drive<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Json(command): Json<DriveCommand>,
+) -> Answer<()> {
+    check_name(&name)?;
+    tracing::info!(node = name, ?command, "drive command");
+    Ok(Json(link.tell(move |node| async move { node.change_drive(&name, command).await }).await??))
 }
 
 /// Every disk, by name.

@@ -50,7 +50,7 @@ impl Holder {
                 stubborn.retain(|&object| self.store.info(object).is_some());
                 wanted.extend(stubborn.iter().map(ObjectId::partition));
             }
-            if !wanted.is_empty() && self.ask_for(&wanted).await {
+            if !wanted.is_empty() && self.ask_for(&wanted, COPIES).await {
                 wanted.clear();
             }
         }
@@ -145,19 +145,18 @@ impl Holder {
                 && self.store.is_map_on_bad_sectors(object)
             {
                 tracing::warn!(%object, "dropping a copy whose block map is on bad sectors, to fetch it anew");
-                self.store.remove(object);
-                return true;
+                return self.store.remove_covered(object, &theirs.coverage);
             }
         }
         false
     }
 
-    /// Has the partitions' other holders compare them with this node. Says whether they all heard.
-    async fn ask_for(&self, partitions: &BTreeSet<Partition>) -> bool {
+    /// Has the partitions' first few nodes compare them with this one. Says whether they all heard.
+    pub(super) async fn ask_for(&self, partitions: &BTreeSet<Partition>, nodes: usize) -> bool {
         let view = self.peers.view();
         let mut by_node: BTreeMap<NodeId, Vec<Partition>> = BTreeMap::new();
         for &partition in partitions {
-            let others = view.holders(partition).into_iter().filter(|&node| node != self.peers.me());
+            let others = view.first_up(partition, nodes).into_iter().filter(|&node| node != self.peers.me());
             others.for_each(|node| by_node.entry(node).or_default().push(partition));
         }
         let calls =

@@ -4,6 +4,7 @@
 
 mod ceiling;
 mod doubts;
+mod drives;
 mod gauge;
 mod headroom;
 mod intake;

@@ -135,8 +135,7 @@ impl Holder {
         let are_the_homes = confirmed.len() == COPIES && *confirmed == view.homes(partition);
         assert!(are_the_homes, "{partition} would be dropped on the word of {confirmed:?}");
         for copy in &job.copies {
-            if self.store.info(copy.object).is_some_and(|now| copy.coverage.includes(&now.coverage)) {
-                self.store.remove(copy.object);
+            if self.store.remove_covered(copy.object, &copy.coverage) {
                 self.repairs.borrow_mut().of(job.claim.cause).dropped += 1;
             }
         }

@@ -17,6 +17,7 @@ pub(crate) enum Cause {
     StandIn,
     Asked,
     SpotCheck,
+    Drive,
 }
 
 impl fmt::Display for Cause {
@@ -26,6 +27,7 @@ impl fmt::Display for Cause {
             Self::Epoch => "a holder joined, left, failed or restarted",
             Self::StandIn => "this node took writes in another's place",
             Self::Asked => "another node found a copy to be missing or behind",
+            Self::Drive => "one of this node's drives came into service",
             Self::SpotCheck => "the scrubber found a home without its copy",
         })
     }

@@ -4,6 +4,7 @@ mod background;
 mod check;
 mod cluster;
 mod disk;
+mod drive;
 mod export;
 mod image;
 mod import;
@@ -46,6 +47,9 @@ pub enum Command {
     /// List nodes, and take them out of service
     #[command(subcommand)]
     Member(member::Command),
+    /// List nodes' drives, and add, drain and remove them
+    #[command(subcommand)]
+    Drive(drive::Command),
     /// Watch or slow the re-copying that follows a fault
     #[command(subcommand)]
     Recovery(background::Command),
@@ -66,6 +70,7 @@ impl Command {
             Self::Disk(command) => command.run(client, output).await,
             Self::Snapshot(command) => command.run(client, output).await,
             Self::Member(command) => command.run(client, output).await,
+            Self::Drive(command) => command.run(client, output).await,
             Self::Recovery(command) => command.run(background::Work::Recovery, client, output).await,
             Self::Scrub(command) => command.run(background::Work::Scrub, client, output).await,
             Self::Cluster(command) => command.run(client, output).await,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{Health, NodeState, NodeStatus, Recovery, Status};
+use kelpie_front::{DriveState, Health, NodeState, NodeStatus, Recovery, Status};
 
 use crate::output::headed;
 use crate::units::{Size, count};
@@ -84,8 +84,10 @@ fn pace(limit: Option<u64>) -> String {
 }
 
 pub fn node_table<'a>(status: &Status, nodes: impl Iterator<Item = &'a NodeStatus>) -> String {
-    let header =
-        ["NODE", "STATE", "ADDRESS", "HOST", "RACK", "VOTER", "OBJECTS", "USED", "FREE", "LOGS", "DISKS"];
+    let header = [
+        "NODE", "STATE", "ADDRESS", "HOST", "RACK", "VOTER", "OBJECTS", "USED", "FREE", "LOGS", "DISKS",
+        "DRIVES",
+    ];
     let row = |node: &NodeStatus| {
         let reported = |figure: String| if node.reporting { figure } else { "-".into() };
         [
@@ -100,12 +102,20 @@ pub fn node_table<'a>(status: &Status, nodes: impl Iterator<Item = &'a NodeStatu
             reported(Size(node.free_bytes).to_string()),
             reported(node.logs.to_string()),
             reported(node.attached_disks.to_string()),
+            reported(working_drives(node)),
         ]
     };
     let mut nodes: Vec<_> = nodes.collect();
     // Shorter names first, so that n9 comes before n10.
     nodes.sort_by_key(|node| (&node.rack, node.name.len(), &node.name));
     headed(header, nodes.into_iter().map(row))
+}
+
+/// Such as `12`, or `11/12`.
+fn working_drives(node: &NodeStatus) -> String {
+    let count = |state| node.drives.iter().filter(|drive| drive.state == state).count();
+    let (working, all) = (count(DriveState::Ok), node.drives.len() - count(DriveState::Removed));
+    if working == all { all.to_string() } else { format!("{working}/{all}") }
 }
 
 fn standing(node: &NodeStatus) -> String {

@@ -17,11 +17,11 @@ use std::rc::Rc;
 
 use futures::future::{try_join, try_join_all, try_maybe_done};
 use kelpie_env::{Env, Rt};
-use kelpie_node::{Config, Node};
+use kelpie_node::{Config, DrivesConfig, Node};
 use kelpie_os::{Destination, HolderThread, PeerNetwork, RunDirectory};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use settings::Flags;
+pub use settings::{Flags, drive_name};
 
 use self::claims::{Claims, FrontEnds};
 use self::joining::Joining;
@@ -167,6 +167,11 @@ fn config(settings: &Settings) -> Config {
     };
     Config {
         membership,
+        drives: DrivesConfig {
+            data_path: settings.data_path.clone(),
+            paths: settings.drives.clone(),
+            repair_after: settings.repair_after,
+        },
         cache_size: settings.cache_size,
         staging: settings.staging,
         slow_request: settings.slow_request,

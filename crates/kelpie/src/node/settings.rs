@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use kelpie_nbd::Endpoint;
-use kelpie_node::{SCRUB_PERIOD_DEFAULT, StagingPolicy};
+use kelpie_node::{DRIVES_MAX, SCRUB_PERIOD_DEFAULT, StagingPolicy};
 use kelpie_os::Engine;
 use kelpie_turns::Polling;
 use serde::{Deserialize, Deserializer};
@@ -42,6 +42,10 @@ pub struct Flags {
     /// This node's own folder; it is made if need be
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// A folder for objects, one on each drive; may be repeated. --data then has only the log, and may be
+    /// on a faster device [default: objects go in --data]
+    #[arg(long, value_name = "DIR")]
+    drive: Vec<Parsed<PathBuf>>,
     /// A folder on tmpfs, outside --data, for what must outlive the process but not a reboot
     /// [default: /dev/shm/kelpie-UID]
     #[arg(long, value_name = "DIR")]
@@ -117,6 +121,9 @@ pub struct Flags {
 pub struct Settings {
     pub name: String,
     pub data: PathBuf,
+    /// These two are as the cluster lists them.
+    pub data_path: String,
+    pub drives: Vec<String>,
     pub run_dir: PathBuf,
     pub secret_file: PathBuf,
     pub listen: SocketAddr,
@@ -154,9 +161,15 @@ impl Flags {
         let stage_above = bytes(self.stage_above, environment::stage_above()?, file.stage_above);
         let rejoin = self.rejoin || file.rejoin;
         let usual_staging = StagingPolicy::default();
+        let data = self.data.or(file.data).ok_or(needs("data"))?;
         let settings = Settings {
             name: self.name.or(file.name).unwrap_or_else(hostname),
-            data: self.data.or(file.data).ok_or(needs("data"))?,
+            data_path: drive_name(&data)?,
+            data,
+            drives: either(self.drive, file.drive)
+                .iter()
+                .map(|path| exact_drive_name(path))
+                .collect::<Result<_>>()?,
             run_dir: self.run_dir.or(file.run_dir).unwrap_or_else(kelpie_os::default_run_dir),
             secret_file: common
                 .secret_file
@@ -210,6 +223,9 @@ impl Flags {
         if settings.host.len().max(settings.rack.len()) > LABEL_LENGTH_MAX {
             return Err(Error::Usage(format!("--host and --rack may have up to {LABEL_LENGTH_MAX} bytes")));
         }
+        if settings.drives.len() > DRIVES_MAX {
+            return Err(Error::Usage(format!("a node may have up to {DRIVES_MAX} drives")));
+        }
         if settings.cache_size < CACHE_SIZE_MIN.0 {
             return Err(Error::Usage(format!("--cache-size must be at least {CACHE_SIZE_MIN}")));
         }
@@ -225,6 +241,18 @@ impl Flags {
             Error::Usage(format!("{}, line {line}: {}", path.display(), error.message()))
         })
     }
+}
+
+/// One spelling for a folder, found without touching its drive, which may hang.
+pub fn drive_name(path: &Path) -> Result<String> {
+    let absolute = std::path::absolute(path).on("find", path)?;
+    Ok(absolute.components().collect::<PathBuf>().display().to_string())
+}
+
+/// For a folder that will be opened by that name.
+fn exact_drive_name(path: &Path) -> Result<String> {
+    path.to_str().ok_or_else(|| Error::Usage(format!("--drive {} isn't UTF-8", path.display())))?;
+    drive_name(path)
 }
 
 fn bytes(flag: Option<Parsed<Size>>, variable: Option<Size>, file: Option<Parsed<Size>>) -> Option<u64> {

@@ -78,5 +78,6 @@ fn node_status(member: &Member, state: State, report: Option<&NodeReport>) -> No
         attached_disks: figure(|r| r.attached_disks),
         bytes_copied: figure(|r| r.holder.bytes_copied),
         scrub: report.map(|report| scrub_progress(report.holder.scrub)).unwrap_or_default(),
+        drives: report.map(|report| report.drives.clone()).unwrap_or_default(),
     }
 }

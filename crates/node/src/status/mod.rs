@@ -1,5 +1,6 @@
 //! The cluster's status, put together from what every node says of itself. A missing report is never ok.
 
+mod drives;
 mod figures;
 mod problems;
 
@@ -111,6 +112,7 @@ impl Node {
         }
         problems.extend(roll.waits(&stranded));
         problems.extend(roll.absences());
+        problems.extend(roll.awaited_drives());
         problems.extend(roll.shortcomings());
         Status {
             health: match (is_unavailable, problems.is_empty()) {
@@ -129,6 +131,7 @@ impl Node {
                 roll.broken_links(),
                 roll.slow_drives(),
                 roll.overdue_scrubs(),
+                roll.ailing_drives(),
             ]
             .concat(),
             stranded: self.name_logs(stranded.logs, deadline).await,

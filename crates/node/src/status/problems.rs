@@ -13,9 +13,9 @@ use crate::report::NodeReport;
 /// A drive with less than this free is as good as full.
 const NEARLY_FULL: u64 = 1 << 20;
 /// A drive is slow if its writes take this many times as long as those of the median node.
-const SLOW_FACTOR: u32 = 4;
+pub(super) const SLOW_FACTOR: u32 = 4;
 /// The most sentences of a kind that every node may have one of.
-const SENTENCES_MAX: usize = 10;
+pub(super) const SENTENCES_MAX: usize = 10;
 
 impl RollCall<'_> {
     /// The problems that stop some disk or command from working at all.

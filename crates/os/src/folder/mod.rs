@@ -7,6 +7,7 @@ mod aligned;
 mod directory;
 mod dsync;
 mod file;
+mod mounts;
 mod operation;
 mod pool;
 mod ring;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use kelpie_env::{File, FileError, Folder, Local, Rt};
+use kelpie_env::{File, FileError, Folder, Local, Mounts, Rt};
 use kelpie_turns::Polling;
 use rustix::fs::AtFlags;
 
@@ -79,6 +80,31 @@ pub struct DataFolder {
     polling: Polling,
     free_space: Cell<u64>,
     location: String,
+    /// Whether the keeper shares it. If not, it may hang while the node goes on, so the event loop never waits for it.
+    has_keeper: bool,
+}
+
+/// What the blocking part of opening a folder gives.
+struct Locked {
+    directory: Arc<Directory>,
+    location: String,
+    free_space: u64,
+}
+
+impl Locked {
+    fn take(path: &Path) -> Result<Self, FolderError> {
+        let directory = Directory::open(path).map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => FolderError::InUse(path.to_owned()),
+            _ => FolderError::Failed(path.to_owned(), error),
+        })?;
+        let free_space =
+            directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?;
+        let location = match directory.device_name() {
+            Some(device) => format!("{} on {device}", path.display()),
+            None => path.display().to_string(),
+        };
+        Ok(Self { directory: Arc::new(directory), location, free_space })
+    }
 }
 
 impl DataFolder {
@@ -96,28 +122,11 @@ impl DataFolder {
         engine: Engine,
         polling: Polling,
     ) -> Result<Rc<Self>, FolderError> {
-        let path = path.as_ref();
-        let directory = Directory::open(path).map_err(|error| match error.kind() {
-            ErrorKind::WouldBlock => FolderError::InUse(path.to_owned()),
-            _ => FolderError::Failed(path.to_owned(), error),
-        })?;
-        let free_space =
-            directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?;
-        let location = match directory.device_name() {
-            Some(device) => format!("{} on {device}", path.display()),
-            None => path.display().to_string(),
-        };
-        Ok(Self::start(rt, Arc::new(directory), location, free_space, engine, polling))
+        Ok(Self::start(rt, Locked::take(path.as_ref())?, engine, polling, true))
     }
 
-    fn start(
-        rt: Rt,
-        directory: Arc<Directory>,
-        location: String,
-        free_space: u64,
-        engine: Engine,
-        polling: Polling,
-    ) -> Rc<Self> {
+    fn start(rt: Rt, locked: Locked, engine: Engine, polling: Polling, has_keeper: bool) -> Rc<Self> {
+        let Locked { directory, location, free_space } = locked;
         let ring = match engine {
             Engine::Threads => None,
             Engine::Uring => Rings::start(&rt, polling)
@@ -125,7 +134,15 @@ impl DataFolder {
                 .ok(),
         };
         let free_space = free_space.into();
-        let folder = Rc::new(Self { directory, pool: Pool::default(), ring, polling, free_space, location });
+        let folder = Rc::new(Self {
+            directory,
+            pool: Pool::default(),
+            ring,
+            polling,
+            free_space,
+            location,
+            has_keeper,
+        });
         rt.spawn(watch_free_space(rt.clone(), Rc::downgrade(&folder)));
         folder
     }
@@ -134,7 +151,13 @@ impl DataFolder {
     pub(crate) fn for_another_thread(&self) -> impl FnOnce(Rt) -> Rc<Self> + Send + use<> {
         let (directory, free_space) = (self.directory.clone(), self.free_space.get());
         let (engine, polling, location) = (self.engine(), self.polling, self.location.clone());
-        move |rt| Self::start(rt, directory, location, free_space, engine, polling)
+        move |rt| Self::start(rt, Locked { directory, location, free_space }, engine, polling, true)
+    }
+
+    /// Opens folders with the same engine as this one. Each has its own ring and threads, so that one which hangs
+    /// holds up no other.
+    pub(crate) fn other_drives(&self, rt: &Rt) -> Rc<dyn Mounts> {
+        Rc::new(mounts::LocalMounts { rt: rt.clone(), engine: self.engine(), polling: self.polling })
     }
 
     /// The engine in use, which is threads if io_uring was asked for but forbidden.
@@ -184,7 +207,8 @@ impl Folder for DataFolder {
 
     fn free_space(&self) -> u64 {
         // The keeper's reserve counts on growth that the store could take away within one period.
-        if self.free_space.get() < FREE_SPACE_LOW
+        if self.has_keeper
+            && self.free_space.get() < FREE_SPACE_LOW
             && let Ok(exact) = self.directory.free_space()
         {
             self.free_space.set(exact);

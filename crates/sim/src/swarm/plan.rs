@@ -8,7 +8,7 @@ use kelpie_fake::{Conditions, Random};
 use kelpie_node::StagingPolicy;
 use strum::VariantArray;
 
-use super::nemesis::Fault;
+use super::nemesis::{DriveFault, Fault};
 use super::scaled_bounds;
 use super::tenant::Deed;
 use crate::Layout;
@@ -38,6 +38,8 @@ pub struct Plan {
     pub flush_share: f64,
     pub deeds: Vec<Deed>,
     pub faults: Vec<Fault>,
+    /// None unless the nodes have drives for objects.
+    pub drive_faults: Vec<DriveFault>,
     pub episodes: u64,
     pub lasting_cut: Option<LastingCut>,
     /// How the network is between faults.
@@ -98,7 +100,11 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         let random = Random::new(!seed);
         let nodes: usize = *random.pick(&[3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9]);
+        // Drawn apart, so that the seeds without drives stay as they are.
+        let for_drives = Random::new(seed.rotate_left(48) ^ 5);
+        let drives = *for_drives.pick(&[0, 0, 0, 0, 0, 0, 1, 2, 3, 4]);
         let layout = Layout {
+            drives,
             thread_stall_max: Duration::from_millis([0, 1, 8, 50][seed as usize % 4]),
             nodes,
             hosts: if random.chance(0.2) { 3 + random.below(nodes as u64 - 2) as usize } else { nodes },
@@ -141,6 +147,11 @@ impl Plan {
             flush_share: *random.pick(&[0.01, 0.1, 0.2]),
             deeds: [&Deed::USUAL[..], &some_of(&random, Deed::VARIANTS, 0.5)].concat(),
             faults: some_of(&random, Fault::VARIANTS, rarity),
+            drive_faults: if drives > 0 {
+                some_of(&for_drives, DriveFault::VARIANTS, 0.5)
+            } else {
+                Vec::new()
+            },
             lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),

@@ -30,6 +30,7 @@ pub struct Work {
     pub removals: u64,
     /// Clocks that were stopped, or set to run at a wrong rate.
     pub clock_faults: u64,
+    pub drive_faults: u64,
     /// Attempts to attach beside a healthy client, which were duly refused.
     pub refusals: u64,
     pub at_rest: AtRest,

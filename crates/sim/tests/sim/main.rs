@@ -13,6 +13,7 @@ mod late_holders;
 mod lineage;
 mod links;
 mod losses;
+mod many_drives;
 mod message_loss;
 mod patches;
 mod power_cuts;

@@ -8,7 +8,7 @@ use kelpie_sim::run_seed;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{clocks, lineage, power_cuts, recovery, staging};
+use crate::{clocks, lineage, many_drives, power_cuts, recovery, staging};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
@@ -147,4 +147,9 @@ fn unpaced_recovery_on_the_heartbeats_path() {
     sabotage::set(&[Rule::UnpacedRecovery, Rule::SharedHeartbeatPath]);
     let report = crate::storm::modest().run();
     assert!(report.rack.writes_in_repair.p99 > 10 * report.healthy_writes.p99, "no harm was done: {report}");
+}
+
+#[test]
+fn move_drops_grown_copy() {
+    script_catches(Rule::MoveDropsGrownCopy, MISSING, many_drives::drain_under_load);
 }

@@ -101,13 +101,13 @@ impl Nemesis {
             Fault::Storm => self.raise_storm(),
             Fault::SlowLink => machine.set_extra_latency(millis(&[5, 100, 700])),
             Fault::SlowDrive => {
-                machine.drive().set_latency(Duration::from_millis(1)..=millis(&[20, 300, 4000]))
+                self.any_drive(index).set_latency(Duration::from_millis(1)..=millis(&[20, 300, 4000]))
             }
             Fault::FailingDrive => self.fail_drive(index),
             Fault::BadReads => self.spoil_reads(),
             Fault::FullDrives => self.fill_drives(),
             Fault::Filtered => machine.set_filter(Some(*cluster.random().pick(&Filter::ALL))),
-            Fault::FrozenDrive => machine.drive().freeze(),
+            Fault::FrozenDrive => self.any_drive(index).freeze(),
         }
     }
 
@@ -164,7 +164,9 @@ impl Nemesis {
         } else {
             machine.kill();
         }
-        machine.drive().restore(backup);
+        for (path, drive) in self.drives_of(index) {
+            backup.get(&path).inspect(|image| drive.restore(image));
+        }
         self.start(index);
     }
 
@@ -173,7 +175,7 @@ impl Nemesis {
             return;
         }
         self.has_rotted = true;
-        let (random, drive) = (self.cluster.random(), self.cluster.machine(index).drive());
+        let (random, drive) = (self.cluster.random(), self.any_drive(index));
         for _ in 0..=random.below(20) {
             let files = *random.pick(&["", "store-data", "wal"]);
             let flipped = drive.flip_bit(files);
@@ -236,7 +238,7 @@ impl Nemesis {
 
     fn fail_drive(&mut self, index: usize) {
         self.note_ailing(index);
-        let drive = self.cluster.machine(index).drive();
+        let drive = self.any_drive(index);
         match self.cluster.random().below(2) {
             0 => drive.fail_writes(0.1),
             _ => drive.fail_syncs(0.1),
@@ -248,7 +250,7 @@ impl Nemesis {
         let (kind, chance) = (random.below(3), *random.pick(&[0.1, 0.7, 1.0]));
         for index in self.some_nodes(&[0.0, 1.0, 1.0]) {
             self.note_ailing(index);
-            let drive = self.cluster.machine(index).drive();
+            let drive = self.any_drive(index);
             match kind {
                 0 => drive.fail_reads(chance),
                 1 => drive.garble_reads(chance),
@@ -260,7 +262,7 @@ impl Nemesis {
     fn fill_drives(&mut self) {
         for index in self.some_nodes(&[0.0, 0.5, 1.0]) {
             self.note_ailing(index);
-            let drive = self.cluster.machine(index).drive();
+            let drive = self.any_drive(index);
             drive.set_capacity(drive.used_space() + self.cluster.random().below(64) * 4096);
         }
     }

@@ -4,6 +4,7 @@
 //! some episodes, so the next often strikes a cluster that is still recovering.
 
 mod budget;
+mod drives;
 mod faults;
 mod operator;
 
@@ -12,9 +13,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use budget::Budget;
+pub use drives::DriveFault;
 pub use faults::Fault;
 use kelpie_env::Task;
-use kelpie_fake::{DriveImage, Process};
+use kelpie_fake::{Drive, DriveImage, Process};
 use operator::{Disturbed, Doubts};
 
 use super::RECOVERY;
@@ -37,7 +39,12 @@ pub struct Nemesis {
     has_rotted: bool,
     /// Nodes whose drives give them a reason to exit.
     ailing: BTreeSet<usize>,
-    backups: BTreeMap<usize, DriveImage>,
+    /// Of each of the node's drives, by its path. The data directory's has none.
+    backups: BTreeMap<usize, BTreeMap<Option<String>, DriveImage>>,
+    /// Drives that have died, perhaps unnoticed.
+    dead_drives: Vec<Drive>,
+    /// Drives that have been taken out, with the node and the path that they were at.
+    unplugged: Vec<(usize, String, Drive)>,
     wrong_clocks: BTreeSet<usize>,
     /// Told to stop. What hasn't exited by the end of the episode is killed.
     terminated: Vec<Process>,
@@ -56,6 +63,8 @@ impl Nemesis {
             has_rotted: false,
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
+            dead_drives: Vec::new(),
+            unplugged: Vec::new(),
             wrong_clocks: BTreeSet::new(),
             terminated: Vec::new(),
             tasks: Vec::new(),
@@ -104,6 +113,9 @@ impl Nemesis {
         for _ in 0..=random.below(4) {
             self.back_up();
             self.strike(*random.pick(&stage.plan.faults)).await;
+            if !stage.plan.drive_faults.is_empty() && random.chance(0.6) {
+                self.strike_drive(*random.pick(&stage.plan.drive_faults)).await;
+            }
             stage.dally(Duration::from_secs(6)).await;
         }
         stage.cluster.sleep(Duration::from_millis(*random.pick(&LINGER_MILLIS))).await;
@@ -136,13 +148,14 @@ impl Nemesis {
         self.cluster.world.set_conditions(self.stage.plan.weather.clone());
         for machine in self.cluster.nodes().map(|index| self.cluster.machine(index)) {
             machine.set_extra_latency(Duration::ZERO);
-            machine.drive().mend();
+            machine.drives().iter().for_each(Drive::mend);
             machine.process().inspect(|process| process.resume());
         }
         std::mem::take(&mut self.wrong_clocks).into_iter().for_each(|index| self.set_usual_drift(index));
         if self.stage.clocks_sound_since.get() == NEVER {
             self.stage.clocks_sound_since.set(self.stage.tick());
         }
+        self.plug_some_back_in();
         self.restart_the_dead();
     }
 
@@ -156,6 +169,7 @@ impl Nemesis {
 
     async fn until_healthy(&mut self) {
         let cluster = self.cluster.clone();
+        let dead_drives = std::mem::take(&mut self.dead_drives);
         let operator = async {
             for second in 1.. {
                 cluster.sleep(Duration::from_secs(1)).await;
@@ -166,7 +180,11 @@ impl Nemesis {
             }
             unreachable!("health comes first, or the time limit")
         };
-        let status = kelpie_env::race(cluster.until_healthy(RECOVERY), operator).await;
+        let health = async {
+            drives::until_noticed(&cluster, &dead_drives).await;
+            cluster.until_healthy(RECOVERY).await
+        };
+        let status = kelpie_env::race(health, operator).await;
         tracing::info!("healthy in epoch {}", status.epoch);
         self.budget.renew();
         self.disturbed = Disturbed::default();
@@ -196,7 +214,8 @@ impl Nemesis {
     fn back_up(&mut self) {
         for index in self.victim_and_share(0.3) {
             if !self.budget.is_rotten(index) {
-                self.backups.insert(index, self.cluster.machine(index).drive().copy());
+                let images = self.drives_of(index).into_iter().map(|(path, drive)| (path, drive.copy()));
+                self.backups.insert(index, images.collect());
             }
         }
     }
@@ -208,7 +227,8 @@ impl Nemesis {
         }
         if let Some(reason) = self.cluster.member(index).exit_reason() {
             tracing::info!("n{index} had exited: {reason}");
-            if self.budget.is_rotten(index) && reason.contains("empty the folder") {
+            let is_ruined = reason.contains("empty the folder") || reason.contains("`drives-b` is damaged");
+            if self.budget.is_rotten(index) && is_ruined {
                 self.empty_folder(index);
             } else {
                 assert!(self.ailing.contains(&index), "needless exit: n{index}: {reason}");
@@ -222,6 +242,7 @@ impl Nemesis {
             if self.cluster.machine(index).process().is_none() {
                 self.start(index);
             }
+            self.tend_drives(index);
         }
     }
 

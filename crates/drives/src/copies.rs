@@ -1,0 +1,212 @@
+//! Reading and listing the node's copies, wherever they are. Each method does what the store's of that name does.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_front::DriveState;
+use kelpie_store::{CopyInfo, Export, OnDamage, ReadError, Store, Usage, Verified, VerifyCursor};
+use kelpie_types::{Block, BlockData, BlockMask, Coverage, ObjectId, Partition, Pin, Position};
+
+use crate::Drives;
+use crate::drive::Volume;
+
+impl Drives {
+    /// Any copy that serves the version will do, so this seldom looks beyond the preferred drive.
+    pub async fn read(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<Vec<BlockData>, ReadError> {
+        let mut refusal = ReadError::Unknown;
+        for volume in self.order(object) {
+            match volume.attempt(volume.store.read(object, version, blocks)).await {
+                None | Some(Err(ReadError::Unknown)) => {}
+                Some(Err(error @ (ReadError::Behind | ReadError::Damaged))) => refusal = error,
+                Some(answer) => return answer,
+            }
+        }
+        Err(refusal)
+    }
+
+    /// `None` if there is no copy, or its drive is taken out of service meanwhile.
+    async fn on_best<T>(&self, object: ObjectId, work: impl AsyncFnOnce(&Store) -> T) -> Option<T> {
+        let (volume, _) = self.best(object)?;
+        volume.attempt(work(&volume.store)).await
+    }
+
+    async fn read_best<T>(
+        &self,
+        object: ObjectId,
+        work: impl AsyncFnOnce(&Store) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        self.on_best(object, work).await.unwrap_or(Err(ReadError::Unknown))
+    }
+
+    pub async fn has_outrun(&self, object: ObjectId, pins: &[Pin]) -> bool {
+        self.on_best(object, async |store| store.has_outrun(object, pins).await).await.unwrap_or(false)
+    }
+
+    pub async fn missed(&self, object: ObjectId, pins: &[Pin]) -> Result<Vec<BlockMask>, ReadError> {
+        self.read_best(object, async |store| store.missed(object, pins).await).await
+    }
+
+    pub async fn export(
+        &self,
+        object: ObjectId,
+        except: &Coverage,
+        from: (u16, Position),
+        bytes_max: usize,
+    ) -> Result<Export, ReadError> {
+        self.read_best(object, async |store| store.export(object, except, from, bytes_max).await).await
+    }
+
+    pub async fn damaged_blocks(&self, object: ObjectId) -> Vec<(u16, Position)> {
+        self.on_best(object, async |store| store.damaged_blocks(object).await).await.unwrap_or_default()
+    }
+
+    pub async fn export_blocks(
+        &self,
+        object: ObjectId,
+        wanted: &[(u16, Position)],
+    ) -> Result<Vec<Block>, ReadError> {
+        self.read_best(object, async |store| store.export_blocks(object, wanted).await).await
+    }
+
+    pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
+        self.read_best(object, async |store| store.verify(object).await).await
+    }
+
+    pub async fn verify_step(
+        &self,
+        object: ObjectId,
+        from: VerifyCursor,
+        on_damage: OnDamage,
+    ) -> Result<Verified, ReadError> {
+        self.read_best(object, async |store| store.verify_step(object, from, on_damage).await).await
+    }
+
+    pub async fn retry(&self, object: ObjectId) {
+        self.on_best(object, async |store| store.retry(object).await).await;
+    }
+
+    pub async fn unpinned(
+        &self,
+        object: ObjectId,
+        after: Position,
+        as_of: Position,
+        pins: &[Pin],
+    ) -> Result<u64, ReadError> {
+        self.read_best(object, async |store| store.unpinned(object, after, as_of, pins).await).await
+    }
+
+    pub fn info(&self, object: ObjectId) -> Option<CopyInfo> {
+        self.best(object).map(|(_, copy)| copy)
+    }
+
+    pub fn is_map_on_bad_sectors(&self, object: ObjectId) -> bool {
+        self.best(object).is_some_and(|(volume, _)| volume.store.is_map_on_bad_sectors(object))
+    }
+
+    /// What all the stores give, sorted and without repeats.
+    fn union<T: Ord>(&self, of_store: impl Fn(&Store) -> Vec<T>) -> Vec<T> {
+        let mut all: Vec<T> = self.serving().iter().flat_map(|volume| of_store(&volume.store)).collect();
+        all.sort();
+        all.dedup();
+        all
+    }
+
+    /// The best copy of each object that some store gives, in order.
+    fn best_of(&self, of_store: impl Fn(&Store) -> Vec<CopyInfo>) -> Vec<CopyInfo> {
+        let mut all: Vec<_> = self.serving().iter().flat_map(|volume| of_store(&volume.store)).collect();
+        all.sort_by_key(|copy| copy.object);
+        all.dedup_by(|later, kept| {
+            let is_duplicate = later.object == kept.object;
+            if is_duplicate {
+                *kept = self.info(kept.object).expect("it has just been listed");
+            }
+            is_duplicate
+        });
+        all
+    }
+
+    pub fn partitions(&self) -> Vec<Partition> {
+        self.union(Store::partitions)
+    }
+
+    pub fn list(&self, partition: Partition) -> Vec<CopyInfo> {
+        self.best_of(|store| store.list(partition))
+    }
+
+    pub fn scan(&self, from: ObjectId, limit: usize) -> Vec<CopyInfo> {
+        let mut copies = self.best_of(|store| store.scan(from, limit));
+        copies.truncate(limit);
+        copies
+    }
+
+    /// An object with copies on two drives counts twice.
+    pub fn count(&self, partition: Partition) -> usize {
+        self.serving.borrow().iter().map(|volume| volume.store.count(partition)).sum()
+    }
+
+    /// An object with copies on two drives makes it differ from other nodes', which then compare lists.
+    pub fn digest(&self, partition: Partition) -> u64 {
+        self.serving.borrow().iter().map(|volume| volume.store.digest(partition)).fold(0, u64::wrapping_add)
+    }
+
+    /// With the objects whose best copy lacks a patch that is on another drive.
+    pub fn incomplete(&self) -> Vec<ObjectId> {
+        self.union(|store| {
+            let mut objects = store.incomplete();
+            objects.retain(|&object| {
+                let copies = self.info(object).zip(store.info(object));
+                copies.is_some_and(|(best, it)| {
+                    !best.coverage.is_whole() || !best.coverage.includes(&it.coverage)
+                })
+            });
+            objects
+        })
+    }
+
+    pub fn damaged(&self) -> Vec<ObjectId> {
+        let mut objects = self.union(Store::damaged);
+        objects.retain(|&object| self.info(object).is_some_and(|best| best.damaged));
+        objects
+    }
+
+    pub fn take_forgotten(&self) -> Vec<ObjectId> {
+        self.union(Store::take_forgotten)
+    }
+
+    /// The longest of any serving drive. One that stalls stops serving, unless it is the last.
+    pub fn stall(&self) -> Duration {
+        self.serving.borrow().iter().map(|volume| volume.store.stall()).max().unwrap_or_default()
+    }
+
+    /// A stalled drive counts until it is given up, so that a hiccup doesn't change the node's size.
+    pub fn usage(&self) -> Usage {
+        let mut listed = self.listed();
+        listed.retain(|drive| matches!(drive.state(), DriveState::Ok | DriveState::Stalled));
+        let volumes =
+            listed.iter().filter(|drive| !drive.is_given_up.get()).filter_map(|drive| drive.volume());
+        let (draining, staying): (Vec<_>, Vec<_>) = volumes.partition(|volume| volume.is_draining.get());
+        let (draining_usage, staying_usage) = (sum(&draining), sum(&staying));
+        Usage {
+            objects: draining_usage.objects + staying_usage.objects,
+            used_bytes: draining_usage.used_bytes + staying_usage.used_bytes,
+            // With nowhere to go, a drain waits, and its drive takes writes as before.
+            free_bytes: match staying.is_empty() {
+                true => draining_usage.free_bytes,
+                false => staying_usage.free_bytes.saturating_sub(draining_usage.used_bytes),
+            },
+        }
+    }
+}
+
+fn sum(volumes: &[Rc<Volume>]) -> Usage {
+    volumes.iter().map(|volume| volume.store.usage()).fold(Usage::default(), |sum, usage| Usage {
+        objects: sum.objects + usage.objects,
+        used_bytes: sum.used_bytes + usage.used_bytes,
+        free_bytes: sum.free_bytes + usage.free_bytes,
+    })
+}

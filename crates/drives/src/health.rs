@@ -1,0 +1,139 @@
+//! Noticing that a drive hangs or returns rubbish, and that it works again.
+//!
+//! Gateways go round a node that stores nothing, but one that has eleven good drives only looks busy. So the node
+//! itself must stop waiting for the twelfth. That drive keeps its store, and is served again as it is.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{ALIGNMENT, FileError, Instant, Runtime, race};
+use kelpie_front::DriveState;
+
+use crate::Drives;
+use crate::drive::{Drive, Volume};
+use crate::timeouts::{
+    LOOK_INTERVAL, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL, STALLED_LOOKS,
+};
+
+const PROBE_FILE: &str = "probe";
+const HANGS: &str = "it doesn't answer in time";
+
+#[derive(Debug, thiserror::Error)]
+enum ProbeError {
+    #[error("a write failed: {0}")]
+    Write(FileError),
+    #[error("a read failed: {0}")]
+    Read(FileError),
+    #[error("it reads back something other than was written")]
+    Rubbish,
+}
+
+/// What the probes of one drive have found.
+#[derive(Default)]
+struct Probes {
+    /// When the present one began.
+    since: Cell<Option<Instant>>,
+    /// How many in a row were right and prompt, since the drive last stalled.
+    good: Cell<u32>,
+}
+
+impl Drives {
+    /// Never ends.
+    pub(crate) async fn watch(&self, drive: &Drive, volume: &Volume) {
+        // The node watches its data directory itself, and with no other drive there is nothing to choose.
+        let is_alone = || drive.entry().path.is_none() && self.listed.borrow().len() == 1;
+        self.changed.until(|| (!is_alone()).then_some(())).await;
+        let probes = Probes::default();
+        race(self.keep_probing(drive, volume, &probes), self.keep_looking(drive, volume, &probes)).await
+    }
+
+    async fn keep_probing(&self, drive: &Drive, volume: &Volume, probes: &Probes) {
+        loop {
+            if drive.state() == DriveState::Ok {
+                let used = volume.used.until(|| volume.is_in_use.get().then_some(()));
+                self.rt.timeout(self.rt.jitter(PROBE_INTERVAL_IDLE), used).await.ok();
+            }
+            let began = self.rt.now();
+            volume.is_in_use.set(false);
+            probes.since.set(Some(began));
+            volume.used.notify();
+            let outcome = self.probe(volume).await;
+            probes.since.set(None);
+            let is_good = outcome.is_ok() && self.rt.now() - began < STALL;
+            probes.good.update(|good| if is_good { good.saturating_add(1) } else { 0 });
+            match outcome {
+                Ok(()) => {}
+                // The keeper and the store in the data directory deal with their own failures.
+                Err(error @ ProbeError::Write(_)) if drive.entry().path.is_some() => {
+                    volume.scope.halt(&error.to_string())
+                }
+                Err(error) => self.leave_aside(drive, error.to_string()),
+            }
+            self.rt.sleep(PROBE_INTERVAL_BUSY).await;
+        }
+    }
+
+    /// Writes something new, and reads it back.
+    async fn probe(&self, volume: &Volume) -> Result<(), ProbeError> {
+        let page = Bytes::from(self.rt.random().to_le_bytes().repeat(ALIGNMENT / 8));
+        let written = async {
+            let file = volume.folder.open(PROBE_FILE).await?;
+            let began = self.rt.now();
+            file.write_synced(0, vec![page.clone()]).await?;
+            // Any drive has its bad moments, so one of those moves the figure only a little.
+            let took = self.rt.now() - began;
+            volume.write_time.update(|usual| took.min(2 * usual + Duration::from_millis(1)));
+            Ok(file)
+        };
+        let file = match written.await {
+            Ok(file) => file,
+            Err(FileError::Full) => return Ok(()),
+            Err(error) => return Err(ProbeError::Write(error)),
+        };
+        let found = file.read(0, ALIGNMENT).await.map_err(ProbeError::Read)?;
+        if found == page { Ok(()) } else { Err(ProbeError::Rubbish) }
+    }
+
+    async fn keep_looking(&self, drive: &Drive, volume: &Volume, probes: &Probes) {
+        let (mut stalled_looks, mut last_served) = (0, self.rt.now());
+        loop {
+            let has_work = || {
+                let is_busy = volume.is_in_use.get() || !volume.store.stall().is_zero();
+                is_busy || probes.since.get().is_some() || drive.state() != DriveState::Ok
+            };
+            volume.used.until(|| has_work().then_some(())).await;
+            if drive.state() == DriveState::Ok {
+                last_served = self.rt.now();
+            }
+            self.rt.sleep(LOOK_INTERVAL).await;
+            self.review_fullness();
+            let probing_for = probes.since.get().map_or(Duration::ZERO, |since| self.rt.now() - since);
+            stalled_looks =
+                if volume.store.stall().max(probing_for) >= STALL { stalled_looks + 1 } else { 0 };
+            if stalled_looks >= STALLED_LOOKS {
+                probes.good.set(0);
+                self.leave_aside(drive, HANGS.into());
+            }
+            if drive.state() != DriveState::Stalled {
+                continue;
+            }
+            // If all have stalled, the first to answer is better than none.
+            let is_needed = self.serving().iter().all(|other| other.store.stall() >= STALL);
+            if probes.good.get() >= if is_needed { 1 } else { PROBES_TO_RETURN } {
+                tracing::info!(drive = self.path_of(drive), "a drive works again");
+                self.set_state(drive, DriveState::Ok, None);
+            } else if self.rt.now() - last_served >= self.config.repair_after {
+                self.give_up(drive);
+            }
+        }
+    }
+
+    /// The last drive stays, since there is no other to turn to. Gateways then go round the whole node.
+    fn leave_aside(&self, drive: &Drive, cause: String) {
+        if drive.state() == DriveState::Ok && self.serving().len() > 1 {
+            tracing::warn!(drive = self.path_of(drive), cause, "leaving a drive aside");
+            self.set_state(drive, DriveState::Stalled, Some(cause));
+        }
+    }
+}

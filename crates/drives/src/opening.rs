@@ -1,0 +1,197 @@
+//! A drive's life: opening it, making sure that it is this cluster's, serving it, and what follows its failure.
+
+use std::path::Path;
+use std::rc::Rc;
+
+use kelpie_env::{FileError, Folder, Rt, race};
+use kelpie_front::DriveState;
+use kelpie_store::{OpenError, Options, Store};
+use kelpie_types::ClusterId;
+
+use crate::Drives;
+use crate::drive::{Drive, Volume};
+use crate::label::Label;
+use crate::placement::Share;
+use crate::registry::Entry;
+use crate::scope::Scope;
+use crate::timeouts::{OPEN_INTERVAL, START_GRACE, START_TIMEOUT};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unusable {
+    #[error("nothing is mounted at {0}, where it was before")]
+    NotMounted(String),
+    #[error("it isn't empty, and has no label of a Kelpie drive")]
+    NotEmpty,
+    #[error("it holds the objects of another cluster, {0}")]
+    OtherCluster(ClusterId),
+    #[error("{0}")]
+    Halted(String),
+    #[error(transparent)]
+    Store(#[from] OpenError),
+    #[error(transparent)]
+    File(#[from] FileError),
+}
+
+/// A folder that is locked, and is a drive or may become one.
+pub struct Claimed {
+    folder: Rc<dyn Folder>,
+    pub label: Option<Label>,
+    pub mount_point: String,
+}
+
+impl Drives {
+    pub(crate) async fn open_all(self: &Rc<Self>) -> Result<(), OpenError> {
+        let began = self.rt.now();
+        let mut in_use = self.listed();
+        in_use.retain(|drive| drive.state() == DriveState::Opening);
+        let (data, others): (Vec<_>, Vec<_>) = in_use.into_iter().partition(|it| it.entry().path.is_none());
+        others.iter().for_each(|drive| self.start(drive, None));
+        for drive in &data {
+            self.open_data_directory(drive).await?;
+            self.serve_data_directory(drive);
+        }
+        let is_loading = |drive: &Rc<Drive>| drive.state() == DriveState::Opening && drive.volume().is_none();
+        let all_tried = || (!others.iter().any(is_loading)).then_some(());
+        let one_loaded = || others.iter().find_map(|drive| drive.volume().map(drop)).or_else(all_tried);
+        // A drive that misses these joins when it is ready, so that one which hangs doesn't keep the node down.
+        if self.rt.timeout(START_TIMEOUT, self.changed.until(one_loaded)).await.is_ok() {
+            let grace = START_GRACE.max(self.rt.now() - began);
+            self.rt.timeout(grace, self.changed.until(all_tried)).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Its store shares the keeper's drive, and so its fate: a halt ends the node. It needs no label, since the
+    /// node's identity is beside it.
+    pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
+        let folder = self.data_folder.clone();
+        let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;
+        drive.load(Volume::new(store, folder, Scope::new(&self.rt)));
+        Ok(())
+    }
+
+    pub(crate) fn serve_data_directory(self: &Rc<Self>, drive: &Rc<Drive>) {
+        self.set_state(drive, DriveState::Ok, None);
+        let (this, watched, volume) = (self.clone(), drive.clone(), drive.volume().expect("it was opened"));
+        drive.task.replace(Some(self.rt.task(async move { this.watch(&watched, &volume).await })));
+    }
+
+    pub(crate) fn start(self: &Rc<Self>, drive: &Rc<Drive>, claimed: Option<Claimed>) {
+        drive.task.replace(Some(self.rt.task(self.clone().tend(drive.clone(), claimed))));
+    }
+
+    async fn tend(self: Rc<Self>, drive: Rc<Drive>, mut claimed: Option<Claimed>) {
+        let path = self.path_of(&drive);
+        loop {
+            let scope = Scope::new(&self.rt);
+            let halted = async { Err(Unusable::Halted(scope.halted().await)) };
+            let Err(error) = race(halted, self.serve(&drive, &scope, claimed.take())).await;
+            let has_served = matches!(drive.state(), DriveState::Ok | DriveState::Stalled);
+            let cause = Some(error.to_string());
+            if cause != drive.cause() {
+                tracing::warn!(drive = path, %error, "a drive can't be used");
+            }
+            self.close(&drive, if has_served { DriveState::Failed } else { DriveState::Missing }, cause);
+            // Filling a failing drive again would only lose more copies. But the node is no use without any.
+            if has_served {
+                self.changed.until(|| (!self.has_usable_drive()).then_some(())).await;
+            }
+            self.rt.sleep(OPEN_INTERVAL).await;
+        }
+    }
+
+    async fn serve(
+        &self,
+        drive: &Drive,
+        scope: &Rc<Scope>,
+        claimed: Option<Claimed>,
+    ) -> Result<std::convert::Infallible, Unusable> {
+        let Claimed { folder, label, mount_point } = match claimed {
+            Some(claimed) => claimed,
+            None => self.claim(&drive.entry()).await?,
+        };
+        // A store without a label is never opened, so the label comes first.
+        let label = match label {
+            Some(label) => label,
+            None => {
+                let label = Label { cluster: None, share: Share::default() };
+                label.save(&*folder).await?;
+                label
+            }
+        };
+        let store = Store::open(Rt(scope.clone()), folder.clone(), self.options()).await?;
+        let volume = Volume::new(store, folder, scope.clone());
+        drive.load(volume.clone());
+        self.changed.notify();
+
+        let cluster = self.changed.until(|| self.cluster.get()).await;
+        let share = self.adopt(&volume, label, cluster).await?;
+        volume.share.set(share);
+        self.set_state(drive, DriveState::Ok, None);
+        tracing::info!(
+            drive = self.path_of(drive),
+            objects = volume.store.usage().objects,
+            "serving a drive"
+        );
+        let keep_records = async {
+            self.remember_mount_point(drive, mount_point).await;
+            let established = self.changed.until(|| self.cluster.get().filter(|&id| id != cluster)).await;
+            // The next start tries again.
+            if let Err(error) = (Label { cluster: Some(established), share }).save(&*volume.folder).await {
+                tracing::warn!(%error, "can't bring a drive's label up to date");
+            }
+        };
+        futures::join!(keep_records, self.watch(drive, &volume));
+        unreachable!("a drive is watched for as long as it is open")
+    }
+
+    fn options(&self) -> Options {
+        Options { base_memory: self.base_memory(), ..Options::default() }
+    }
+
+    pub(crate) async fn claim(&self, entry: &Entry) -> Result<Claimed, Unusable> {
+        let path = entry.path.as_ref().expect("the data directory is always open");
+        let mount_point = self.mounts.mount_point(path).await?;
+        // The empty folder underneath would pass for a new drive, and fill the file system that it is on.
+        if let Some(usual) = &entry.mount_point
+            && *usual != mount_point
+            && Path::new(usual).starts_with(&mount_point)
+        {
+            return Err(Unusable::NotMounted(usual.clone()));
+        }
+        let folder = self.mounts.open(path, entry.is_configured).await?;
+        let label = Label::load(&*folder).await?;
+        if label.is_none() && !Label::may_claim(&*folder).await? {
+            return Err(Unusable::NotEmpty);
+        }
+        Ok(Claimed { folder, label, mount_point })
+    }
+
+    /// Labels the drive as this cluster's, unless it is already, or holds another's objects.
+    async fn adopt(&self, volume: &Volume, old: Label, cluster: ClusterId) -> Result<Share, Unusable> {
+        let usage = volume.store.usage();
+        if let Some(other) = old.other_cluster(cluster).filter(|_| usage.objects > 0) {
+            return Err(Unusable::OtherCluster(other));
+        }
+        // A copy of another drive would never be preferred to it.
+        let is_twin = self.serving().iter().any(|other| other.share.get() == old.share);
+        let share =
+            if old.cluster.is_none() || is_twin { Share::of(self.rt.random(), usage) } else { old.share };
+        let label = Label { cluster: Some(cluster), share };
+        if label != old {
+            label.save(&*volume.folder).await?;
+        }
+        Ok(share)
+    }
+
+    async fn remember_mount_point(&self, drive: &Drive, mount_point: String) {
+        let _command = self.commands.lock().await;
+        let entry = Entry { mount_point: Some(mount_point), ..drive.entry() };
+        if entry != drive.entry() {
+            match self.save_registry(&entry, true).await {
+                Ok(()) => drive.set_entry(entry),
+                Err(error) => tracing::warn!(%error, "can't save where a drive is mounted"),
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Which drives a node has: those in its settings, and what operators' commands have changed since.
+//!
+//! It is kept in the data directory. Losing it loses no data, only the knowledge of drives that no setting names.
+
+use kelpie_env::{FileError, Folder};
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, Drives, mirrored};
+
+const STEM: &str = "drives";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Unset for the data directory.
+    pub path: Option<String>,
+    pub mode: Mode,
+    /// Whether the settings name it. If they cease to, it is forgotten.
+    pub is_configured: bool,
+    /// Where its file system was mounted when it was last opened.
+    pub mount_point: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    Active,
+    Draining,
+    Removed,
+}
+
+impl Entry {
+    pub fn new(path: Option<String>, is_configured: bool) -> Self {
+        Self { path, mode: Mode::Active, is_configured, mount_point: None }
+    }
+}
+
+impl Config {
+    /// What an entry has for this path.
+    pub(crate) fn entry_path(&self, path: &str) -> Option<String> {
+        (path != self.data_path).then(|| path.to_owned())
+    }
+}
+
+pub async fn load(data_folder: &dyn Folder, config: &Config) -> Result<Vec<Entry>, FileError> {
+    let saved = mirrored::load(data_folder, STEM).await?.unwrap_or_default();
+    let has_store = !config.paths.is_empty() && kelpie_store::exists_in(data_folder).await?;
+    Ok(reconcile(saved, config, has_store))
+}
+
+fn reconcile(mut saved: Vec<Entry>, config: &Config, data_directory_has_store: bool) -> Vec<Entry> {
+    let configured = config.paths.iter().map(|path| config.entry_path(path));
+    let mut entries: Vec<Entry> = Vec::new();
+    for path in configured.chain(config.paths.is_empty().then_some(None)) {
+        if entries.iter().all(|entry| entry.path != path) {
+            let known = saved.extract_if(.., |entry| entry.path == path).next();
+            entries.push(Entry { is_configured: true, ..known.unwrap_or(Entry::new(path, true)) });
+        }
+    }
+    let was_removed = saved.iter().any(|entry| entry.path.is_none() && entry.mode == Mode::Removed);
+    entries.extend(saved.into_iter().filter(|entry| !entry.is_configured));
+    // A node that is given its first `--drive` moves its objects there.
+    if data_directory_has_store && entries.iter().all(|entry| entry.path.is_some()) {
+        entries.push(Entry {
+            mode: if was_removed { Mode::Removed } else { Mode::Draining },
+            ..Entry::new(None, true)
+        });
+    }
+    entries
+}
+
+impl Drives {
+    /// Saves the list as it would be with `entry` in place of any with its path, or with none if it isn't `kept`.
+    pub(crate) async fn save_registry(&self, entry: &Entry, kept: bool) -> Result<(), FileError> {
+        let mut entries: Vec<Entry> = self.listed().iter().map(|drive| drive.entry()).collect();
+        entries.retain(|other| other.path != entry.path);
+        entries.extend(kept.then(|| entry.clone()));
+        mirrored::save(&*self.data_folder, STEM, &entries).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entry(path: &str, mode: Mode, is_configured: bool) -> Entry {
+        Entry { mode, ..Entry::new((path != "/data").then(|| path.into()), is_configured) }
+    }
+
+    fn reconciled(saved: &[Entry], paths: &[&str], has_store: bool) -> Vec<Entry> {
+        let paths = paths.iter().map(|&path| path.into()).collect();
+        let config = Config { data_path: "/data".into(), paths, repair_after: Default::default() };
+        reconcile(saved.to_vec(), &config, has_store)
+    }
+
+    #[test]
+    fn commands_outlast_a_restart_and_settings_that_are_gone_are_forgotten() {
+        let (removed, draining) = (entry("/a", Mode::Removed, true), entry("/b", Mode::Draining, true));
+        let (added, dropped) = (entry("/c", Mode::Active, false), entry("/d", Mode::Active, true));
+        let saved = [removed.clone(), draining.clone(), added.clone(), dropped];
+        let new = entry("/e", Mode::Active, true);
+        assert_eq!(reconciled(&saved, &["/a", "/b", "/e", "/b"], false), [removed, draining, new, added]);
+    }
+
+    #[test]
+    fn the_data_directory_is_a_drive_until_others_have_taken_its_objects() {
+        let (data, other) = (|mode| entry("/data", mode, true), entry("/a", Mode::Active, true));
+        assert_eq!(reconciled(&[], &[], false), [data(Mode::Active)]);
+        assert_eq!(reconciled(&[], &["/a"], false), std::slice::from_ref(&other));
+        assert_eq!(reconciled(&[], &["/a"], true), [other.clone(), data(Mode::Draining)]);
+        assert_eq!(reconciled(&[], &["/a", "/data"], true), [other.clone(), data(Mode::Active)]);
+        assert_eq!(reconciled(&[data(Mode::Removed)], &["/a"], true), [other, data(Mode::Removed)]);
+    }
+}

@@ -1,0 +1,32 @@
+//! When things are tried. None of these decides what is true.
+
+use std::time::Duration;
+
+/// A drive that keeps a batch or a probe waiting this long is left aside.
+pub const STALL: Duration = Duration::from_millis(250);
+/// How often a drive that is in use is looked at.
+pub const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+/// More than one, because a node that was paused finds a stall that isn't the drive's.
+pub const STALLED_LOOKS: u32 = 2;
+// The rest of a second is for the gateway, which may pause 200 ms before it sends a refused write again.
+const _: () = assert!(STALL.as_millis() + (1 + STALLED_LOOKS as u128) * LOOK_INTERVAL.as_millis() <= 500);
+
+pub const PROBE_INTERVAL_BUSY: Duration = Duration::from_secs(1);
+pub const PROBE_INTERVAL_IDLE: Duration = Duration::from_secs(20);
+/// A stalled drive is used again after this many good probes in a row.
+pub const PROBES_TO_RETURN: u32 = 3;
+/// A drive that has refused a write for want of room is taken for full this long.
+pub const FULL_MEMORY: Duration = Duration::from_secs(5);
+
+/// Between tries at opening a drive.
+pub const OPEN_INTERVAL: Duration = Duration::from_secs(5);
+/// Once one drive is loaded, a start waits as long again for the others, and at least this.
+pub const START_GRACE: Duration = Duration::from_secs(2);
+/// How long a start waits for the first.
+pub const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long `drive add` waits to see whether the folder will do.
+pub const ADD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Before a pass that left something behind is repeated. It doubles each time.
+pub const PASS_PAUSE_MIN: Duration = Duration::from_millis(500);
+pub const PASS_PAUSE_MAX: Duration = Duration::from_secs(60);

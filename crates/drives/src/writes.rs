@@ -1,0 +1,117 @@
+//! Changing and removing the node's copies, wherever they are.
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use kelpie_store::{ReadError, Space, WriteError};
+use kelpie_types::{Block, Change, Coverage, ObjectId, Pin, Position};
+use smallvec::SmallVec;
+
+use crate::Drives;
+use crate::drive::Volume;
+use crate::placement::Fullness;
+
+/// Guards a fetch of several steps. It stays with the copy that was the best when it was made.
+pub struct Transfer<'a> {
+    drives: &'a Drives,
+    object: ObjectId,
+    target: Option<(Rc<Volume>, kelpie_store::Transfer)>,
+}
+
+impl Transfer<'_> {
+    /// Fails, changing nothing, if the copy has been removed or moved since the guard was made.
+    pub async fn merge(&self, coverage: Coverage, blocks: Vec<Block>) -> Result<(), WriteError> {
+        let (volume, transfer) = self.target.as_ref().ok_or(WriteError::Interrupted)?;
+        self.drives.write(volume, &[self.object], transfer.merge(coverage, blocks)).await
+    }
+}
+
+impl Drives {
+    /// Merges each change atomically, and returns when all are durable. After an error, any of them may be.
+    pub async fn merge(&self, changes: Vec<Change>, space: Space) -> Result<(), WriteError> {
+        let mut by_drive: SmallVec<[(Rc<Volume>, Vec<Change>); 4]> = SmallVec::new();
+        for change in changes {
+            let volume = self.place(change.object, space).ok_or(WriteError::Interrupted)?;
+            match by_drive.iter_mut().find(|(other, _)| Rc::ptr_eq(other, &volume)) {
+                Some((_, changes)) => changes.push(change),
+                None => by_drive.push((volume, vec![change])),
+            }
+        }
+        let merges = by_drive.into_iter().map(async |(volume, changes)| {
+            let objects: Vec<_> = changes.iter().map(|change| change.object).collect();
+            self.write(&volume, &objects, volume.store.merge(changes, space)).await
+        });
+        join_all(merges).await.into_iter().collect()
+    }
+
+    /// A change that doesn't fit beside the rest of its object is a patch on another drive, as on a stand-in.
+    fn place(&self, object: ObjectId, space: Space) -> Option<Rc<Volume>> {
+        let has_room =
+            |volume: &Rc<Volume>| volume.fullness.get() != Fullness::Full || space == Space::Reserve;
+        self.best(object).map(|(volume, _)| volume).filter(has_room).or_else(|| self.place_new(object))
+    }
+
+    pub fn transfer(&self, object: ObjectId) -> Transfer<'_> {
+        let volume = self.best(object).map(|(volume, _)| volume).or_else(|| self.place_new(object));
+        let target = volume.map(|volume| (volume.clone(), volume.store.transfer(object)));
+        Transfer { drives: self, object, target }
+    }
+
+    async fn write(
+        &self,
+        volume: &Rc<Volume>,
+        objects: &[ObjectId],
+        merge: impl Future<Output = Result<(), WriteError>>,
+    ) -> Result<(), WriteError> {
+        let outcome = volume.attempt(merge).await.unwrap_or(Err(WriteError::Interrupted));
+        if self.serving.borrow().len() == 1 {
+            return outcome;
+        }
+        objects.iter().for_each(|&object| self.unite_if_split(object));
+        if outcome == Err(WriteError::Full) && self.note_refusal(volume) {
+            return Err(WriteError::Interrupted);
+        }
+        outcome
+    }
+
+    /// Notes that a drive had no room, and says whether another has.
+    pub(crate) fn note_refusal(&self, volume: &Volume) -> bool {
+        volume.refused_at.set(Some(self.rt.now()));
+        self.review_fullness();
+        volume.fullness.get() == Fullness::Full
+    }
+
+    /// Applies it to every copy, and returns the most that one of them freed.
+    pub async fn retain(
+        &self,
+        object: ObjectId,
+        after: Position,
+        as_of: Position,
+        pins: &[Pin],
+    ) -> Result<u64, ReadError> {
+        let serving = self.serving();
+        let holding = serving.iter().filter(|volume| volume.store.info(object).is_some());
+        let retains = holding.map(|volume| volume.attempt(volume.store.retain(object, after, as_of, pins)));
+        let outcomes = join_all(retains).await.into_iter().flatten();
+        outcomes.max_by_key(|outcome| outcome.ok()).unwrap_or(Err(ReadError::Unknown))
+    }
+
+    /// Removes garbage, even from drives that are stalled.
+    pub fn remove(&self, object: ObjectId) {
+        let listed = self.listed.borrow();
+        let volumes = listed.iter().filter_map(|drive| drive.volume());
+        // One that has yet to show whose it is may be another cluster's.
+        volumes.filter(|volume| volume.is_adopted.get()).for_each(|volume| volume.store.remove(object));
+    }
+
+    /// Removes those copies of an object that cover no more than is `safe` elsewhere, and says whether there
+    /// were any. A lesser copy may have a patch that the best lacks, and that nobody has been offered.
+    pub fn remove_covered(&self, object: ObjectId, safe: &Coverage) -> bool {
+        let serving = self.serving();
+        let is_covered =
+            |volume: &&Rc<Volume>| volume.store.info(object).is_some_and(|it| safe.includes(&it.coverage));
+        let covered: SmallVec<[_; 2]> = serving.iter().filter(is_covered).collect();
+        covered.iter().for_each(|volume| volume.store.remove(object));
+        !covered.is_empty()
+    }
+}

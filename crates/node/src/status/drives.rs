@@ -1,0 +1,55 @@
+//! What a status says about single drives.
+
+use std::time::Duration;
+
+use kelpie_epoch::Member;
+use kelpie_front::{DriveState, DriveStatus};
+
+use super::RollCall;
+use super::problems::{SENTENCES_MAX, SLOW_FACTOR};
+use crate::drive_timing::SLOW_WRITE;
+
+impl RollCall<'_> {
+    fn drives(&self) -> impl Iterator<Item = (&Member, &DriveStatus)> {
+        self.answered().flat_map(|(member, report)| report.drives.iter().map(move |drive| (member, drive)))
+    }
+
+    /// The drives whose copies are out of reach, and aren't yet being made afresh.
+    pub fn awaited_drives(&self) -> Vec<String> {
+        let describe = |(member, drive): (&Member, &DriveStatus)| match drive.state {
+            DriveState::Opening => Some(describe(member, drive)),
+            DriveState::Stalled if !drive.given_up => {
+                Some(format!("{}; its data is copied afresh if that lasts", describe(member, drive)))
+            }
+            _ => None,
+        };
+        self.drives().filter_map(describe).take(SENTENCES_MAX).collect()
+    }
+
+    /// The drives that are given up, and those that are slow. Any repair counts against health by itself.
+    pub fn ailing_drives(&self) -> Vec<String> {
+        let mut times: Vec<u64> =
+            self.drives().map(|(_, drive)| drive.write_micros).filter(|&it| it > 0).collect();
+        times.sort_unstable();
+        let usual = Duration::from_micros(times.get(times.len() / 2).copied().unwrap_or(0));
+        let lost = self.drives().filter(|(_, drive)| drive.given_up && drive.state != DriveState::Removed);
+        let lost = lost.map(|(member, drive)| {
+            format!("{}; replace it, or see `kelpie drive remove`", describe(member, drive))
+        });
+        let slow = self.drives().filter_map(|(member, drive)| {
+            let time = Duration::from_micros(drive.write_micros);
+            (drive.state == DriveState::Ok && time >= SLOW_WRITE.max(SLOW_FACTOR * usual)).then(|| {
+                format!(
+                    "drive {} of {} is slow: a synced write takes {time:.0?}, against {usual:.1?} on most drives",
+                    drive.path, member.name
+                )
+            })
+        });
+        lost.chain(slow).take(SENTENCES_MAX).collect()
+    }
+}
+
+fn describe(member: &Member, drive: &DriveStatus) -> String {
+    let cause = drive.cause.as_ref().map(|cause| format!(" ({cause})")).unwrap_or_default();
+    format!("drive {} of {} is {}{cause}", drive.path, member.name, drive.state)
+}
