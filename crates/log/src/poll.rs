@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kelpie_epoch::State;
+use kelpie_epoch::{Sickness, State};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
 use crate::answers::Answers;
@@ -17,6 +17,9 @@ const RUNNERS_UP: usize = 3 * KEEPERS;
 /// A fence that finds so long a tail waits this much longer than it must. What a keeper lists needn't be sent to it.
 const LONG_TAIL_BYTES: u64 = 1 << 20;
 const STRAGGLER_WAIT: Duration = Duration::from_millis(20);
+/// A keeper that can't send data may list a record that it alone has, and the takeover would wait for that for ever.
+/// So its answer to a fence is heard this much later, by when the others' usually suffice.
+const SICK_KEEPER_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -54,7 +57,14 @@ impl Logs {
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
                 let call = self.peers().call_reliably(node, Ask { log, fence, durable }, PATIENCE);
-                calls.push(async move { (node, call.await) });
+                let is_last_resort = fence.is_some() && view.sickness(node) == Some(Sickness::Network);
+                calls.push(async move {
+                    let reply = call.await;
+                    if is_last_resort {
+                        self.rt().sleep(SICK_KEEPER_DELAY).await;
+                    }
+                    (node, reply)
+                });
             }
             let next = match stop_at {
                 Some(deadline) => self.rt().deadline(deadline, calls.next()).await,

@@ -121,7 +121,7 @@ fn a_drive_that_takes_seconds_for_each_write_does_not_flap() {
 /// Its guest goes on trying, and its small messages may still reach the keepers.
 #[test]
 fn the_disks_of_a_gateway_that_takes_no_data_are_repaired_and_can_move() {
-    for (seed, filter) in (0..10).zip(Filter::ALL.into_iter().cycle()) {
+    for (seed, filter) in (0..60).zip(Filter::ALL.into_iter().cycle()) {
         Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(7) }, async |cluster| {
             execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
                 .await;
