@@ -74,6 +74,11 @@ impl<'a> Disk<'a> {
         self.flights.len()
     }
 
+    /// How many more requests could start at once.
+    pub fn room(&self) -> u32 {
+        self.depth.saturating_sub(self.flights.len() + self.recorded_flushes.waiting()) as u32
+    }
+
     pub fn fall_due(&mut self, due: Instant, requests: u32) {
         if let Demand::Backlog(_, backlog) = &mut self.demand {
             backlog.extend((0..requests).map(|_| due));

@@ -59,6 +59,11 @@ impl Flushes {
         self.held.push_back((due, std::mem::take(&mut self.open)));
     }
 
+    /// Those that have fallen due, and have yet to be sent.
+    pub fn waiting(&self) -> usize {
+        self.held.len()
+    }
+
     /// A flush that may now be sent: when it fell due, and the writes that it covers.
     pub fn take_ready(&mut self) -> Option<(Instant, Vec<Written>)> {
         let (due, batch) = self.held.pop_front_if(|(_, batch)| batch.unanswered == 0)?;

@@ -14,6 +14,8 @@ pub struct Plan {
     pub pace: Pace,
     /// The most requests that one disk has in flight.
     pub depth: usize,
+    /// In an open loop, a request that falls due on a disk with that many is dropped, and doesn't wait.
+    pub drops_excess: bool,
     /// The Zipf exponent within a disk, for the mixes that are skewed.
     pub skew: f64,
     /// Only this many bytes at the start of each disk are used.
@@ -117,6 +119,8 @@ impl Plan {
             let is_plain = self.warm_up.is_zero() && self.actions.is_empty() && self.mark_at.is_none();
             require(is_plain, "a fixed number of requests can have no warm-up and no mark")?;
         }
+        let is_open_loop = matches!(self.pace, Pace::Open { .. } | Pace::Host { .. });
+        require(is_open_loop || !self.drops_excess, "only an open loop has requests to drop")?;
         let in_time = self.actions.iter().chain(&self.background).all(|action| action.at < self.duration);
         require(in_time, "a command is timed for after the end of the run")?;
         if let Pace::Open { rate, disk_skew, burst_max } = self.pace {

@@ -94,6 +94,9 @@ pub struct Phase {
     /// Reads and writes that were answered in the phase. Flushes are extra.
     pub ios: u64,
     pub bytes: u64,
+    /// Reads and writes that were never sent, since their disk was at its depth.
+    #[serde(default)]
+    pub dropped: u64,
     /// Used by the watched processes.
     pub cpu_seconds: f64,
     pub disks_over_1s: u64,
@@ -239,6 +242,7 @@ impl Phase {
         self.seconds = self.seconds.max(other.seconds);
         self.ios += other.ios;
         self.bytes += other.bytes;
+        self.dropped += other.dropped;
         self.cpu_seconds += other.cpu_seconds;
         self.disks_over_1s += other.disks_over_1s;
         self.ios_per_second += other.ios_per_second;

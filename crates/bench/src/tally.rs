@@ -56,7 +56,7 @@ impl Tally {
             return;
         }
         self.interval_at(now).count(measure, wait);
-        let side = usize::from(self.window.mark.is_some_and(|mark| now >= mark));
+        let side = self.side_at(now);
         let phase = &mut self.phases[side];
         let (waits, bytes) = match measure {
             Measure::Read(bytes) => (&mut phase.read, Some(bytes)),
@@ -91,6 +91,16 @@ impl Tally {
             tick.wait_total_us += wait_us;
             tick.wait_max_us = tick.wait_max_us.max(wait_us);
         }
+    }
+
+    pub fn count_dropped(&mut self, due: Instant, requests: u32) {
+        if due >= self.window.start {
+            self.phases[self.side_at(due)].dropped += u64::from(requests);
+        }
+    }
+
+    fn side_at(&self, now: Instant) -> usize {
+        usize::from(self.window.mark.is_some_and(|mark| now >= mark))
     }
 
     pub fn name_worst_disks(&mut self, uris: &[Uri]) {

@@ -67,6 +67,9 @@ impl Report {
         if let Some(efficiency) = phase.ios_per_cpu_second {
             write!(f, ", {efficiency:.0} I/Os per CPU-second")?;
         }
+        if phase.dropped > 0 {
+            write!(f, "; {:.0} more a second were dropped", phase.dropped as f64 / seconds)?;
+        }
         write!(f, "\n  {:14}{:>10}", "wait in ms", "count")?;
         ["p50", "p99", "p99.9", "max"].iter().try_for_each(|heading| write!(f, "{heading:>11}"))?;
         let summed_up = |name, waits: &Waits| (name, waits.count(), waits.summary());

@@ -9,9 +9,9 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use crate::arrivals::Arrivals;
+use crate::arrivals::{Arrival, Arrivals};
 use crate::disk::Disk;
-use crate::host::Replays;
+use crate::host::{Operation, Replays};
 use crate::tally::Tally;
 use crate::{Error, Fault, Plan};
 
@@ -29,6 +29,14 @@ pub enum Schedule {
     Recorded(Replays),
 }
 
+struct Delivery {
+    due: Instant,
+    /// The disk's.
+    place: usize,
+    /// The reads and writes for which it had no room.
+    dropped: u32,
+}
+
 impl Schedule {
     fn next_due(&self) -> Option<Instant> {
         match self {
@@ -38,19 +46,25 @@ impl Schedule {
         }
     }
 
-    /// Hands the next arrival to its disk, if it is due. Returns when that was, and the disk's place.
-    fn deliver(&mut self, now: Instant, disks: &mut [Disk]) -> Option<(Instant, usize)> {
+    /// Hands the next arrival to its disk, if it is due.
+    fn deliver(&mut self, now: Instant, disks: &mut [Disk], drops_excess: bool) -> Option<Delivery> {
+        let room = |disk: &Disk| if drops_excess { disk.room() } else { u32::MAX };
         match self {
             Self::None => None,
             Self::Random(arrivals) => {
-                let arrival = arrivals.take_due(now)?;
-                disks[arrival.disk].fall_due(arrival.due, arrival.requests);
-                Some((arrival.due, arrival.disk))
+                let Arrival { due, disk: place, requests } = arrivals.take_due(now)?;
+                let kept = requests.min(room(&disks[place]));
+                disks[place].fall_due(due, kept);
+                Some(Delivery { due, place, dropped: requests - kept })
             }
             Self::Recorded(replays) => {
                 let (due, place, request) = replays.take_due(now)?;
-                disks[place].replay(due, request);
-                Some((due, place))
+                let is_io = !matches!(request.operation, Operation::Flush | Operation::Trim);
+                let is_kept = room(&disks[place]) > 0;
+                if is_kept {
+                    disks[place].replay(due, request);
+                }
+                Some(Delivery { due, place, dropped: u32::from(is_io && !is_kept) })
             }
         }
     }
@@ -135,7 +149,10 @@ impl<'a> Worker<'a> {
         if self.in_flight == 0 {
             self.heard = now;
         }
-        while let Some((due, place)) = self.schedule.deliver(now, &mut self.disks) {
+        while let Some(Delivery { due, place, dropped }) =
+            self.schedule.deliver(now, &mut self.disks, self.plan.drops_excess)
+        {
+            self.tally.count_dropped(due, dropped);
             self.tally.count_lag(due, Instant::now());
             self.pump(place, false)?;
         }

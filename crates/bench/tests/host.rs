@@ -25,6 +25,7 @@ async fn with_host(test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
         overrides: Default::default(),
         pace: Pace::Host { speed: 1.0 },
         depth: 128,
+        drops_excess: false,
         skew: 0.0,
         span: Some(SIZE),
         contents: Contents::Sparse,

@@ -30,6 +30,7 @@ async fn with_both_servers(test: impl AsyncFnOnce(Rc<RamDisk>, Plan, Plan)) {
         overrides: Default::default(),
         pace: OPEN,
         depth: 16,
+        drops_excess: false,
         skew: 1.1,
         span: None,
         contents: Contents::Sparse,
@@ -110,6 +111,23 @@ async fn requests_that_fall_due_during_a_stall_are_charged_for_it() {
         // Only one request was ever sent to the stalled disk, yet all of them waited.
         assert!(report.before.durable_write.summary().p50_ms > 1000.0);
         assert_eq!(report.before.share_of_disks_over_1s, 1.0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn requests_beyond_a_stalled_disks_depth_can_be_dropped() {
+    with_server(async |disk, plan| {
+        let plan = Plan { uris: plan.uris[..1].into(), mix: Mix::Read, ..plan };
+        let offered = run(plan.clone()).await.totals.ios;
+        disk.hold(EVERYWHERE);
+        let stall = async {
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            disk.hold(0..0);
+        };
+        let (report, ()) = tokio::join!(run(Plan { drops_excess: true, ..plan }), stall);
+        assert_eq!((report.void, report.totals.ios), (None, 16));
+        assert!(report.before.dropped.abs_diff(offered - 16) < offered / 10, "{}", report.before.dropped);
     })
     .await;
 }

@@ -85,6 +85,9 @@ struct Common {
     /// A run of three or more such stretches has figures for each
     #[arg(long, default_value = "60s", value_name = "DURATION")]
     interval: Duration,
+    /// In an open loop, drop a request that falls due while its disk is at its depth, instead of queueing it
+    #[arg(long)]
+    drop_excess: bool,
     /// Use only this much of each disk
     #[arg(long, value_name = "SIZE")]
     span: Option<Size>,
@@ -292,6 +295,7 @@ impl Common {
             overrides: Overrides::default(),
             pace: Pace::Closed,
             depth: OPEN_LOOP_DEPTH,
+            drops_excess: self.drop_excess,
             skew: 0.0,
             span: self.span.map(|size| size.0),
             contents: Contents::Sparse,
