@@ -164,13 +164,15 @@ impl Holder {
         let usage = self.store.usage();
         let (doubted_partitions, objects_left) = self.doubts.left(|partition| self.store.count(partition));
         let final_patches = self.final_patches.borrow();
+        // A staged copy that write-back has just emptied covers nothing, and is about to go.
+        let is_open_patch = |it: &&ObjectId| !it.is_staged() && !final_patches.contains(it);
         HolderReport {
             objects: usage.objects,
             used_bytes: usage.used_bytes,
             free_bytes: usage.free_bytes,
             doubted_partitions: doubted_partitions + self.partitions_awaiting_drives(),
             objects_left,
-            patches: self.store.incomplete().iter().filter(|it| !final_patches.contains(it)).count() as u64,
+            patches: self.store.incomplete().iter().filter(is_open_patch).count() as u64,
             damaged: self.store.damaged().len() as u64,
             bytes_copied: self.intake.bytes_copied(),
             scrub: self.scrubber.report(self.peers.rt().unix_time()),

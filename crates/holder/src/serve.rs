@@ -54,7 +54,8 @@ impl Holder {
         let (rt, came_at) = (self.peers.rt(), self.peers.rt().now());
         self.last_guest.set(came_at);
         self.probed.notify();
-        while self.write_time.get() <= probe.write_time_max && rt.now() - came_at < PROBE_WAIT_MAX {
+        let wait_max = PROBE_WAIT_MAX.max(probe.write_time_max.saturating_mul(2));
+        while self.write_time.get() <= probe.write_time_max && rt.now() - came_at < wait_max {
             let is_on_earlier_batch = self.store.stall() > rt.now() - came_at;
             if !is_on_earlier_batch {
                 return true;

@@ -38,8 +38,10 @@ pub(crate) enum Refusal {
     Fenced(Generation),
     /// The keeper has a new incarnation, or has lost the log, since it was given that seat.
     WrongSeat,
-    /// Its drive is full or its queue is long.
+    /// Its drive is full.
     NoRoom,
+    /// Its queue for the drive is.
+    Busy,
     /// It can't accept the records again without their payloads.
     NeedsPayloads,
 }

@@ -11,7 +11,8 @@
 //! | `call_around_while_alive` | a few relays at once      | if it is late | when relayed pings go unanswered    |
 //! | `call_unless_dead`        | the way in use, then both | if it is lost | after 2 s of silence by every way   |
 //!
-//! Only the first three count towards the node's promptness.
+//! Only the first three count towards the node's promptness. A time limit on guests' data doesn't run while the
+//! call is moving up a long queue (`backlog`).
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -22,6 +23,7 @@ use futures::future::{Either, join, select, select_ok};
 use kelpie_env::{Local, NetError, race};
 use kelpie_types::NodeId;
 
+use crate::backlog::{Queue, queue_of};
 use crate::detours::Way;
 use crate::envelope::Ping;
 use crate::{Call, Peers};
@@ -66,12 +68,13 @@ impl Peers {
         let is_telling = request.may_be_relayed() || !self.is_relayed(to);
         let timing = is_telling.then(|| self.0.promptness.begin(to, C::KIND));
         self.notice_kind(C::KIND as u8);
+        let queue = queue_of(to, &request);
         let reply = if to == self.me() {
             self.call_myself(request).left_future()
         } else {
             self.send(self.way_for(to, &request), to, &request, None).right_future()
         };
-        self.wait(to, patience, reply).inspect(move |reply| {
+        self.wait(to, queue, patience, reply).inspect(move |reply| {
             if let Err(error) = reply {
                 tracing::trace!(%to, kind = ?C::KIND, %error, "a call failed");
             }
@@ -104,17 +107,18 @@ impl Peers {
         }
         let timing = self.0.promptness.begin(to, C::KIND);
         let reply = self.send_repeatedly(self.way_for(to, &request), to, &request, limit);
-        let reply = self.wait(to, limit, reply).await;
+        let reply = self.wait(to, None, limit, reply).await;
         timing.end(reply.is_ok());
         reply
     }
 
     /// For a call that is long by nature, and says nothing of the node's promptness.
     pub async fn call_untimed<C: Call>(&self, to: NodeId, request: C, patience: Duration) -> Outcome<C> {
+        let queue = queue_of(to, &request);
         if to == self.me() {
-            return self.wait(to, patience, self.call_myself(request)).await;
+            return self.wait(to, queue, patience, self.call_myself(request)).await;
         }
-        self.wait(to, patience, self.send_until_answered(to, &request)).await
+        self.wait(to, queue, patience, self.send_until_answered(to, &request)).await
     }
 
     pub(crate) fn way_for(&self, to: NodeId, request: &impl Call) -> Way {
@@ -128,12 +132,26 @@ impl Peers {
     fn wait<T, F: Future<Output = Result<T, CallError>>>(
         &self,
         to: NodeId,
+        queue: Option<Queue>,
         limit: Duration,
         reply: F,
     ) -> impl Future<Output = F::Output> + use<T, F> {
-        let (this, deadline) = (self.clone(), self.rt().now() + limit);
+        let (this, began) = (self.clone(), self.rt().now());
         async move {
-            let reply = this.rt().deadline(deadline, reply).await.unwrap_or(Err(CallError::TimedOut));
+            let (rt, backlogs, mut reply) = (this.rt(), &this.0.backlogs, pin!(reply));
+            let mut deadline = began + limit;
+            let reply = loop {
+                if let Ok(reply) = rt.deadline(deadline, reply.as_mut()).await {
+                    break reply;
+                }
+                match queue.map(|queue| backlogs.last_progress(queue, began) + limit) {
+                    Some(later) if later > deadline => deadline = later,
+                    _ => break Err(CallError::TimedOut),
+                }
+            };
+            if let Some(queue) = queue.filter(|_| reply.is_ok()) {
+                backlogs.note_answer(queue, began, rt.now());
+            }
             if reply.as_ref().is_err_and(|&error| error != CallError::Busy) {
                 this.miss(to);
             }

@@ -6,6 +6,7 @@
 //! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
 
 mod admission;
+mod backlog;
 mod batches;
 mod calls;
 mod detours;
@@ -23,10 +24,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use admission::Admission;
+use backlog::Backlogs;
 pub use calls::CallError;
 use detours::Detours;
 pub use envelope::{Call, Handling, Kind};
-use kelpie_env::{Address, Network, Rt};
+use kelpie_env::{Address, Lane, Network, Rt};
 use kelpie_epoch::{View, Views};
 use kelpie_types::NodeId;
 use promptness::Promptness;
@@ -66,6 +68,7 @@ struct Inner {
     sibling: OnceCell<Sibling>,
     long_calls: Rc<LongCalls>,
     promptness: Promptness,
+    backlogs: Backlogs,
     broadcasts: Semaphore,
     traffic: Traffic,
 }
@@ -81,6 +84,7 @@ impl Peers {
     ) -> Self {
         let peers = Self(Rc::new(Inner {
             promptness: Promptness::new(rt.clone()),
+            backlogs: Backlogs::default(),
             rt,
             me,
             network,
@@ -131,6 +135,11 @@ impl Peers {
     /// How long a call of this kind to `node` is likely to take, going by recent ones.
     pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
         self.0.promptness.expected(node, kind)
+    }
+
+    /// The longest that guests' data has lately waited on this lane to `node`. Zero if its queue has been short.
+    pub fn backlog(&self, node: NodeId, lane: Lane) -> Duration {
+        self.0.backlogs.longest_wait((node, lane), self.rt().now())
     }
 
     /// The node that has kept this one waiting longest for a call of this kind in the last `period`, if any was slow.

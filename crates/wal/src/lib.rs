@@ -175,6 +175,11 @@ impl Wal {
         space::room(&self.shared.state.borrow(), bytes as u64, self.shared.folder.free_space())
     }
 
+    /// Whether a lack of [`room`](Self::room) may only be the queue's, and so pass by itself.
+    pub fn has_long_queue(&self) -> bool {
+        space::has_long_queue(&self.shared.state.borrow())
+    }
+
     /// For how long the frame that is being written has been waiting for the drive.
     pub fn stall(&self) -> Duration {
         self.shared.state.borrow().writing_since.map_or(Duration::ZERO, |since| self.shared.rt.now() - since)

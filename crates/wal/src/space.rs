@@ -159,6 +159,10 @@ pub fn room(state: &State, bytes: u64, drive_free: u64) -> Room {
     }
 }
 
+pub fn has_long_queue(state: &State) -> bool {
+    state.queue.cost() > QUEUE_COST_MAX / 2
+}
+
 /// Whether the drive is so full that guests are, or soon will be, turned away.
 pub fn is_short(state: &State, drive_free: u64) -> bool {
     unspoken_for(state, drive_free) < SMALL_RESERVE + LEAD_MIN

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Instant, race};
+use kelpie_env::{Instant, Lane, race};
 use kelpie_peers::Peers;
 use kelpie_types::{Map, NodeId};
 
@@ -17,7 +17,12 @@ use crate::messages::ProbeStore;
 /// A holder is overdue when it has stored nothing for this many times what a write usually takes.
 const OVERDUE_FACTOR: u32 = 8;
 const OVERDUE_MIN: Duration = Duration::from_millis(20);
-const OVERDUE_MAX: Duration = Duration::from_secs(1);
+const OVERDUE_MAX: Duration = Duration::from_secs(8);
+const OVERDUE_AT_FIRST: Duration = Duration::from_millis(250);
+/// Write-back bears a holder's lateness for at least this many times what a write usually takes, or has lately
+/// queued for at the median holder. Where all have long queues, going round one would only add to the others', and leave recovery work to do as well.
+const QUEUE_FACTOR: u32 = 2;
+const PROBE_TIMEOUT_MIN: Duration = Duration::from_secs(2);
 /// A holder must be prompt for this many times as long as it has been failing probes, up to the maximum.
 /// A slow drive is quick while it is idle.
 const PROBATION_FACTOR: u32 = 8;
@@ -54,6 +59,7 @@ pub(super) struct Lateness {
     peers: Peers,
     suspects: RefCell<Map<NodeId, Suspect>>,
     last_stored: RefCell<Map<NodeId, Instant>>,
+    last_merged: RefCell<Map<NodeId, Instant>>,
     pings: RefCell<Map<NodeId, Pings>>,
     write_time: Typical,
     round_trip: Typical,
@@ -83,6 +89,7 @@ impl Lateness {
             peers,
             suspects: RefCell::default(),
             last_stored: RefCell::default(),
+            last_merged: RefCell::default(),
             pings: RefCell::default(),
             write_time: Typical::default(),
             round_trip: Typical::default(),
@@ -105,7 +112,7 @@ impl Lateness {
     /// Once one does, so do all, until the holder is cleared.
     pub fn bypass(&self, node: NodeId, limit: Duration) -> bool {
         self.suspects.borrow_mut().get_mut(&node).is_some_and(|suspect| {
-            suspect.is_bypassed |= suspect.late_for >= limit;
+            suspect.is_bypassed |= self.is_excessive(suspect.late_for, limit);
             suspect.is_bypassed
         })
     }
@@ -115,6 +122,16 @@ impl Lateness {
         let now = self.now();
         self.last_stored.borrow_mut().insert(node, now);
         self.write_time.record(now - sent_at);
+    }
+
+    /// The same for write-back, which has a queue of its own there.
+    pub fn note_merged(&self, node: NodeId, sent_at: Instant) {
+        self.note_stored(node, sent_at);
+        self.last_merged.borrow_mut().insert(node, self.now());
+    }
+
+    pub fn last_merged(&self, node: NodeId) -> Instant {
+        self.last_merged.borrow().get(&node).copied().unwrap_or_default()
     }
 
     /// Whether a call that was made at `sent_at` is overdue. Its caller should ask again every
@@ -163,9 +180,24 @@ impl Lateness {
     }
 
     pub fn overdue_after(&self) -> Duration {
-        self.write_time
-            .get()
-            .map_or(OVERDUE_MAX / 4, |time| (time * OVERDUE_FACTOR).clamp(OVERDUE_MIN, OVERDUE_MAX))
+        let scaled = |time: Duration| (time * OVERDUE_FACTOR).clamp(OVERDUE_MIN, OVERDUE_MAX);
+        self.write_time.get().map_or(OVERDUE_AT_FIRST, scaled)
+    }
+
+    /// How long a write may take at a holder that is no busier than the others.
+    fn queue_time(&self) -> Duration {
+        let at = |&node| self.peers.backlog(node, Lane::Bulk).max(self.peers.backlog(node, Lane::HolderBulk));
+        let (now, last_stored) = (self.now(), self.last_stored.borrow());
+        let in_use = last_stored.iter().filter(|(_, stored_at)| now - **stored_at < OVERDUE_MAX);
+        let mut backlogs: Vec<_> = in_use.map(|(node, _)| at(node)).collect();
+        backlogs.sort_unstable_by(|one, other| other.cmp(one));
+        let median = backlogs.get(backlogs.len().max(2) / 2).copied().unwrap_or_default();
+        (median.max(self.write_time.get().unwrap_or_default()) * QUEUE_FACTOR).min(OVERDUE_MAX)
+    }
+
+    /// Whether a holder that has taken this long is beyond `limit`, and isn't merely as busy as the others.
+    pub fn is_excessive(&self, waited: Duration, limit: Duration) -> bool {
+        waited >= limit && waited >= self.queue_time()
     }
 
     /// Notes that a call to the holder is overdue.
@@ -210,7 +242,9 @@ impl Lateness {
     async fn probe(self: &Rc<Self>, node: NodeId) -> Option<bool> {
         let (rt, probe) = (self.peers.rt(), ProbeStore { write_time_max: self.overdue_after() / 2 });
         // The call's own limit is longer, since reaching that would have the link taken for broken.
-        let answered = async { self.peers.call(node, probe, 2 * OVERDUE_MAX).await.ok() };
+        let answered = async {
+            self.peers.call(node, probe, PROBE_TIMEOUT_MIN.max(2 * self.overdue_after())).await.ok()
+        };
         let overdue = async {
             let deadline = rt.now() + self.overdue_after();
             loop {

@@ -25,9 +25,11 @@ const MESSAGES_PER_NODE: usize = 8;
 const SILENCE: Duration = Duration::from_millis(250);
 /// Otherwise it gets this long. It may only be busy, and a stand-in's patch makes work for recovery.
 const SILENCE_AT_LEISURE: Duration = Duration::from_secs(3);
-/// A holder whose drive takes this long is passed over too. Each round that falls short doubles it.
+/// A holder that merges nothing for this long is passed over too. Each round that falls short doubles it.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
+/// One that is merging other messages gets this long for each.
+const MERGE_TIMEOUT_MIN: Duration = Duration::from_secs(16);
 const PACE_MIN: u64 = 32 << 20;
 const PACE_STEP: Duration = Duration::from_millis(2);
 /// How often a message that is waiting for its answer is reconsidered.
@@ -156,7 +158,7 @@ impl Objects {
         let needed = if broken(Rule::CheckpointOnOneCopy) { 1 } else { COPIES };
         let mut detour = Detour::default();
         for node in self.peers.view().members.iter().map(|member| member.id) {
-            if self.peers.silence(node) >= terms.silence_max() {
+            if self.is_silent(node, terms) {
                 detour.avoided.push(node);
             } else if self.should_bypass(node, terms) {
                 detour.passed_over.push(node);
@@ -202,6 +204,10 @@ impl Objects {
             self.warn_of_gaps(&all);
         }
         Ok(())
+    }
+
+    fn is_silent(&self, node: NodeId, terms: &Terms) -> bool {
+        self.lateness.is_excessive(self.peers.silence(node), terms.silence_max())
     }
 
     fn should_bypass(&self, node: NodeId, terms: &Terms) -> bool {
@@ -267,17 +273,19 @@ impl Round<'_> {
         let room = outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
         let (rt, began, leisurely) = (peers.rt(), peers.rt().now(), 3 * self.patience);
         let merge = Merge { epoch: self.epoch, changes, space: terms.space };
-        let stored = peers.call_untimed(node, merge, leisurely).map(|reply| {
+        let stored = peers.call_untimed(node, merge, leisurely.max(MERGE_TIMEOUT_MIN)).map(|reply| {
             reply.map_err(|_| Failure::Unanswered)?.map_err(Failure::Refused)?;
-            lateness.note_stored(node, began);
+            lateness.note_merged(node, began);
             Ok(())
         });
         let give_up = async {
             let mut room = Some(room);
             loop {
                 rt.sleep(LOOK_INTERVAL.max((rt.now() - began) / 16)).await;
-                let is_slow = rt.now() - began >= if terms.is_urgent() { self.patience } else { leisurely };
-                if is_slow || peers.silence(node) >= terms.silence_max() {
+                let waited = rt.now() - began.max(lateness.last_merged(node));
+                let patience = if terms.is_urgent() { self.patience } else { leisurely };
+                let is_slow = lateness.is_excessive(waited, patience.max(lateness.overdue_after()));
+                if is_slow || self.objects.is_silent(node, terms) {
                     return Err(Failure::Unanswered);
                 }
                 if lateness.is_overdue(node, began) {

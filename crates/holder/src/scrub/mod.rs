@@ -31,7 +31,7 @@ const VISIT_COST: u64 = 64 * BLOCK_SIZE as u64;
 const SPOT_CHECK_EVERY: u64 = 16;
 /// Write-back that is under way explains a home that is behind. One that stays behind this long has
 /// no excuse.
-const LOOKS_MAX: u32 = 4;
+const LOOKS_MAX: u32 = 10;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
 const WHILE_PAUSED: Duration = Duration::from_secs(1);
@@ -152,7 +152,8 @@ impl Holder {
 
     async fn spot_check(&self, object: ObjectId) {
         let view = self.peers.view();
-        let Some(copy) = self.store.info(object) else { return };
+        // A staged object may rightly be on a stand-in instead.
+        let Some(copy) = self.store.info(object).filter(|_| !object.is_staged()) else { return };
         for home in
             view.homes(object.partition()).into_iter().filter(|&n| n != self.peers.me() && view.is_up(n))
         {

@@ -125,7 +125,7 @@ impl Keeper {
     }
 
     pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Vec<Result<(), Refusal>> {
-        let _permit = self.bulk_limit.admit(&append, self.peers.rt().now()).await;
+        let _permit = self.bulk_limit.admit(&append, self.peers.rt()).await;
         let replies: Vec<_> = append.logs.into_iter().map(|log| self.accept(from, log)).collect();
         if replies.iter().any(Result::is_ok) {
             self.wal.sync().await;
@@ -136,7 +136,7 @@ impl Keeper {
     fn accept(&self, from: NodeId, log: LogRecords) -> Result<(), Refusal> {
         let LogRecords { authority, records, are_stubs } = log;
         if !self.has_room_for(authority, &records) {
-            return Err(Refusal::NoRoom);
+            return Err(if self.wal.has_long_queue() { Refusal::Busy } else { Refusal::NoRoom });
         }
         let was_empty = self.obey(authority, |kept| {
             let was_empty = kept.records.is_empty();

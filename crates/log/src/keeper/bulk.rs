@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use kelpie_env::Instant;
+use kelpie_env::{Instant, Rt};
 use kelpie_types::LogId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -17,6 +17,8 @@ use crate::messages::{Append, LogRecords};
 const BYTES_AT_ONCE: usize = 5 * MESSAGE_BYTES / 2;
 /// A log that has had a small append is expected to have more for this long.
 const MEMORY: Duration = Duration::from_millis(500);
+/// Bulk is held back for no longer. Otherwise, on a node with too much to do, small appends would starve it.
+const WAIT_MAX: Duration = Duration::from_millis(250);
 
 pub(super) struct BulkLimit {
     bytes: Semaphore,
@@ -30,7 +32,8 @@ impl BulkLimit {
     }
 
     /// The permit is to be held until the append is synced. To its writer, the wait is just a slow network.
-    pub async fn admit(&self, append: &Append, now: Instant) -> Option<SemaphorePermit<'_>> {
+    pub async fn admit(&self, append: &Append, rt: &Rt) -> Option<SemaphorePermit<'_>> {
+        let now = rt.now();
         let (weight, logs) = (append.logs.iter().map(LogRecords::weight).sum::<usize>(), append.logs.iter());
         if weight <= SMALL_MESSAGE_BYTES {
             logs.for_each(|log| self.note_small_append(log.authority.log, now));
@@ -42,7 +45,7 @@ impl BulkLimit {
         if !self.small_appends.get().into_iter().flatten().any(is_in_the_way_of) {
             return None;
         }
-        self.bytes.acquire_many(weight.min(BYTES_AT_ONCE) as u32).await.ok()
+        rt.timeout(WAIT_MAX, self.bytes.acquire_many(weight.min(BYTES_AT_ONCE) as u32)).await.ok()?.ok()
     }
 
     fn note_small_append(&self, log: LogId, now: Instant) {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_env::Lane;
 use kelpie_epoch::View;
 use kelpie_peers::Kind;
 use kelpie_types::{COPIES, Position};
@@ -13,7 +14,7 @@ use super::confirming::Question;
 use super::members::{Bits, Member, Members, Quorum};
 use super::tail::Entry;
 use super::{Shared, State};
-use crate::appender::{APPEND_TIMEOUT, MESSAGE_BYTES, Submission};
+use crate::appender::{APPEND_TIMEOUT, MESSAGE_BYTES, SMALL_MESSAGE_BYTES, Submission};
 use crate::messages::{Errand, LogRecords, Refusal};
 use crate::record::Record;
 use crate::roster::Seat;
@@ -25,6 +26,8 @@ const STUBS_MAX: usize = 1024;
 const HEDGE_FACTOR: u32 = 3;
 const HEDGE_MIN: Duration = Duration::from_millis(2);
 const HEDGE_MAX: Duration = Duration::from_millis(250);
+/// Under overload, a record may also take this many times as long as its keepers' queues do.
+const BACKLOG_FACTOR: u32 = 2;
 /// A takeover sends a whole window at once, as may many others, so earlier calls say little of how long it takes.
 const INHERITED_BYTES_PER_SECOND: f64 = 50e6;
 /// How long a member is left alone after an append to it has failed.
@@ -137,6 +140,22 @@ impl Shared {
         Ranking(ranked)
     }
 
+    /// How long records have lately queued at the slowest of these members. One long queue alone is that keeper's own trouble,
+    /// and counts for nothing. Several mean overload, which hedging would only add to.
+    fn backlog(&self, state: &State, awaited: Bits) -> Duration {
+        let at = |member: &Member| {
+            let [small, large] =
+                [Lane::Guest, Lane::GuestBulk].map(|lane| self.logs.peers().backlog(member.seat.node, lane));
+            small.max(large)
+        };
+        let is_cheap_to_hedge = state.tail.in_flight() <= SMALL_MESSAGE_BYTES;
+        if is_cheap_to_hedge || state.members.those(|member| !at(member).is_zero()).count_ones() < 2 {
+            return Duration::ZERO;
+        }
+        let awaited = state.members.iter().filter(|(bit, _)| bit & awaited != 0);
+        awaited.map(|(_, member)| at(member)).max().unwrap_or_default()
+    }
+
     pub(super) async fn send_new_records(self: Rc<Self>) {
         loop {
             // Everything appended in one turn of the event loop goes out together.
@@ -157,7 +176,12 @@ impl Shared {
                 let is_inherited = entry.record.author != self.generation;
                 let backlog = if is_inherited { state.tail.in_flight() } else { 0 };
                 let allowance = Duration::from_secs_f64(backlog as f64 / INHERITED_BYTES_PER_SECOND);
-                Some((entry.sent_at, self.ranking(state).hedge_delay() + allowance))
+                Some((
+                    entry.sent_at,
+                    self.ranking(state).hedge_delay()
+                        + allowance
+                        + BACKLOG_FACTOR * self.backlog(state, entry.sent),
+                ))
             };
             let Some((sent_at, delay)) = oldest(&self.state.borrow()) else {
                 // Most records commit in time, so look again when one could first be late.
@@ -167,7 +191,8 @@ impl Shared {
             };
             let now = self.rt().now();
             if now - sent_at < delay {
-                self.rt().sleep_until(sent_at + delay).await;
+                // Later records may be due sooner, once the queues have gone.
+                self.rt().sleep_until((sent_at + delay).min(now + HEDGE_MAX)).await;
                 continue;
             }
             self.logs.0.hedges.update(|count| count + 1);

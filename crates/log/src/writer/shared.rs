@@ -119,7 +119,7 @@ impl Shared {
                 self.resign_without_quorum();
                 self.seating.notify();
             }
-            Refusal::NoRoom | Refusal::NeedsPayloads => {}
+            Refusal::NoRoom | Refusal::Busy | Refusal::NeedsPayloads => {}
         }
     }
 

@@ -15,6 +15,7 @@ mod links;
 mod losses;
 mod many_drives;
 mod message_loss;
+mod overload;
 mod patches;
 mod power_cuts;
 mod racks;

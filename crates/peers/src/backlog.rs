@@ -1,0 +1,90 @@
+//! Telling a call that waits in a long queue from one that is lost.
+//!
+//! Under overload a lane's queue may be longer than its calls' timeout. If each were then given up and sent again,
+//! the node would work only on requests that nobody waits for any more. So a timeout runs from the last answer
+//! to a call that was ahead in the queue. There are only so many of those, so a lost call still times out.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use kelpie_env::{Instant, Lane};
+use kelpie_types::{Map, NodeId};
+
+use crate::{Call, Kind};
+
+/// A lane has a backlog while its answers take this long.
+const WAIT_MIN: Duration = Duration::from_millis(250);
+/// Queues fill and empty as checkpoints free memory, so a long one is remembered for this long.
+const MEMORY: Duration = Duration::from_secs(10);
+/// Requests that run together end in any order. So one that was sent this much later counts as ahead too.
+const REORDERING: Duration = Duration::from_secs(1);
+
+pub(crate) type Queue = (NodeId, Lane);
+
+#[derive(Default)]
+pub(crate) struct Backlogs(RefCell<Map<Queue, Backlog>>);
+
+/// Two of a lane's slow answers.
+#[derive(Clone, Copy)]
+struct Backlog {
+    latest: Answer,
+    slowest: Answer,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    asked_at: Instant,
+    at: Instant,
+}
+
+impl Answer {
+    /// How long it took, unless it is old enough to be forgotten.
+    fn wait(self, now: Instant) -> Duration {
+        if now - self.at < MEMORY { self.at - self.asked_at } else { Duration::ZERO }
+    }
+}
+
+/// The queue that the call waits in, if it carries guests' data. Other calls' time limits are strict.
+pub(crate) fn queue_of<C: Call>(to: NodeId, request: &C) -> Option<Queue> {
+    matches!(C::KIND, Kind::Append | Kind::Stage | Kind::Merge | Kind::Read).then(|| (to, request.lane()))
+}
+
+impl Backlogs {
+    pub fn note_answer(&self, queue: Queue, asked_at: Instant, now: Instant) {
+        if now - asked_at >= WAIT_MIN {
+            let (latest, mut all) = (Answer { asked_at, at: now }, self.0.borrow_mut());
+            let slower =
+                all.get(&queue).map(|old| old.slowest).filter(|old| old.wait(now) > latest.wait(now));
+            all.insert(queue, Backlog { latest, slowest: slower.unwrap_or(latest) });
+        }
+    }
+
+    /// When a call that was made at `asked_at` last moved up in its queue.
+    pub fn last_progress(&self, queue: Queue, asked_at: Instant) -> Instant {
+        let latest = self.0.borrow().get(&queue).map(|backlog| backlog.latest);
+        let ahead = latest.filter(|answer| answer.asked_at <= asked_at + REORDERING);
+        ahead.map_or(asked_at, |answer| answer.at.max(asked_at))
+    }
+
+    pub fn longest_wait(&self, queue: Queue, now: Instant) -> Duration {
+        let backlog = self.0.borrow().get(&queue).copied();
+        backlog.map_or(Duration::ZERO, |it| it.slowest.wait(now).max(it.latest.wait(now)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_answers_to_calls_ahead_are_progress() {
+        let (backlogs, queue) = (Backlogs::default(), (NodeId(1), Lane::GuestBulk));
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        backlogs.note_answer(queue, at(1), at(6));
+        assert_eq!(backlogs.last_progress(queue, at(2)), at(6));
+        assert_eq!(backlogs.last_progress((NodeId(1), Lane::Guest), at(2)), at(2));
+        backlogs.note_answer(queue, at(4), at(7));
+        assert_eq!(backlogs.last_progress(queue, at(2)), at(2));
+        assert_eq!([15, 16, 17].map(|now| backlogs.longest_wait(queue, at(now)).as_secs()), [5, 3, 0]);
+    }
+}

@@ -1,0 +1,82 @@
+//! Every node is the gateway of guests that ask for far more than the cluster can do, and nothing is broken.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_env::race;
+use kelpie_front::CacheMode;
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+const NODES: usize = 6;
+const DISKS_PER_NODE: usize = 4;
+/// Enough to keep the cluster busy, and as many as a guest's queue holds.
+const SHALLOW: u64 = 2;
+const DEEP: u64 = 128;
+/// Every eighth write is large enough to be staged.
+const SIZES: [usize; 8] = [1, 6, 6, 6, 2, 6, 6, 16];
+const SLOTS: u64 = 8;
+const WARM_UP: Duration = secs(10);
+
+/// Keeps `depth` writes outstanding on every disk, and gives the bytes a second that are answered once queues have filled.
+async fn goodput(cluster: &Cluster, guests: &[Guest], depth: u64, time: Duration) -> f64 {
+    let (rt, bytes) = (cluster.rt(), Cell::new(0));
+    let (steady, end) = (rt.now() + WARM_UP, rt.now() + WARM_UP + time);
+    let writer = async |(guest, first): (&Guest, u64)| {
+        for number in (first..).step_by(depth as usize).take_while(|_| rt.now() < end) {
+            let blocks = SIZES[cluster.random().below(8) as usize];
+            let offset = cluster.random().below(SLOTS * SLOT / (16 * BLOCK) as u64) * (16 * BLOCK) as u64;
+            guest.write(offset, block(number).repeat(blocks)).await.expect("a write failed");
+            bytes.update(|bytes| bytes + if (steady..end).contains(&rt.now()) { blocks * BLOCK } else { 0 });
+        }
+    };
+    join_all(guests.iter().flat_map(|guest| (0..depth).map(move |first| (guest, first))).map(writer)).await;
+    bytes.get() as f64 / time.as_secs_f64()
+}
+
+/// Collects all that the status complains of, until `work` ends.
+async fn complaints_during<T>(cluster: &Cluster, work: impl Future<Output = T>) -> (T, BTreeSet<String>) {
+    let mut complaints = BTreeSet::new();
+    let watch = async {
+        loop {
+            let status = cluster.server(0).status().await.unwrap();
+            complaints.extend(status.problems);
+            cluster.sleep(secs(1) / 2).await;
+        }
+    };
+    (race(work, watch).await, complaints)
+}
+
+async fn expect_no_collapse(cluster: Rc<Cluster>, restrict: impl Fn(usize)) {
+    let mut guests = Vec::new();
+    for disk in 0..NODES * DISKS_PER_NODE {
+        guests.push(create(&cluster, &format!("disk{disk}"), CacheMode::Writethrough, disk % NODES).await);
+    }
+    let epoch = cluster.until_healthy(RECOVERY).await.epoch;
+    cluster.nodes().for_each(restrict);
+    let best = goodput(&cluster, &guests, SHALLOW, secs(15)).await;
+    let (overloaded, complaints) =
+        complaints_during(&cluster, goodput(&cluster, &guests, DEEP, secs(25))).await;
+    assert!(overloaded >= 0.8 * best, "{overloaded:.0} bytes a second, after {best:.0}");
+    assert_eq!(complaints, BTreeSet::new());
+    assert_eq!(cluster.until_healthy(secs(10)).await.epoch, epoch);
+}
+
+#[test]
+fn full_links_cost_only_time() {
+    Cluster::simulate(0, Layout { cache_size: 64 << 20, ..Layout::of(NODES) }, async |cluster| {
+        expect_no_collapse(cluster.clone(), |node| cluster.machine(node).set_bandwidth(Some(16 << 20))).await;
+    });
+}
+
+#[test]
+fn busy_drives_cost_only_time() {
+    Cluster::simulate(0, Layout { cache_size: 64 << 20, ..Layout::of(NODES) }, async |cluster| {
+        expect_no_collapse(cluster.clone(), |node| cluster.machine(node).drive().set_bandwidth(24 << 20))
+            .await;
+    });
+}
