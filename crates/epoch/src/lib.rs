@@ -1,6 +1,7 @@
 //! The epoch, a numbered membership list, and placement over it. Pure data and arithmetic:
 //! `kelpie-membership` agrees on epochs and spreads them.
 
+mod balance;
 mod placement;
 mod racks;
 
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::rc::Rc;
 
+pub use balance::{Balancer, Plan, Usage, initial_weight};
 use kelpie_env::Address;
 use kelpie_types::{COPIES, ClusterId, Incarnation, Life, NodeId};
 pub use placement::Nodes;
@@ -54,7 +56,10 @@ pub struct Member {
     pub address: Address,
     pub host: String,
     pub rack: String,
+    /// The operator's factor on its share of the data. Placement goes by the product of this and the next.
     pub weight: u32,
+    /// At first its capacity in MiB, and then whatever the [`Balancer`] finds will make it as full as the others.
+    pub auto_weight: u32,
     pub state: State,
     /// It still serves what it has, but nothing is placed on it.
     pub draining: bool,
@@ -149,6 +154,11 @@ impl Epoch {
 
     pub fn is_up(&self, id: NodeId) -> bool {
         self.member(id).is_some_and(|member| member.state == State::Up)
+    }
+
+    /// The first voter that is up. It does the chores that one node must do for all, and no request waits for it.
+    pub fn surveyor(&self) -> Option<NodeId> {
+        self.voters.iter().copied().find(|&voter| self.is_up(voter))
     }
 
     /// Whether an operator has said that the node is gone. It holds in every later epoch.

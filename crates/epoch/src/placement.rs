@@ -6,12 +6,15 @@
 //! The winners are nearly always among the few highest hashes, so a look-up first tries a shortlist of
 //! those, and ranks everybody only if that can't prove its answer.
 //!
+//! A node that is out stays in the ranking, only to be passed over: where it would have been picked, its rack-mates
+//! are handicapped, or they would inherit far more of its data than other hosts do.
+//!
 //! The keepers near a gateway are picked in the same way, but in the order of a hash ring that starts at it.
 //! There are only as many such sets as nodes, and random ones would give some nodes twice their share.
 
 use std::cell::RefCell;
 
-use kelpie_types::{COPIES, KEEPERS, Map, NodeId, Partition};
+use kelpie_types::{COPIES, KEEPERS, Map, NodeId, Partition, Set};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,7 +31,17 @@ struct Candidate {
     weight: f64,
     host: u32,
     rack: u32,
-    up: bool,
+    state: State,
+}
+
+impl Candidate {
+    fn is(&self, among: Among) -> bool {
+        match among {
+            Among::All => self.state != State::Out,
+            Among::Up => self.state == State::Up,
+            Among::UpExcept(nodes) => self.state == State::Up && !nodes.contains(&self.id),
+        }
+    }
 }
 
 /// The little that a look-up reads of every candidate.
@@ -47,11 +60,15 @@ impl Ticket {
     }
 }
 
-/// The nodes that can be placed on.
+/// The nodes that aren't draining.
 pub(crate) struct Table {
     candidates: Vec<Candidate>,
     tickets: Vec<Ticket>,
+    /// The racks that can be placed on, and those together with the ones whose nodes are all out.
     racks: usize,
+    listed_racks: usize,
+    /// The least score that makes the shortlist.
+    shortlist_bar: f64,
     equal_weights: bool,
     all_up: bool,
     /// The answers of [`View::keepers_near`] so far, since each takes a look at every node.
@@ -59,9 +76,10 @@ pub(crate) struct Table {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Among {
+enum Among<'a> {
     All,
     Up,
+    UpExcept(&'a [NodeId]),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,6 +89,7 @@ enum Field {
 }
 
 type Picked<'a> = SmallVec<[&'a Candidate; 8]>;
+type Scored<'a> = SmallVec<[(f64, &'a Candidate); 32]>;
 
 /// How many of the picked are in this rack.
 fn crowd(picked: &Picked, rack: u32) -> usize {
@@ -85,27 +104,35 @@ fn number<'a>(labels: &mut Map<&'a str, u32>, label: &'a str) -> u32 {
 
 impl Table {
     pub(crate) fn new(epoch: &Epoch) -> Self {
-        let members = || epoch.members.iter().filter(|member| member.state != State::Out && !member.draining);
+        let members = || epoch.members.iter().filter(|member| !member.draining);
         let (mut hosts, mut racks) = (Map::default(), Map::default());
         let candidates: Vec<_> = members()
             .map(|member| Candidate {
                 id: member.id,
-                weight: f64::from(member.weight.max(1)),
+                weight: f64::from(member.weight.max(1)) * f64::from(member.auto_weight.max(1)),
                 host: number(&mut hosts, &member.host),
                 rack: number(&mut racks, &member.rack),
-                up: member.state == State::Up,
+                state: member.state,
             })
             .collect();
-        let total: f64 = candidates.iter().map(|candidate| candidate.weight).sum();
+        let placed = || candidates.iter().filter(|candidate| candidate.is(Among::All));
+        let shortlist_bar = -SHORTLIST / placed().map(|candidate| candidate.weight).sum::<f64>();
         let tickets = (members().zip(&candidates))
             .map(|(member, candidate)| Ticket {
                 seed: xxh3_64(member.name.as_bytes()),
-                bar: ((-SHORTLIST * candidate.weight / total).exp() * u64::MAX as f64) as u64,
+                bar: ((shortlist_bar * candidate.weight).exp() * u64::MAX as f64) as u64,
             })
             .collect();
-        let equal_weights = candidates.windows(2).all(|pair| pair[0].weight == pair[1].weight);
-        let all_up = candidates.iter().all(|candidate| candidate.up);
-        Self { candidates, tickets, racks: racks.len(), equal_weights, all_up, near: RefCell::default() }
+        Self {
+            racks: placed().map(|candidate| candidate.rack).collect::<Set<_>>().len(),
+            listed_racks: racks.len(),
+            shortlist_bar,
+            equal_weights: candidates.windows(2).all(|pair| pair[0].weight == pair[1].weight),
+            all_up: placed().all(|candidate| candidate.is(Among::Up)),
+            near: RefCell::default(),
+            candidates,
+            tickets,
+        }
     }
 
     /// Higher is better.
@@ -127,14 +154,52 @@ impl Table {
 
     /// Also says whether nodes with lower scores than those ranked could have changed nothing.
     fn rank(&self, partition: Partition, count: usize, among: Among, field: Field) -> (Picked<'_>, bool) {
-        let mut scored: SmallVec<[(f64, &Candidate); 32]> = SmallVec::new();
+        let mut scored = Scored::new();
         for (ticket, candidate) in self.tickets.iter().zip(&self.candidates) {
             let hash = ticket.hash(partition);
-            if (hash >= ticket.bar || field == Field::Everybody) && (candidate.up || among == Among::All) {
+            if hash >= ticket.bar || field == Field::Everybody {
                 scored.push((self.score(candidate, hash), candidate));
             }
         }
-        self.spread(&scored, count)
+        if scored.iter().all(|(_, candidate)| candidate.is(among)) {
+            return self.spread(&scored, count);
+        }
+        // With three racks or fewer, a copy has no choice of rack.
+        let is_handicap_certain = self.listed_racks <= COPIES || self.handicap(&mut scored, among, field);
+        scored.retain(|(_, candidate)| candidate.is(among));
+        let (picked, is_certain) = self.spread(&scored, count);
+        (picked, is_certain && is_handicap_certain)
+    }
+
+    /// Lowers the scores of an absent winner's rack-mates, so that each is as likely to replace it as any other host.
+    /// Says whether `scored` was enough to tell the winners.
+    ///
+    /// Rendezvous hashing is a race in which a node's time, minus its score, is exponentially distributed. Hosts in
+    /// free racks are known to be slower than the third winner, but rack-mates only than the absent one, and that
+    /// difference is a head start. Besides, they can take every one of its partitions, while other racks often have a
+    /// copy already. So they start level with the others, and run slower by that ratio.
+    fn handicap(&self, scored: &mut Scored<'_>, among: Among, field: Field) -> bool {
+        let (winners, _) = self.spread(scored, COPIES);
+        if winners.len() < COPIES || winners.iter().any(|winner| crowd(&winners, winner.rack) > 1) {
+            return false;
+        }
+        if winners.iter().all(|winner| winner.is(among)) {
+            return true;
+        }
+        if self.equal_weights {
+            scored.iter_mut().for_each(|(score, candidate)| *score = score.ln() / candidate.weight);
+        }
+        let is_winner = |(_, candidate): &(f64, &Candidate)| winners.iter().any(|it| it.id == candidate.id);
+        let winners: Scored = scored.iter().copied().filter(is_winner).collect();
+        let last = winners.iter().map(|&(score, _)| score).fold(0.0, f64::min);
+        let slowness = (self.listed_racks - 1) as f64 / (self.listed_racks - COPIES) as f64;
+        for &(absent_score, absent) in winners.iter().filter(|(_, winner)| !winner.is(among)) {
+            for (score, _) in scored.iter_mut().filter(|(_, candidate)| candidate.rack == absent.rack) {
+                *score = last + (*score - absent_score) * slowness;
+            }
+        }
+        scored.retain(|(score, _)| field == Field::Everybody || *score >= self.shortlist_bar);
+        true
     }
 
     /// The first nodes round the ring from `origin`. Weights are for capacity, which logs hardly need.
@@ -143,7 +208,7 @@ impl Table {
     /// every gateway in a stretch of rack-mates turn to the same node.
     fn pick_from_ring(&self, origin: u64, count: usize, among: Among) -> Nodes {
         let mut ring: Vec<_> = (self.tickets.iter().zip(&self.candidates))
-            .filter(|(_, candidate)| candidate.up || among == Among::All)
+            .filter(|(_, candidate)| candidate.is(among))
             .collect();
         ring.sort_by_key(|(ticket, _)| ticket.seed.wrapping_sub(origin));
         let rank = |place: usize, seed: u64| {
@@ -192,6 +257,11 @@ impl View {
         self.first_up(partition, COPIES)
     }
 
+    /// Who the holders would be if these nodes were down too.
+    pub fn holders_without(&self, partition: Partition, nodes: &[NodeId]) -> Nodes {
+        self.table.pick(partition, COPIES, Among::UpExcept(nodes))
+    }
+
     /// The first `count` nodes that are up, each on its own host. Begins with the holders.
     pub fn first_up(&self, partition: Partition, count: usize) -> Nodes {
         self.table.pick(partition, count, Among::Up)
@@ -211,7 +281,7 @@ impl View {
 
     /// One keeper that is down keeps its seat; two or more give theirs up, as far as there are other hosts
     /// to take them.
-    fn keepers_by(&self, pick: impl Fn(Among) -> Nodes) -> Nodes {
+    fn keepers_by(&self, pick: impl Fn(Among<'static>) -> Nodes) -> Nodes {
         let usual = pick(Among::All);
         let down: Nodes = usual.iter().copied().filter(|&node| !self.is_up(node)).collect();
         if down.len() < 2 {
@@ -251,10 +321,10 @@ mod tests {
     proptest! {
         #[test]
         fn the_shortlist_changes_no_answer(
-            nodes in prop::collection::vec((0..60u32, 0..60u32, 0..60u32, prop::bool::weighted(0.8)), 0..120),
+            nodes in prop::collection::vec((0..60u32, 0..60u32, 0..60u32, 0..10u32), 0..120),
             (racks, weights, count, only_up) in (1..9u32, 1..9u32, 1..9usize, any::<bool>()),
         ) {
-            let members = nodes.into_iter().zip(0..).map(|((host, rack, weight, up), index)| Member {
+            let members = nodes.into_iter().zip(0..).map(|((host, rack, weight, state), index)| Member {
                 id: NodeId(index),
                 life: Life(1),
                 keeper_incarnation: Default::default(),
@@ -263,8 +333,9 @@ mod tests {
                 host: host.to_string(),
                 rack: (rack % racks).to_string(),
                 weight: 1 + weight % weights,
+                auto_weight: 1,
                 voter_incarnation: Default::default(),
-                state: if up { State::Up } else { State::Down },
+                state: match state { 0 => State::Out, 1 | 2 => State::Down, _ => State::Up },
                 draining: false,
                 maintenance: false, sickness: None,
             });

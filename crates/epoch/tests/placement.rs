@@ -32,6 +32,33 @@ fn six_hundred_hosts_fill_evenly_across_racks_and_move_little() {
 }
 
 #[test]
+fn a_lost_hosts_rack_mates_inherit_no_more_of_its_data_than_other_hosts() {
+    for (hosts, racks) in [(12, 4), (24, 6), (120, 12)] {
+        let before = layout(epoch(hosts, racks));
+        let mut epoch = epoch(hosts, racks);
+        epoch.members[0].state = State::Out;
+        let after = layout(epoch.clone());
+        assert_eq!(movement(&before, &after, NodeId(0)), 1.0);
+        let (old, new) = (loads(&before, hosts), loads(&after, hosts));
+        let inherited: Vec<_> = old.iter().zip(new).skip(1).map(|(old, new)| new - old).collect();
+        let rack_mates: Vec<_> = inherited.iter().skip(racks as usize - 1).step_by(racks as usize).collect();
+        let each = rack_mates.iter().copied().sum::<usize>() as f64 / rack_mates.len() as f64;
+        let over_mean = each * inherited.len() as f64 / old[0] as f64;
+        assert!((0.9..1.1).contains(&over_mean), "{over_mean} among {hosts}");
+
+        // Stand-ins are the homes to be, and a second failure leaves the first one's heirs in place.
+        epoch.members[1].state = State::Down;
+        let second_down = View::new(epoch.clone());
+        (epoch.members[0].state, epoch.members[1].state) = (State::Down, State::Up);
+        let down = View::new(epoch);
+        for (partition, homes) in some_partitions().zip(&after) {
+            assert_eq!(&down.holders(partition), homes);
+            assert!(homes.iter().all(|home| home.0 == 1 || second_down.holders(partition).contains(home)));
+        }
+    }
+}
+
+#[test]
 fn the_keepers_near_gateways_include_them_span_racks_and_share_the_work() {
     let near =
         |view: Rc<View>| (0..600).map(|node| view.keepers_near(NodeId(node)).unwrap()).collect::<Vec<_>>();

@@ -22,11 +22,12 @@ pub use client::{
 };
 use kelpie_drives::Drives;
 use kelpie_env::{Folder, Instant, Pacer, Signal};
+use kelpie_epoch::Usage;
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
 use kelpie_types::{ObjectId, Partition};
 pub use messages::{Garbage, Reading};
-use recovery::Cause;
+use recovery::{Cause, Pass};
 pub use scrub::ScrubReport;
 use serde::{Deserialize, Serialize};
 
@@ -47,12 +48,15 @@ pub struct Holder {
     /// Partitions that a lost drive had, and whose other holders are yet to be told.
     unannounced: RefCell<BTreeSet<Partition>>,
     doubts: recovery::Doubts,
+    deferred: recovery::Deferred,
     intake: recovery::Intake,
     repairs: RefCell<recovery::Summary>,
     /// Patches that no other home can add anything to. Whether that is a loss takes the inodes to tell.
     final_patches: RefCell<BTreeSet<ObjectId>>,
     /// Paces what recovery reads from this node.
     outflow: Pacer,
+    /// The same for nodes that are filling, so that a slow one doesn't set the pace of other repairs.
+    fill_outflow: Pacer,
     /// When a guest last needed this node.
     last_guest: Cell<Instant>,
     /// This node has been away, and hasn't since been through its copies for ones that died meanwhile.
@@ -82,6 +86,12 @@ pub struct HolderReport {
     pub checked_bytes: u64,
 }
 
+impl HolderReport {
+    pub fn usage(&self) -> Usage {
+        Usage::new(self.used_bytes, self.free_bytes)
+    }
+}
+
 impl Holder {
     /// Starts answering. Background work waits for [`run`](Self::run). The scrubber keeps its place in `folder`.
     pub fn start(
@@ -92,10 +102,12 @@ impl Holder {
     ) -> Rc<Self> {
         let holder = Rc::new(Self {
             doubts: recovery::Doubts::default(),
+            deferred: recovery::Deferred::default(),
             intake: recovery::Intake::new(peers.rt()),
             repairs: RefCell::default(),
             final_patches: RefCell::default(),
             outflow: Pacer::new(peers.rt().clone(), recovery::BURST),
+            fill_outflow: Pacer::new(peers.rt().clone(), recovery::BURST),
             last_guest: Cell::default(),
             may_hold_garbage: Cell::new(true),
             returned: Signal::default(),
@@ -132,7 +144,10 @@ impl Holder {
         let rt = self.peers.rt();
         rt.spawn(self.clone().follow_epochs());
         rt.spawn(self.clone().follow_drives());
-        rt.spawn(self.clone().settle_doubts(auditor.clone()));
+        self.intake.filling.begin(rt.now());
+        for pass in [Pass::Repair, Pass::Fill, Pass::StandIn] {
+            rt.spawn(self.clone().settle_doubts(pass, auditor.clone()));
+        }
         rt.spawn(self.clone().mend(auditor.clone()));
         rt.spawn(self.clone().collect_garbage(auditor));
         rt.spawn(self.clone().scrub());
@@ -160,9 +175,14 @@ impl Holder {
         self.ruined_copies.get()
     }
 
+    pub fn usage(&self) -> Usage {
+        let usage = self.store.usage();
+        Usage::new(usage.used_bytes, usage.free_bytes)
+    }
+
     pub fn report(&self) -> HolderReport {
         let usage = self.store.usage();
-        let (doubted_partitions, objects_left) = self.doubts.left(|partition| self.store.count(partition));
+        let (doubted_partitions, objects_left) = self.left_to_repair();
         let final_patches = self.final_patches.borrow();
         // A staged copy that write-back has just emptied covers nothing, and is about to go.
         let is_open_patch = |it: &&ObjectId| !it.is_staged() && !final_patches.contains(it);

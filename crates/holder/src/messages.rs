@@ -216,10 +216,28 @@ pub(crate) struct Missed {
 }
 call!(Missed -> Option<Vec<BlockMask>>, Lane::Repair);
 
-/// Digests of partitions. The reply says which are the same.
+/// Digests of partitions.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare(pub Vec<(Partition, u64)>);
-call!(Compare -> Vec<bool>, Lane::Repair);
+call!(Compare -> Compared, Lane::Repair);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Compared {
+    /// One for each digest, in order.
+    pub are_same: Vec<bool>,
+    pub condition: Condition,
+}
+
+/// Whether a node can soon have whatever it lacks. It is only a hint, for the order of work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    Ready,
+    /// It is new or has been away, and may have hours of copying to do. Former homes and stand-ins have what it lacks.
+    Filling,
+    /// The same, but it has lost its copies, so what it lacks is a copy short.
+    Refilling,
+    Full,
+}
 
 /// The sender's copies.
 #[derive(Serialize, Deserialize)]
@@ -238,6 +256,7 @@ pub(crate) enum Match {
     Covered,
     Damaged,
     Behind,
+    /// It has none of the object, or only a patch where the sender has more.
     Absent,
 }
 
@@ -272,6 +291,8 @@ pub(crate) struct Export {
     pub urgent: bool,
     /// Bytes a second, as the target has measured the way from its sources.
     pub speed: Option<u64>,
+    /// The bytes a second that a target which is filling has found room for.
+    pub fill_rate: Option<u64>,
 }
 call!(Export -> Result<(kelpie_store::Export, Duration), ReadError>, repair_lane());
 

@@ -55,6 +55,7 @@ pub(crate) fn member(index: u64) -> Member {
         host: format!("h{index}"),
         rack: "r".into(),
         weight: 1,
+        auto_weight: 1,
         state: State::Up,
         draining: false,
         maintenance: false,

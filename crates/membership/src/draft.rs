@@ -93,10 +93,11 @@ impl<'a> Draft<'a> {
         self.edit(node, |member| (member.state, member.sickness) = (State::Down, Some(sickness)));
     }
 
-    /// Lists `entry`, in place of any member with its id or name, whose operator's marks it inherits.
+    /// Lists `entry`, in place of any member with its id or name, whose place and operator's marks it inherits.
     pub fn admit(&mut self, mut entry: Member) {
         if let Some(old) = self.named(&entry.name).or(self.member(entry.id)) {
             (entry.draining, entry.maintenance) = (old.draining, old.maintenance);
+            entry.auto_weight = old.auto_weight;
             if old.id != entry.id {
                 self.edits.insert(old.id, None);
             }
@@ -159,6 +160,11 @@ impl<'a> Draft<'a> {
             }
             // Every epoch seats the incarnations in which its voters were met.
             Request::ConfirmVoter { .. } => {}
+            Request::Reweigh(ref weights) => {
+                for &(node, weight) in weights {
+                    self.edit(node, |member| member.auto_weight = weight);
+                }
+            }
             Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
             Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
             Request::AcceptLoss { ref lost } => {

@@ -205,6 +205,7 @@ impl Ledger {
                 host: format!("h{index}"),
                 rack: format!("r{}", index % racks),
                 weight: 1,
+                auto_weight: 1,
                 state: kelpie_epoch::State::Up,
                 draining: false,
                 maintenance: false,

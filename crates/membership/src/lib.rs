@@ -90,6 +90,11 @@ impl Membership {
         self.0.keeper_incarnation.set(incarnation);
     }
 
+    /// To be called before [`join`](Self::join). It gives a new member its first weight.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.capacity.set(bytes);
+    }
+
     /// Founds or joins a cluster. A member with a stored epoch goes on even if nobody answers; a
     /// new node keeps trying until it is admitted.
     ///

@@ -46,6 +46,8 @@ pub struct Node {
     pub identity: Identity,
     pub phase: Cell<Phase>,
     pub keeper_incarnation: Cell<kelpie_types::Incarnation>,
+    /// The bytes of objects that its drives can hold.
+    pub capacity: Cell<u64>,
     pub fit: Cell<bool>,
     /// Notified when the epoch, the findings or `fit` change.
     pub changed: Signal,
@@ -111,6 +113,7 @@ impl Node {
             host: self.config.host.clone(),
             rack: self.config.rack.clone(),
             weight: self.config.weight,
+            auto_weight: kelpie_epoch::initial_weight(self.capacity.get()),
             state,
             draining: false,
             maintenance: false,

@@ -42,6 +42,8 @@ pub enum Request {
     ConfirmVoter {
         incarnation: Incarnation,
     },
+    /// Sets the automatic weights of those of the nodes that are still members.
+    Reweigh(Vec<(NodeId, u32)>),
     RecoveryRate(Option<u64>),
     ScrubRate(Option<u64>),
     /// Marks `lost` out. It works without a quorum of voters, by seating new ones.

@@ -97,6 +97,7 @@ impl Node {
             identity,
             phase: Cell::new(Phase::Joining),
             keeper_incarnation: Cell::default(),
+            capacity: Default::default(),
             fit: Cell::new(true),
             changed: Signal::default(),
             saver,

@@ -4,6 +4,7 @@
 //! The binary and the simulator both start exactly this, each with its own [`Env`].
 
 mod adoption;
+mod balancing;
 mod check;
 mod cluster;
 mod control;
@@ -96,6 +97,8 @@ pub struct Node {
     ruined_copies_reported: Cell<u64>,
     event_loop_delays: RefCell<Histogram>,
     check_permits: tokio::sync::Semaphore,
+    /// Has a permit if some node has asked this one, as the surveyor, to look at the balance.
+    balance_due: tokio::sync::Notify,
 }
 
 /// A node that has loaded its folder and is yet to find its cluster.
@@ -153,12 +156,14 @@ impl Node {
             ruined_copies_reported: Cell::new(0),
             event_loop_delays: RefCell::default(),
             check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),
+            balance_due: Default::default(),
         });
         peers.serve(&node, Self::report);
         peers.serve(&node, Self::check_for_peer);
         peers.serve(&node, Self::find_leaks);
         peers.serve(&node, Self::salvage);
         peers.serve(&node, Self::survey);
+        peers.serve(&node, Self::rebalance);
         peers.serve(&node, Self::find_nameless);
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::update_socket);
@@ -237,6 +242,7 @@ impl Opening {
     /// Founds or joins the cluster, and starts the node's background work.
     pub async fn join(self) -> Result<Rc<Node>, StartError> {
         let node = self.0;
+        node.membership.set_capacity(node.holder.read(|there| there.holder.usage()).await.capacity);
         node.membership.join(async || node.keeper.found(Catalog::founding_logs()).await).await?;
         let (remote, epoch) = (Remote::new(node.rt(), node.clone()), Epoch::clone(&node.peers.view()));
         node.holder.post(|there| there.run(remote, epoch));

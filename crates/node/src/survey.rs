@@ -63,8 +63,7 @@ impl Node {
         let (mut views, mut findings) = (self.peers.views(), Findings::default());
         loop {
             let view = views.borrow_and_update().clone();
-            let surveyor = view.voters.iter().find(|&&voter| view.is_up(voter));
-            let is_due = surveyor == Some(&self.peers.me()) && !view.losses.is_empty();
+            let is_due = view.surveyor() == Some(self.peers.me()) && !view.losses.is_empty();
             if !is_due || findings.serial != view.losses.serial {
                 findings = Findings { serial: view.losses.serial, ..Findings::default() };
                 self.harmed_disks.take();

@@ -26,6 +26,8 @@ impl Node {
         self.rt().spawn(self.clone().do_catalog_chores());
         self.rt().spawn(self.clone().account_for_losses());
         self.rt().spawn(self.clone().report_damage());
+        self.rt().spawn(self.clone().watch_fullness());
+        self.rt().spawn(self.clone().keep_balance());
     }
 
     async fn keep_in_touch_with_holder(self: Rc<Self>) {

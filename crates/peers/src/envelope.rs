@@ -62,6 +62,7 @@ pub enum Kind {
     CheckRegion = 69,
     Holdings = 70,
     Examine = 71,
+    Rebalance = 75,
     ListDrives = 80,
     ChangeDrive = 81,
 }

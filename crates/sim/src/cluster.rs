@@ -34,6 +34,8 @@ pub struct Layout {
     pub bounds: Bounds,
     /// The longest that a message between a node's threads is now and then held up.
     pub thread_stall_max: Duration,
+    /// The sizes of the first nodes' drives. The others are as good as endless.
+    pub drive_sizes: Vec<u64>,
 }
 
 impl Layout {
@@ -50,6 +52,7 @@ impl Layout {
             scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,
             bounds: Bounds::STANDARD,
             thread_stall_max: Duration::ZERO,
+            drive_sizes: Vec::new(),
         }
     }
 
@@ -194,6 +197,7 @@ impl Cluster {
         let (process, node) = Default::default();
         let machine = self.world.machine(format!("n{index}:1").as_str());
         self.layout.drive_paths().iter().for_each(|path| drop(machine.mount_new(path)));
+        self.layout.drive_sizes.get(index).inspect(|&&size| machine.drive().set_capacity(size));
         self.members.borrow_mut().push(Rc::new(Member {
             name: format!("n{index}"),
             host,

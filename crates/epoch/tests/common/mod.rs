@@ -14,6 +14,7 @@ pub fn epoch(hosts: u64, racks: u64) -> Epoch {
         host: format!("h{index}"),
         rack: format!("r{}", index % racks),
         weight: 1,
+        auto_weight: 1,
         voter_incarnation: Default::default(),
         state: State::Up,
         draining: false,

@@ -57,6 +57,10 @@ impl Doubts {
         due.map(|(&partition, doubt)| Claim { partition, cause: doubt.cause, serial: doubt.serial }).collect()
     }
 
+    pub(super) fn contains(&self, partition: Partition) -> bool {
+        self.open.borrow().contains_key(&partition)
+    }
+
     pub(super) fn settle(&self, claim: Claim) {
         let mut open = self.open.borrow_mut();
         if open.get(&claim.partition).is_some_and(|doubt| doubt.serial == claim.serial) {
@@ -74,12 +78,9 @@ impl Doubts {
         }
     }
 
-    /// How many partitions are in doubt, and how many copies may have to be sent for them.
-    pub fn left(&self, copies_in: impl Fn(Partition) -> usize) -> (u64, u64) {
-        let open = self.open.borrow();
-        let copies =
-            open.iter().map(|(&partition, doubt)| doubt.lacking.unwrap_or(copies_in(partition) as u64));
-        (open.len() as u64, copies.sum())
+    /// How many copies some home lacks in each partition, where that is known.
+    pub(super) fn lacking(&self) -> Vec<(Partition, Option<u64>)> {
+        self.open.borrow().iter().map(|(&partition, doubt)| (partition, doubt.lacking)).collect()
     }
 
     pub(super) fn examined(&self, epoch: u64) {

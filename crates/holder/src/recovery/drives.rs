@@ -1,7 +1,7 @@
 //! What recovery must do when one of this node's drives comes or goes.
 //!
 //! Placement knows only nodes, so the epoch doesn't show it. The partitions' other holders are told instead, and
-//! this node fetches from them what it lacks, onto its other drives.
+//! this node fetches from them what it lacks, onto its other drives. Stand-ins keep a third copy meanwhile.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,10 +27,12 @@ impl Holder {
             };
             changes.gained.into_iter().for_each(|partition| self.doubt(partition, Cause::Drive));
             if changes.has_gained_drive {
+                self.intake.filling.begin(rt.now());
                 self.may_hold_garbage.set(true);
                 self.returned.notify();
             }
             if changes.has_lost_drive {
+                self.intake.filling.begin_after_loss(rt.now());
                 self.ruined_copies.update(|count| count + 1);
                 self.unannounced.borrow_mut().extend(changes.lost);
                 (settled_at, is_told) = (rt.now() + SETTLING, false);

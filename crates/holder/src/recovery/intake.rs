@@ -4,17 +4,19 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Pacer, Rt, Signal, race};
+use kelpie_env::{Instant, Pacer, Rt, Signal, race};
+use kelpie_store::WriteError;
 use kelpie_types::{Coverage, NodeId, ObjectId, Position, Set};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::Cause;
 use super::ceiling::Ceiling;
+use super::filling::Filling;
 use super::gauge::Gauge;
 use super::headroom::Headroom;
 use super::pace::{BURST, Pace, SHARE, data_bytes};
 use crate::Holder;
-use crate::messages::{Compare, Comparison, Export, Fetch, Match, Offer};
+use crate::messages::{Compare, Compared, Comparison, Condition, Export, Fetch, Match, Offer};
 
 const FETCHES_AT_ONCE: u64 = 8;
 /// A node starts with one fetch at a time, and adds another after this many chunks. Fetches that all began
@@ -26,6 +28,8 @@ const STORE_CHUNKS: u64 = 8;
 const STORE_BLOCKS: usize = 8192;
 const PATIENCE: Duration = Duration::from_secs(30);
 const SILENCE: Duration = Duration::from_secs(2);
+/// A store that has refused a batch is taken to be full for this long, whatever room it seems to have.
+const FULL_FOR: Duration = Duration::from_secs(5);
 
 pub(crate) struct Intake {
     rt: Rt,
@@ -40,6 +44,8 @@ pub(crate) struct Intake {
     gauge: RefCell<Gauge>,
     ceiling: RefCell<Ceiling>,
     headroom: RefCell<Headroom>,
+    pub filling: Filling,
+    full_until: Cell<Instant>,
     chunks: Cell<u64>,
     bytes_copied: Cell<u64>,
 }
@@ -67,6 +73,8 @@ impl Intake {
             gauge: RefCell::default(),
             ceiling: RefCell::default(),
             headroom: RefCell::default(),
+            filling: Filling::default(),
+            full_until: Cell::default(),
             chunks: Cell::new(0),
             bytes_copied: Cell::new(0),
         }
@@ -97,6 +105,7 @@ impl Intake {
         self.count(bytes);
         self.ceiling.borrow_mut().record(self.rt.now(), bytes, round_trip, rate, |hold| self.rt.jitter(hold));
         self.gauge.borrow_mut().record(self.rt.now(), bytes, round_trip);
+        self.filling.record_chunk(self.rt.now(), bytes, round_trip);
         self.chunks.update(|chunks| chunks + 1);
         let chunks = self.chunks.get();
         if chunks.is_multiple_of(CHUNKS_PER_STEP) && chunks / CHUNKS_PER_STEP < FETCHES_AT_ONCE {
@@ -104,11 +113,15 @@ impl Intake {
         }
     }
 
-    async fn time_storing<T>(&self, storing: impl Future<Output = T>) -> T {
+    async fn time_storing(&self, storing: impl Future<Output = Result<(), WriteError>>) -> Option<()> {
         let began = self.rt.now();
         let result = storing.await;
         self.headroom.borrow_mut().record(self.rt.now() - began);
-        result
+        self.filling.record_storing(self.rt.now() - began);
+        if result == Err(WriteError::Full) {
+            self.full_until.set(self.rt.now() + FULL_FOR);
+        }
+        result.ok()
     }
 
     async fn claim(&self, object: ObjectId) -> Claim<'_> {
@@ -117,8 +130,42 @@ impl Intake {
 }
 
 impl Holder {
-    pub(crate) async fn compare(self: Rc<Self>, _: NodeId, Compare(digests): Compare) -> Vec<bool> {
-        digests.into_iter().map(|(partition, digest)| self.store.digest(partition) == digest).collect()
+    pub(crate) async fn compare(self: Rc<Self>, _: NodeId, Compare(digests): Compare) -> Compared {
+        let are_same = digests.into_iter().map(|(partition, digest)| self.store.digest(partition) == digest);
+        // No fetches come while recovery is paused.
+        if self.pace(None).rate == 0 {
+            self.intake.filling.note_backlog(self.peers.rt().now());
+        }
+        Compared { are_same: are_same.collect(), condition: self.condition() }
+    }
+
+    fn condition(&self) -> Condition {
+        if !self.has_room() {
+            Condition::Full
+        } else if self.has_replaced_a_folder() || self.intake.filling.makes_up_for_loss(self.peers.rt().now())
+        {
+            Condition::Refilling
+        } else if self.intake.filling.lasts(self.peers.rt().now()) {
+            Condition::Filling
+        } else {
+            Condition::Ready
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.usage().has_room() && self.peers.rt().now() >= self.intake.full_until.get()
+    }
+
+    /// The epoch lists the old folder among its losses until everything has three copies again.
+    fn has_replaced_a_folder(&self) -> bool {
+        let view = self.peers.view();
+        let is_mine = |host: &String| view.member(self.peers.me()).is_some_and(|me| me.host == *host);
+        view.losses.folders.iter().any(|(&folder, host)| view.is_replaced(folder) && is_mine(host))
+    }
+
+    fn fill_rate(&self) -> Option<u64> {
+        matches!(self.condition(), Condition::Filling | Condition::Refilling)
+            .then(|| self.intake.filling.rate())
     }
 
     pub(crate) async fn consider_offer(self: Rc<Self>, _: NodeId, Offer(copies): Offer) -> Comparison {
@@ -129,6 +176,11 @@ impl Holder {
     fn matches(&self, object: ObjectId, coverage: &Coverage) -> Match {
         match self.store.info(object) {
             None => Match::Absent,
+            Some(mine)
+                if mine.coverage.version() == Position::ZERO && coverage.version() > Position::ZERO =>
+            {
+                Match::Absent
+            }
             Some(mine) if !mine.coverage.includes(coverage) => Match::Behind,
             Some(mine) if mine.damaged => Match::Damaged,
             Some(_) => Match::Covered,
@@ -162,8 +214,12 @@ impl Holder {
         }
         // An urgent fetch doesn't wait for another of the same object. Fetching twice does no harm.
         let claim = if fetch.urgent { None } else { Some(self.intake.claim(fetch.object).await) };
-        if self.matches(fetch.object, &fetch.coverage) == Match::Covered {
-            return (claim, None);
+        match self.matches(fetch.object, &fetch.coverage) {
+            Match::Covered => return (claim, None),
+            Match::Absent if self.intake.turns.available_permits() == 0 => {
+                self.intake.filling.note_backlog(self.peers.rt().now());
+            }
+            Match::Absent | Match::Behind | Match::Damaged => {}
         }
         let turns = if fetch.urgent { &self.intake.urgent_turns } else { &self.intake.turns };
         (claim, turns.acquire().await.ok())
@@ -171,6 +227,7 @@ impl Holder {
 
     async fn complete(&self, fetch: &Fetch) {
         match self.matches(fetch.object, &fetch.coverage) {
+            Match::Absent | Match::Behind if !fetch.urgent && !self.has_room() => {}
             Match::Absent | Match::Behind => {
                 self.pull(fetch).await;
                 let (view, partition) = (self.peers.view(), fetch.object.partition());
@@ -191,8 +248,8 @@ impl Holder {
         let (mut from, mut promised, mut blocks) = ((0, Position::ZERO), None::<Coverage>, Vec::new());
         let store = |coverage, blocks| self.intake.time_storing(transfer.merge(coverage, blocks));
         loop {
-            let speed = self.intake.speed();
-            let pace = if urgent { Pace::FLAT_OUT } else { self.pace(speed) };
+            let (speed, fill_rate) = (self.intake.speed(), self.fill_rate());
+            let pace = if urgent { Pace::FLAT_OUT } else { self.pace_of_fetch(speed, fill_rate) };
             if pace.rate == 0 {
                 return None;
             }
@@ -200,8 +257,15 @@ impl Holder {
                 true => pace.chunk_bytes,
                 false => self.intake.gauge.borrow_mut().next_chunk(pace.chunk_bytes),
             };
-            let export =
-                Export { object, except: except.clone(), from, bytes_max: bytes_max as u32, urgent, speed };
+            let export = Export {
+                object,
+                except: except.clone(),
+                from,
+                bytes_max: bytes_max as u32,
+                urgent,
+                speed,
+                fill_rate,
+            };
             let asked = self.peers.rt().now();
             let (chunk, held) =
                 self.peers.call_while_alive(source, export, PATIENCE, SILENCE).await.ok()?.ok()?;
@@ -216,10 +280,10 @@ impl Holder {
             blocks.extend(chunk.blocks);
             match chunk.next {
                 Some(next) => from = next,
-                None => store(promised.clone(), std::mem::take(&mut blocks)).await.ok()?,
+                None => store(promised.clone(), std::mem::take(&mut blocks)).await?,
             }
             if data_bytes(&blocks) >= STORE_CHUNKS * pace.chunk_bytes || blocks.len() > STORE_BLOCKS {
-                store(Coverage::default(), std::mem::take(&mut blocks)).await.ok()?;
+                store(Coverage::default(), std::mem::take(&mut blocks)).await?;
             }
             if !urgent {
                 self.intake.inflow.pay(bytes, pace.rate).await;

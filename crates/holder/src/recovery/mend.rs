@@ -24,7 +24,11 @@ impl Holder {
         let mut old_patches: BTreeSet<ObjectId> = BTreeSet::new();
         for round in 0u32.. {
             rt.sleep(INTERVAL).await;
-            self.repairs.borrow_mut().log_if_due(rt.now(), self.epoch(), self.doubts.len());
+            self.repairs.borrow_mut().log_if_due(
+                rt.now(),
+                self.epoch(),
+                self.doubts.len() + self.deferred.fills.len(),
+            );
             let ruined = self.store.take_forgotten();
             self.ruined_copies.update(|count| count + ruined.len() as u64);
             wanted.extend(ruined.iter().map(ObjectId::partition));

@@ -5,6 +5,7 @@
 mod ceiling;
 mod doubts;
 mod drives;
+mod filling;
 mod gauge;
 mod headroom;
 mod intake;
@@ -12,8 +13,11 @@ mod mend;
 mod offer;
 mod pace;
 mod source;
+mod stand_ins;
 mod summary;
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 pub(crate) use doubts::Doubts;
@@ -27,6 +31,27 @@ pub(crate) use summary::{Cause, Summary};
 use crate::{Holder, STAGING_NODES};
 
 const PARTITIONS_PER_TURN: usize = 256;
+
+/// Three passes run side by side, each over its own partitions, so that a node which takes hours to fill holds up
+/// no other repair.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pass {
+    /// Every doubt begins here. It supplies the targets that are ready, and defers the rest to the other two.
+    Repair,
+    /// Supplies every target, however long that takes.
+    Fill,
+    /// Meanwhile gives a third copy to stand-ins.
+    StandIn,
+}
+
+/// The partitions in which some target was filling or full.
+#[derive(Default)]
+pub(crate) struct Deferred {
+    fills: Doubts,
+    stand_ins: Doubts,
+    /// The nodes that last said that they were refilling or full.
+    in_need: RefCell<BTreeSet<NodeId>>,
+}
 
 /// Where this node's copies of one partition should go, under one epoch.
 struct Duty {
@@ -91,6 +116,24 @@ impl Holder {
             self.doubts.examined(new.number);
             old = new;
         }
+    }
+
+    fn doubts_of(&self, pass: Pass) -> &Doubts {
+        match pass {
+            Pass::Repair => &self.doubts,
+            Pass::Fill => &self.deferred.fills,
+            Pass::StandIn => &self.deferred.stand_ins,
+        }
+    }
+
+    /// How many partitions are in doubt, and how many copies their homes may lack.
+    pub(crate) fn left_to_repair(&self) -> (u64, u64) {
+        let mut left: BTreeMap<Partition, u64> = BTreeMap::new();
+        for (partition, lacking) in [self.doubts.lacking(), self.deferred.fills.lacking()].concat() {
+            let most = left.entry(partition).or_default();
+            *most = lacking.unwrap_or_else(|| self.store.count(partition) as u64).max(*most);
+        }
+        (left.len() as u64, left.values().sum())
     }
 
     /// The newest epoch whose consequences show in [`report`](Self::report).

@@ -1,6 +1,6 @@
 //! The giving side of recovery: compare digests, then lists, and have the homes fetch what they lack.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,9 +15,9 @@ use kelpie_store::CopyInfo;
 use kelpie_types::{COPIES, NodeId, Partition, Set, codec};
 use tokio::sync::Semaphore;
 
-use super::Duty;
 use super::doubts::Claim;
-use crate::messages::{Compare, Fetch, Match, Offer};
+use super::{Doubts, Duty, Pass};
+use crate::messages::{Compare, Condition, Fetch, Match, Offer};
 use crate::{Auditor, Holder};
 
 /// How many copies are listed in memory at a time, unless one partition has more.
@@ -27,59 +27,82 @@ const OFFER_OVERHEAD: usize = 240;
 const DOUBTS_PER_TURN: usize = 512;
 /// Fetches that this node has asked for and that haven't ended, in all and of any one node.
 const FETCHES_AT_ONCE: usize = 24;
-const FETCHES_PER_NODE: usize = 8;
+pub(super) const FETCHES_PER_NODE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(60);
 const SILENCE: Duration = Duration::from_secs(2);
 /// Lets doubts that are raised together be seen to together, and write-back under way finish.
 const GATHER: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(1);
+/// Added to that for each copy that was listed to a full node, which all its sources would otherwise keep busy.
+const RETRY_PER_REFUSED_COPY: Duration = Duration::from_millis(10);
+/// A node that has little to fetch is done by then, and needs no stand-ins.
+const STAND_IN_DELAY: Duration = Duration::from_secs(1);
 /// The pause after a target has refused a fetch for having too many. It doubles each time.
 const BUSY_PAUSE_MIN: Duration = Duration::from_millis(100);
 const BUSY_PAUSE_MAX: Duration = Duration::from_secs(4);
 
 /// One partition being seen to.
-struct Job {
-    claim: Claim,
-    duty: Duty,
+pub(super) struct Job {
+    pub claim: Claim,
+    pub duty: Duty,
     digest: u64,
-    copies: Vec<CopyInfo>,
+    pub copies: Vec<CopyInfo>,
 }
 
+/// Some copies, each with its partition's job.
+pub(super) type Copies<'a> = Vec<(&'a Job, &'a CopyInfo)>;
+
 /// What the targets of one batch share.
-struct Batch<'a> {
-    view: &'a View,
+pub(super) struct Batch<'a> {
+    pass: Pass,
+    doubts: &'a Doubts,
+    pub view: &'a View,
     auditor: &'a dyn Auditor,
     fetches: Semaphore,
     /// The partitions in which some target isn't known to have all that this node has.
     unconfirmed: RefCell<Set<Partition>>,
+    /// Those that the other passes are to finish.
+    deferred: RefCell<Set<Partition>>,
+    /// The copies that were listed to nodes that are full.
+    refused: Cell<u32>,
 }
 
 impl Batch<'_> {
-    fn fail(&self, job: &Job) {
+    pub fn fail(&self, job: &Job) {
         self.unconfirmed.borrow_mut().insert(job.claim.partition);
     }
 }
 
+pub(super) fn copies_of<'a>(jobs: impl IntoIterator<Item = &'a Job>) -> Copies<'a> {
+    jobs.into_iter().flat_map(|job| job.copies.iter().map(move |copy| (job, copy))).collect()
+}
+
 impl Holder {
-    pub(crate) async fn settle_doubts(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
-        let (rt, mut views) = (self.peers.rt(), self.peers.views());
+    pub(crate) async fn settle_doubts(self: Rc<Self>, pass: Pass, auditor: Rc<dyn Auditor>) {
+        let (rt, mut views, doubts) = (self.peers.rt(), self.peers.views(), self.doubts_of(pass));
         loop {
-            self.doubts.raised.until(|| (!self.doubts.is_empty()).then_some(())).await;
-            rt.sleep(GATHER).await;
+            doubts.raised.until(|| (!doubts.is_empty()).then_some(())).await;
+            match pass {
+                Pass::Repair => rt.sleep(GATHER).await,
+                Pass::Fill => rt.sleep(GATHER / 4).await,
+                Pass::StandIn => rt.sleep(STAND_IN_DELAY).await,
+            }
             let view = views.borrow_and_update().clone();
             // Fetches that are under way when the epoch changes run to their end on their own nodes.
-            race(async { drop(views.changed().await) }, self.settle_all_due(&view, &*auditor)).await;
+            race(async { drop(views.changed().await) }, self.settle_all_due(pass, &view, &*auditor)).await;
         }
     }
 
-    async fn settle_all_due(&self, view: &View, auditor: &dyn Auditor) {
-        let mut due = Vec::new();
-        for claims in self.doubts.due(self.peers.rt().now()).chunks(DOUBTS_PER_TURN) {
+    async fn settle_all_due(&self, pass: Pass, view: &View, auditor: &dyn Auditor) {
+        let (doubts, mut due) = (self.doubts_of(pass), Vec::new());
+        for claims in doubts.due(self.peers.rt().now()).chunks(DOUBTS_PER_TURN) {
             due.extend(claims.iter().map(|&claim| (Duty::of(view, self.peers.me(), claim.partition), claim)));
             yield_now().await;
         }
         // Last copies first. Otherwise in an order of this node's own, so that sources share the work.
+        // Stand-ins begin with what the filling node will get last.
         let salt = self.peers.me().0 | 1;
+        let salt = if pass == Pass::StandIn { salt.wrapping_neg() } else { salt };
         due.sort_by_key(|(duty, claim)| (duty.rank(), u64::from(claim.partition.0).wrapping_mul(salt)));
         let mut due = due.into_iter().peekable();
         while let Some(rank) = due.peek().map(|(duty, _)| duty.rank()) {
@@ -91,40 +114,47 @@ impl Holder {
                 copies += list.len() + 1;
                 jobs.push(Job { claim, duty, digest, copies: list });
             }
-            self.settle_batch(view, auditor, &jobs).await;
+            let (unconfirmed, deferred, refused) = Default::default();
+            let fetches = Semaphore::new(FETCHES_AT_ONCE);
+            let batch = Batch { pass, doubts, view, auditor, fetches, unconfirmed, deferred, refused };
+            match pass {
+                Pass::Repair | Pass::Fill => self.supply_targets(&batch, &jobs).await,
+                Pass::StandIn => self.supply_stand_ins(&batch, &jobs).await,
+            }
+            self.conclude(&batch, &jobs);
         }
     }
 
-    async fn settle_batch(&self, view: &View, auditor: &dyn Auditor, jobs: &[Job]) {
+    async fn supply_targets(&self, batch: &Batch<'_>, jobs: &[Job]) {
         let mut by_target: BTreeMap<NodeId, Vec<&Job>> = BTreeMap::new();
         for job in jobs.iter().filter(|job| !job.copies.is_empty()) {
-            self.doubts.set_lacking(job.claim.partition, |_| 0);
+            batch.doubts.set_lacking(job.claim.partition, |_| 0);
             job.duty.targets.iter().for_each(|&target| by_target.entry(target).or_default().push(job));
         }
-        let batch = Batch {
-            view,
-            auditor,
-            fetches: Semaphore::new(FETCHES_AT_ONCE),
-            unconfirmed: RefCell::default(),
-        };
         if !(broken(Rule::DropSurplusUnconfirmed) && jobs.iter().any(|job| job.duty.surplus)) {
-            join_all(by_target.iter().map(|(&target, jobs)| self.supply(&batch, target, jobs))).await;
+            join_all(by_target.iter().map(|(&target, jobs)| self.supply(batch, target, jobs))).await;
         }
+    }
 
-        // Nothing waits between this look at the epoch and the dropping.
-        if self.peers.view().number != view.number {
+    /// It doesn't wait, so nothing comes between its look at the epoch and the dropping.
+    fn conclude(&self, batch: &Batch<'_>, jobs: &[Job]) {
+        if self.peers.view().number != batch.view.number {
             return;
         }
+        let retry_at = self.peers.rt().now() + RETRY + RETRY_PER_REFUSED_COPY * batch.refused.get();
         for job in jobs {
-            if batch.unconfirmed.borrow().contains(&job.claim.partition) {
-                self.doubts.postpone(job.claim.partition, self.peers.rt().now() + RETRY);
+            let partition = job.claim.partition;
+            if batch.unconfirmed.borrow().contains(&partition) {
+                batch.doubts.postpone(partition, retry_at);
                 continue;
             }
-            if job.duty.surplus {
-                self.drop_surplus(view, job);
+            let is_confirmed = batch.pass != Pass::StandIn && !batch.deferred.borrow().contains(&partition);
+            let may_drop = job.duty.surplus && is_confirmed;
+            if may_drop {
+                self.drop_surplus(batch.view, job);
             }
-            if !job.duty.surplus || self.store.count(job.claim.partition) == 0 {
-                self.doubts.settle(job.claim);
+            if !may_drop || self.store.count(partition) == 0 {
+                batch.doubts.settle(job.claim);
             }
         }
     }
@@ -143,52 +173,99 @@ impl Holder {
 
     /// Brings one node up to this one in all the jobs' partitions, and notes those where that failed.
     async fn supply(&self, batch: &Batch<'_>, target: NodeId, jobs: &[&Job]) {
-        let digests = jobs.iter().map(|job| (job.claim.partition, job.digest)).collect();
-        let Some(same) = self.ask(target, Compare(digests)).await.filter(|same| same.len() == jobs.len())
-        else {
-            return jobs.iter().for_each(|job| batch.fail(job));
-        };
-        // A digest says nothing of damage or of the epoch, so it is not enough to drop a copy on.
-        let differing = jobs.iter().zip(same).filter(|(job, same)| !same || job.duty.surplus);
-        let copies: Vec<_> =
-            differing.flat_map(|(&job, _)| job.copies.iter().map(move |copy| (job, copy))).collect();
-        for copies in self.peers.batches(&copies, |(_, copy)| OFFER_OVERHEAD + codec::size(&copy.coverage)) {
-            self.offer(batch, target, copies).await;
+        let Some((condition, differing)) = self.compare_with(batch, target, jobs).await else { return };
+        if batch.pass == Pass::Repair && condition != Condition::Ready {
+            return differing.into_iter().for_each(|job| self.defer(batch, job, condition));
+        }
+        let copies = copies_of(differing);
+        if condition == Condition::Full {
+            batch.refused.update(|refused| refused + copies.len() as u32);
+        }
+        for copies in self.in_offers(&copies) {
+            let lacking = self.offer(batch, target, copies).await;
+            lacking
+                .iter()
+                .for_each(|(job, ..)| batch.doubts.set_lacking(job.claim.partition, |count| count + 1));
+            // The target may lack them because they were freed while this node was away.
+            if self.may_hold_garbage.get() {
+                let absent = lacking.iter().filter(|(.., found)| *found == Match::Absent);
+                let mut absent: Vec<_> = absent.map(|(_, copy, _)| copy.object).collect();
+                absent.sort();
+                batch.auditor.audit(absent).await;
+            }
+            if condition == Condition::Full {
+                lacking.iter().for_each(|(job, ..)| batch.fail(job));
+                continue;
+            }
+            let fetches =
+                stream::iter(lacking).map(|(job, copy, _)| self.have_fetched(batch, target, job, copy));
+            fetches.buffer_unordered(FETCHES_PER_NODE).count().await;
         }
     }
 
-    /// Lists some copies to the target, and has it fetch those that it lacks.
-    async fn offer(&self, batch: &Batch<'_>, target: NodeId, copies: &[(&Job, &CopyInfo)]) {
+    fn defer(&self, batch: &Batch<'_>, job: &Job, condition: Condition) {
+        let Claim { partition, cause, .. } = job.claim;
+        batch.deferred.borrow_mut().insert(partition);
+        self.deferred.fills.raise(partition, cause);
+        if condition != Condition::Filling {
+            self.deferred.stand_ins.raise(partition, cause);
+        }
+    }
+
+    /// The target's condition, and the jobs whose copies must be listed to it. If it doesn't answer, they all fail.
+    pub(super) async fn compare_with<'a>(
+        &self,
+        batch: &Batch<'_>,
+        target: NodeId,
+        jobs: &[&'a Job],
+    ) -> Option<(Condition, Vec<&'a Job>)> {
+        let digests = jobs.iter().map(|job| (job.claim.partition, job.digest)).collect();
+        let Some(reply) =
+            self.ask(target, Compare(digests)).await.filter(|it| it.are_same.len() == jobs.len())
+        else {
+            jobs.iter().for_each(|job| batch.fail(job));
+            return None;
+        };
+        match reply.condition {
+            Condition::Refilling | Condition::Full => self.deferred.in_need.borrow_mut().insert(target),
+            Condition::Ready | Condition::Filling => self.deferred.in_need.borrow_mut().remove(&target),
+        };
+        // A digest says nothing of damage or of the epoch, so it is not enough to drop a copy on.
+        let differing = jobs.iter().zip(reply.are_same).filter(|(job, is_same)| !is_same || job.duty.surplus);
+        Some((reply.condition, differing.map(|(&job, _)| job).collect()))
+    }
+
+    pub(super) fn in_offers<'a, 'b>(&self, copies: &'a Copies<'b>) -> Vec<&'a [(&'b Job, &'b CopyInfo)]> {
+        self.peers.batches(copies, |(_, copy)| OFFER_OVERHEAD + codec::size(&copy.coverage))
+    }
+
+    /// Lists some copies to the target, and gives those that it has need of.
+    pub(super) async fn offer<'a>(
+        &self,
+        batch: &Batch<'_>,
+        target: NodeId,
+        copies: &[(&'a Job, &'a CopyInfo)],
+    ) -> Vec<(&'a Job, &'a CopyInfo, Match)> {
         let offer = Offer(copies.iter().map(|(_, copy)| (copy.object, copy.coverage.clone())).collect());
         let Some(reply) = self.ask(target, offer).await.filter(|reply| reply.matches.len() == copies.len())
         else {
-            return copies.iter().for_each(|(job, _)| batch.fail(job));
+            copies.iter().for_each(|(job, _)| batch.fail(job));
+            return Vec::new();
         };
-        let (mut lacking, mut absent) = (Vec::new(), Vec::new());
+        let mut lacking = Vec::new();
         for (&(job, copy), found) in copies.iter().zip(reply.matches) {
             match found {
-                Match::Behind => lacking.push((job, copy)),
-                Match::Absent => {
-                    lacking.push((job, copy));
-                    absent.push(copy.object);
-                }
+                Match::Behind | Match::Absent => lacking.push((job, copy, found)),
                 // This may be the last good copy, on a node that the home wouldn't think of asking.
-                Match::Damaged if job.duty.surplus => lacking.push((job, copy)),
+                Match::Damaged if job.duty.surplus => lacking.push((job, copy, found)),
                 Match::Covered if job.duty.surplus && reply.epoch != batch.view.number => batch.fail(job),
                 Match::Covered | Match::Damaged => {}
             }
         }
-        lacking.iter().for_each(|(job, _)| self.doubts.set_lacking(job.claim.partition, |count| count + 1));
-        // The target may lack them because they were freed while this node was away.
-        if self.may_hold_garbage.get() {
-            absent.sort();
-            batch.auditor.audit(absent).await;
-        }
-        let fetches = stream::iter(lacking).map(|(job, copy)| self.have_fetched(batch, target, job, copy));
-        fetches.buffer_unordered(FETCHES_PER_NODE).count().await;
+        lacking
     }
 
-    async fn have_fetched(&self, batch: &Batch<'_>, target: NodeId, job: &Job, copy: &CopyInfo) {
+    pub(super) async fn have_fetched(&self, batch: &Batch<'_>, target: NodeId, job: &Job, copy: &CopyInfo) {
         let (rt, mut pause) = (self.peers.rt(), BUSY_PAUSE_MIN);
         // A copy that has been freed meanwhile needs no home.
         while let turn = batch.fetches.acquire().await
@@ -212,7 +289,7 @@ impl Holder {
             rt.sleep(rt.jitter(pause)).await;
             pause = (pause * 2).min(BUSY_PAUSE_MAX);
         }
-        self.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
+        batch.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
     }
 
     async fn ask<C: Call>(&self, node: NodeId, request: C) -> Option<C::Reply> {

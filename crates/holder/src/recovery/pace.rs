@@ -15,6 +15,8 @@ pub(super) const SHARE: u64 = 3;
 pub(super) const RATE_MIN: u64 = 64 << 10;
 /// A guest's message may have to wait behind a chunk, so a chunk is what gets through in this long.
 const CHUNK_TIME: Duration = Duration::from_millis(1);
+/// A node that fills quickly takes larger ones, or the round trips would be its limit.
+const FILL_CHUNK_TIME: Duration = Duration::from_micros(500);
 const CHUNK_BYTES_MIN: u64 = 2 * BLOCK_SIZE as u64;
 pub(super) const CHUNK_BYTES_MAX: u64 = 128 << 10;
 pub(crate) const BURST: Duration = Duration::from_millis(10);
@@ -57,6 +59,19 @@ impl Holder {
             Some(rate) => Pace::fixed(rate),
             None if self.has_guests() => speed.map_or(Pace::fixed(RATE_WITH_GUESTS), Pace::beside_guests),
             None => Pace::fixed(RATE_IDLE),
+        }
+    }
+
+    /// The same, or quicker for a target that is filling. A rate that the operator has set holds for that too.
+    pub(super) fn pace_of_fetch(&self, speed: Option<u64>, fill_rate: Option<u64>) -> Pace {
+        let pace = self.pace(speed);
+        match fill_rate.filter(|_| self.peers.view().settings.recovery_rate.is_none()) {
+            Some(rate) => {
+                let chunk_bytes = (rate as f64 * FILL_CHUNK_TIME.as_secs_f64()) as u64;
+                let chunk_bytes = chunk_bytes.min(self.peers.rt().bounds().batch_bytes as u64);
+                Pace { rate: pace.rate.max(rate), chunk_bytes: pace.chunk_bytes.max(chunk_bytes) }
+            }
+            None => pace,
         }
     }
 }

@@ -18,7 +18,7 @@ impl Holder {
     ) -> Result<(kelpie_store::Export, Duration), ReadError> {
         // This node's own link or drive may be slower than those of the target's other sources.
         let speed = export.speed.into_iter().chain(self.intake.current_speed()).min();
-        let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace(speed) };
+        let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace_of_fetch(speed, export.fill_rate) };
         // With room for the blocks' headers, or a chunk of two would be a chunk of one.
         let bytes_max = pace.chunk_bytes.min(export.bytes_max.into()) as usize + BLOCK_SIZE / 2;
         let reply = self.store.export(export.object, &export.except, export.from, bytes_max).await?;
@@ -27,8 +27,9 @@ impl Holder {
         if !export.urgent {
             // A chunk waits for those before it. The target makes it wait for itself.
             let rate = pace.rate.max(RATE_MIN);
-            let turn = self.outflow.charge(0, rate);
-            self.outflow.charge(data_bytes(&reply.blocks), rate);
+            let outflow = if export.fill_rate.is_some() { &self.fill_outflow } else { &self.outflow };
+            let turn = outflow.charge(0, rate);
+            outflow.charge(data_bytes(&reply.blocks), rate);
             if turn > ready {
                 rt.sleep_until(turn).await;
             }

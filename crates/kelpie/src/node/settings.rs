@@ -84,7 +84,7 @@ pub struct Flags {
     /// Copies are spread over racks as far as possible
     #[arg(long, value_name = "LABEL")]
     rack: Option<String>,
-    /// This node's share of the data, relative to the others' [default: 100]
+    /// This node's share of the data, in percent of what its size would give it [default: 100]
     #[arg(long)]
     weight: Option<std::num::NonZeroU32>,
     /// The gateway's memory for data, clean and dirty [default: 256M]

@@ -132,6 +132,7 @@ impl Node {
                 roll.slow_drives(),
                 roll.overdue_scrubs(),
                 roll.ailing_drives(),
+                roll.nearly_full(),
             ]
             .concat(),
             stranded: self.name_logs(stranded.logs, deadline).await,

@@ -10,8 +10,6 @@ use super::{RollCall, Stranded};
 use crate::drive_timing::SLOW_WRITE;
 use crate::report::NodeReport;
 
-/// A drive with less than this free is as good as full.
-const NEARLY_FULL: u64 = 1 << 20;
 /// A drive is slow if its writes take this many times as long as those of the median node.
 pub(super) const SLOW_FACTOR: u32 = 4;
 /// The most sentences of a kind that every node may have one of.
@@ -164,7 +162,7 @@ impl RollCall<'_> {
         total(|r| r.keeper.unsettled).map(|count| {
             format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted")
         }),
-        those(&|r| r.holder.free_bytes < NEARLY_FULL)
+        those(&|r| !r.holder.usage().has_room())
             .map(|names| format!("out of space: {names}; delete data or add nodes")),
         those(&|r| r.writes_lack_space).map(|names| {
             format!(
@@ -189,6 +187,14 @@ impl RollCall<'_> {
             format!("losing {rack} would {effect}; three racks of two or more hosts can lose any one")
         };
         self.view.critical_racks().into_iter().map(describe).take(SENTENCES_MAX).collect()
+    }
+
+    pub fn nearly_full(&self) -> Vec<String> {
+        let nodes = self.answered().filter(|(_, report)| report.holder.usage().is_nearly_full());
+        let names = name_some(nodes.map(|(member, _)| member));
+        Vec::from_iter(
+            names.map(|names| format!("nearly full: {names}; if that lasts, delete data or add nodes")),
+        )
     }
 
     pub fn slow_drives(&self) -> Vec<String> {

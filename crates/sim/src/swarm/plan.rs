@@ -106,6 +106,11 @@ impl Plan {
         let layout = Layout {
             drives,
             thread_stall_max: Duration::from_millis([0, 1, 8, 50][seed as usize % 4]),
+            // Far larger than a seed's data, so they matter only to the weights.
+            drive_sizes: match seed % 5 {
+                0 => (0..nodes as u64).map(|node| 1 << (37 + (seed / 5 + node) % 4)).collect(),
+                _ => Vec::new(),
+            },
             nodes,
             hosts: if random.chance(0.2) { 3 + random.below(nodes as u64 - 2) as usize } else { nodes },
             racks: *random.pick(&[1, 1, 2, 3]),

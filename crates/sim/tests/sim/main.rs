@@ -1,11 +1,13 @@
 //! Whole clusters in the fake world: scripted scenarios, and a sample of seeds. Times are virtual.
 
+mod balance;
 mod bounds;
 mod checking;
 mod clocks;
 mod confirming;
 mod drives;
 mod failover;
+mod filling;
 mod fleet;
 mod following;
 mod inodes;

@@ -252,7 +252,7 @@ fn peak_repair_rate(latency: Duration) -> u64 {
                 futures::join!(write_slots(&guest, 5, 2), cluster.sleep(Duration::from_millis(100)));
             }
             let status = cluster.server(0).call(async |node| node.status().await).await.unwrap();
-            let total = status.nodes.iter().map(|node| node.bytes_copied).max().unwrap();
+            let total = status.nodes[3].bytes_copied;
             peak = peak.max(total - std::mem::replace(&mut copied, total));
         }
         peak >> 20
