@@ -35,8 +35,8 @@ type Key = (u64, ObjectId);
 /// How far a run has got with a copy.
 #[derive(Clone, Copy)]
 enum Progress {
-    At(VerifyCursor),
-    Done { has_unmarked_damage: bool },
+    At { cursor: VerifyCursor, has_found_damage: bool },
+    Done { has_found_damage: bool },
 }
 
 /// What has been used most recently, in two generations.
@@ -104,7 +104,7 @@ impl Holder {
     }
 
     /// Reads one more step of a copy, or waits for the call that is doing so. Once there is no more to read,
-    /// says whether the copy has damage that isn't marked.
+    /// says whether it found damage. That may not be marked, or may have been mended by now.
     async fn advance(&self, object: ObjectId, reading: Reading, bytes_read: &mut u64) -> Option<bool> {
         let (verifier, key) = (&self.verifier, (reading.run, object));
         if !verifier.claimed.borrow_mut().insert(key) {
@@ -112,16 +112,17 @@ impl Holder {
             return None;
         }
         let remembered = verifier.remembered.borrow_mut().take(key);
-        let mut progress = remembered.unwrap_or(Progress::At(VerifyCursor::default()));
-        if let Progress::At(from) = progress {
+        let mut progress =
+            remembered.unwrap_or(Progress::At { cursor: VerifyCursor::default(), has_found_damage: false });
+        if let Progress::At { cursor, has_found_damage } = progress {
             let on_damage = if reading.repair { OnDamage::Mark } else { OnDamage::Report };
-            progress = self.step(object, from, on_damage, bytes_read).await;
+            progress = self.step(object, cursor, has_found_damage, on_damage, bytes_read).await;
             verifier.stepped.notify();
         }
         verifier.claimed.borrow_mut().remove(&key);
         let verdict = match progress {
-            Progress::At(_) => None,
-            Progress::Done { has_unmarked_damage } => Some(has_unmarked_damage),
+            Progress::At { .. } => None,
+            Progress::Done { has_found_damage } => Some(has_found_damage),
         };
         if verdict.is_none() || reading.unshared != Some(object.disk) {
             verifier.remembered.borrow_mut().put(key, progress);
@@ -133,6 +134,7 @@ impl Holder {
         &self,
         object: ObjectId,
         from: VerifyCursor,
+        had_found_damage: bool,
         on_damage: OnDamage,
         bytes_read: &mut u64,
     ) -> Progress {
@@ -140,19 +142,21 @@ impl Holder {
         let _permits = self.verifier.permits.acquire_many(if has_guests { STEPS_AT_ONCE } else { 1 }).await;
         let began = rt.now();
         let step = self.store.verify_step(object, from, on_damage).await;
+        let has_found_damage = had_found_damage
+            || (on_damage == OnDamage::Mark && self.store.info(object).is_some_and(|copy| copy.damaged));
         if has_guests {
             rt.sleep(((rt.now() - began) * (SHARE - 1)).min(PAUSE_MAX)).await;
         }
         let step = match step {
             Ok(step) => step,
             // A map that can't be read may be read again, and unmarked, before its blocks have been.
-            Err(error) => return Progress::Done { has_unmarked_damage: error == ReadError::Damaged },
+            Err(error) => return Progress::Done { has_found_damage: error == ReadError::Damaged },
         };
         *bytes_read += step.bytes_read;
         self.verifier.bytes_read.update(|total| total + step.bytes_read);
         match step.next {
-            Some(next) if !step.has_unmarked_damage => Progress::At(next),
-            _ => Progress::Done { has_unmarked_damage: step.has_unmarked_damage },
+            Some(cursor) if !step.has_unmarked_damage => Progress::At { cursor, has_found_damage },
+            _ => Progress::Done { has_found_damage: has_found_damage || step.has_unmarked_damage },
         }
     }
 }
@@ -163,7 +167,7 @@ mod tests {
 
     #[test]
     fn what_is_asked_about_again_outlasts_a_host_s_other_copies() {
-        let (mut remembered, done) = (Remembered::default(), Progress::Done { has_unmarked_damage: false });
+        let (mut remembered, done) = (Remembered::default(), Progress::Done { has_found_damage: false });
         let key = |run| (run as u64, ObjectId::default());
         remembered.put(key(0), done);
         for other in 1..=3 * REMEMBERED {
