@@ -142,3 +142,8 @@ They now return when the check first asks for their copies. That passes on 40 of
 
 **The storm of a hundred nodes** failed once on a branch, and no output was kept. Seeds 2 to 60 all pass. Its tightest goal is that p99
 at most doubles during repair, which after one host's loss is the fifth longest of about 490 writes. That ratio was at most 1.7.
+
+## A rule that seeds caught only by luck
+
+`IgnoreAuthorOrder` needs two takeovers in a row, with one keeper away for the first and a longer tail on it. By now 2 seeds of 600 caught it, so its test of 400 seeds failed on an unrelated change.
+We tried two ways of having the swarm arrange that, and they caught it in 3 and 2 seeds of 300. Neither was kept. A script now catches it every time, and the seeds are no longer asked to.

@@ -279,3 +279,39 @@ fn a_dead_gateways_writes_are_written_back_while_agreement_is_halted() {
         assert!(objects().await >= 3 * 8);
     });
 }
+
+/// The first gateway's last writes reach one keeper, which is away while the second reads that they were lost.
+/// The third then hears of both tails, and the older is the longer.
+pub fn older_and_longer_tail() {
+    const WRITES: u64 = 32;
+    Cluster::simulate(1, Layout::of(8), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let (keepers, _) = locate(&cluster, "disk").await;
+        let gateways: Vec<_> = cluster.nodes().filter(|node| !keepers.contains(node)).collect();
+        let isolate = |nodes: &[usize], is_isolated| {
+            nodes.iter().for_each(|&node| cluster.machine(node).set_isolated(is_isolated))
+        };
+        cluster.halt_agreement(true);
+
+        let first = cluster.server(gateways[0]).open("disk").await.unwrap();
+        isolate(&keepers[1..], true);
+        let writes = join_all((0..WRITES).map(|slot| first.write(slot * SLOT, block(1))));
+        assert!(cluster.rt().timeout(secs(1) / 2, writes).await.is_err());
+        cluster.machine(gateways[0]).kill();
+        isolate(&keepers[1..], false);
+        isolate(&keepers[..1], true);
+        cluster.start(gateways[0]);
+
+        expect_slots(&cluster.server(gateways[1]).open("disk").await.unwrap(), WRITES, 0).await;
+        cluster.machine(gateways[1]).kill();
+        isolate(&keepers[..1], false);
+
+        keepers[3..].iter().for_each(|&node| cluster.machine(node).set_extra_latency(secs(1) / 20));
+        expect_slots(&cluster.server(gateways[2]).open("disk").await.unwrap(), WRITES, 0).await;
+    });
+}
+
+#[test]
+fn writes_that_were_read_as_lost_stay_lost_when_their_one_keeper_returns() {
+    older_and_longer_tail();
+}

@@ -50,7 +50,6 @@ macro_rules! seeds_catch {
 seeds_catch! {
     commit_on_two: CommitOnTwo => WRONG,
     ignore_fence: IgnoreFence => WRONG,
-    ignore_author_order: IgnoreAuthorOrder => WRONG,
     checkpoint_on_one_copy: CheckpointOnOneCopy => MISSING,
     drop_surplus_unconfirmed: DropSurplusUnconfirmed => MISSING,
     ignore_snapshot_floor: IgnoreSnapshotFloor => UNREADABLE,
@@ -97,6 +96,11 @@ fn trust_restarted_keeper() {
             recovery::keeper_rolled_back(seed, recovery::TOO_LATE)
         });
     }
+}
+
+#[test]
+fn ignore_author_order() {
+    script_catches(Rule::IgnoreAuthorOrder, WRONG, crate::failover::older_and_longer_tail);
 }
 
 #[test]
