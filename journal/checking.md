@@ -29,7 +29,7 @@ Its figures are medians of ten pairs of 4 s, with checks running back to back in
 
 ## Pace
 
-A fixed rate is wrong for some drive. So beside guests a holder takes one step, times it, and pauses seven times as long. A drive that guests keep busy makes its steps slow, and is then asked for less.
+A fixed rate is wrong for some drive. So beside guests a holder takes one step, times it, and pauses until each of its drives has been busy for an eighth of the time. So with eight drives or more it never pauses, but still takes one step at a time. A drive that guests keep busy makes its steps slow, and is then asked for less.
 An eighth was the first share tried, and the table shows nothing that a smaller one could gain.
 
 A call ends after a second, with the answers that it has. So no timeout depends on the pace, or on the size of an object, which can be gigabytes with its snapshots.

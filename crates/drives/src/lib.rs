@@ -145,6 +145,10 @@ impl Drives {
         self.listed().iter().any(is_usable)
     }
 
+    pub fn count_serving(&self) -> usize {
+        self.serving.borrow().len()
+    }
+
     pub fn describe(&self) -> NodeDrives {
         let drives = self.listed().iter().map(|drive| drive.status(self.path_of(drive))).collect();
         NodeDrives { revision: self.revision.get(), drives }

@@ -18,8 +18,8 @@ use crate::messages::{Reading, Verified, Verify};
 
 /// How many steps run side by side on a node without guests.
 const STEPS_AT_ONCE: u32 = 8;
-/// Beside guests one runs at a time, for one part of the time in this many. A busy drive makes its steps
-/// longer, and so its pauses too.
+/// Beside guests one runs at a time, and each drive is busy with them for one part of the time in this many.
+/// A busy drive makes its steps longer, and so the pauses too.
 const SHARE: u32 = 8;
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 /// A call is answered after this long, with as much as has been read.
@@ -35,8 +35,16 @@ type Key = (u64, ObjectId);
 /// How far a run has got with a copy.
 #[derive(Clone, Copy)]
 enum Progress {
-    At { cursor: VerifyCursor, has_found_damage: bool },
-    Done { has_found_damage: bool },
+    At {
+        cursor: VerifyCursor,
+        has_found_damage: bool,
+    },
+    /// Damage that was found may not be marked, or may have been mended by now.
+    Done {
+        has_found_damage: bool,
+    },
+    /// Its drive may only be out of service for a moment, so this isn't remembered.
+    Absent,
 }
 
 /// What has been used most recently, in two generations.
@@ -93,19 +101,21 @@ impl Holder {
 
         let end = rt.now() + CALL_TIME;
         while let Some(&object) = objects.get(verified.copies.len()).filter(|_| rt.now() < end) {
-            let Some(is_damaged) = self.advance(object, reading, &mut verified.bytes_read).await else {
-                continue;
-            };
-            let mut copy = self.store.info(object);
-            copy.iter_mut().for_each(|copy| copy.damaged |= is_damaged);
-            verified.copies.push(copy);
+            match self.advance(object, reading, &mut verified.bytes_read).await {
+                None | Some(Progress::At { .. }) => {}
+                Some(Progress::Absent) => verified.copies.push(None),
+                Some(Progress::Done { has_found_damage }) => {
+                    let mut copy = self.store.info(object);
+                    copy.iter_mut().for_each(|copy| copy.damaged |= has_found_damage);
+                    verified.copies.push(copy);
+                }
+            }
         }
         verified
     }
 
-    /// Reads one more step of a copy, or waits for the call that is doing so. Once there is no more to read,
-    /// says whether it found damage. That may not be marked, or may have been mended by now.
-    async fn advance(&self, object: ObjectId, reading: Reading, bytes_read: &mut u64) -> Option<bool> {
+    /// Reads one more step of a copy. If another call is doing so, it waits for that, and gives `None`.
+    async fn advance(&self, object: ObjectId, reading: Reading, bytes_read: &mut u64) -> Option<Progress> {
         let (verifier, key) = (&self.verifier, (reading.run, object));
         if !verifier.claimed.borrow_mut().insert(key) {
             verifier.stepped.notified().await;
@@ -120,14 +130,15 @@ impl Holder {
             verifier.stepped.notify();
         }
         verifier.claimed.borrow_mut().remove(&key);
-        let verdict = match progress {
-            Progress::At { .. } => None,
-            Progress::Done { has_found_damage } => Some(has_found_damage),
+        let is_needed_again = match progress {
+            Progress::At { .. } => true,
+            Progress::Done { .. } => reading.unshared != Some(object.disk),
+            Progress::Absent => false,
         };
-        if verdict.is_none() || reading.unshared != Some(object.disk) {
+        if is_needed_again {
             verifier.remembered.borrow_mut().put(key, progress);
         }
-        verdict
+        Some(progress)
     }
 
     async fn step(
@@ -145,12 +156,14 @@ impl Holder {
         let has_found_damage = had_found_damage
             || (on_damage == OnDamage::Mark && self.store.info(object).is_some_and(|copy| copy.damaged));
         if has_guests {
-            rt.sleep(((rt.now() - began) * (SHARE - 1)).min(PAUSE_MAX)).await;
+            let (took, drives) = (rt.now() - began, self.store.count_serving().max(1) as u32);
+            rt.sleep((took * SHARE / drives).saturating_sub(took).min(PAUSE_MAX)).await;
         }
         let step = match step {
             Ok(step) => step,
             // A map that can't be read may be read again, and unmarked, before its blocks have been.
-            Err(error) => return Progress::Done { has_found_damage: error == ReadError::Damaged },
+            Err(ReadError::Damaged) => return Progress::Done { has_found_damage: true },
+            Err(_) => return Progress::Absent,
         };
         *bytes_read += step.bytes_read;
         self.verifier.bytes_read.update(|total| total + step.bytes_read);

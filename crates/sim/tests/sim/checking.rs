@@ -167,3 +167,17 @@ fn a_guest_waits_behind_a_check_seldom_and_for_one_short_read() {
         assert!(beside[990] < alone[990] + one_read, "p99: {:?}, alone {:?}", beside[990], alone[990]);
     });
 }
+
+#[test]
+fn beside_a_guest_a_check_is_quicker_with_more_drives() {
+    let [one, twelve] = [1, 12].map(|drives| {
+        Cluster::simulate(1, Layout { drives, ..Layout::of(3) }, async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            fill_mebibytes(&cluster, &guest, 64, 1).await;
+            let began = cluster.rt().now();
+            assert!(check_all(&cluster, CheckOptions::PLAIN).await.bytes_read >= (3 * 64) << 20);
+            cluster.rt().now() - began
+        })
+    });
+    assert!(twelve < one / 5, "{twelve:?} against {one:?}");
+}
