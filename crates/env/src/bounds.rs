@@ -3,6 +3,8 @@
 //! A real node always has [`Bounds::STANDARD`]. They come from the runtime so that the simulator can
 //! scale them down, and a small workload then meets what otherwise only a fleet would.
 
+use std::time::Duration;
+
 use crate::{Lane, MESSAGE_SIZE_MAX};
 
 /// Roughly what keeping track of a queued message costs, so that tiny ones can't pile up without limit.
@@ -35,6 +37,10 @@ pub struct Bounds {
     pub disks_per_shard: usize,
     /// The commands in a disk's log that no checkpoint covers.
     pub pending_commands: usize,
+    /// A disk that has made this many small checkpoints in a row makes its next ones in its node's rounds.
+    pub small_checkpoints: u32,
+    /// The time between those.
+    pub write_back_round: Duration,
     /// The block masks that are worked out at a time to free what snapshots no longer need.
     pub pins: usize,
     /// The objects that one disk has waiting to be freed.
@@ -58,6 +64,8 @@ impl Bounds {
         clones: 131_072,
         disks_per_shard: 8192,
         pending_commands: 32_768,
+        small_checkpoints: 3,
+        write_back_round: Duration::from_secs(60),
         pins: 131_072,
         sweep_backlog: 262_144,
         store_bytes: 64 << 20,

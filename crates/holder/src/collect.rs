@@ -10,8 +10,9 @@ use crate::{Auditor, Holder};
 /// Objects a second.
 const AUDIT_RATE: u64 = 100;
 const AUDIT_RATE_AFTER_ABSENCE: u64 = 2000;
-/// Fetching a disk's checkpoint costs about as much as auditing this many objects.
-const DISK_COST: u64 = 20;
+/// Fetching a disk's checkpoint takes up to three calls, which is charged as this many objects. In a large cluster a
+/// holder has a few objects of nearly every disk, so this sets how many calls it makes, however idle it is.
+const DISK_COST: u64 = 100;
 const AUDIT_BATCH: usize = 128;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
-use kelpie_env::{Instant, Signal, YieldBudget, yield_now};
+use kelpie_env::{Instant, Rt, Signal, YieldBudget, yield_now};
 use kelpie_holder::{Space, Terms, Urgency};
 use kelpie_inode::{Action, Folded, Op, Step, Suspect, fold};
 use kelpie_log::Deposed;
@@ -15,6 +15,7 @@ use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
 use super::session::{Base, Session, weight};
 use super::sweep::free_early;
+use super::trickle::Trickle;
 use crate::Gateway;
 use crate::budget::Share;
 use crate::cache::Vintage;
@@ -45,15 +46,18 @@ pub(super) struct Schedule {
     wanted: Cell<Position>,
     /// The next checkpoint may be due sooner than was thought.
     pub due: Signal,
+    pub trickle: Trickle,
 }
 
 impl Schedule {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(rt: &Rt) -> Self {
+        let now = rt.now();
         Self {
             dirty_since: now.into(),
             last_append: now.into(),
             wanted: Cell::default(),
             due: Signal::default(),
+            trickle: Trickle::new(rt.clone()),
         }
     }
 
@@ -93,7 +97,7 @@ impl Session {
     pub async fn write_back(&self, gateway: &Gateway) {
         loop {
             let prompted = self.schedule.due.notified();
-            match self.checkpoint_time() {
+            match self.checkpoint_time(gateway) {
                 None => prompted.await,
                 Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
                 Some(_) if self.checkpoint(gateway).await.is_err() => return,
@@ -104,7 +108,7 @@ impl Session {
         }
     }
 
-    fn checkpoint_time(&self) -> Option<Instant> {
+    fn checkpoint_time(&self, gateway: &Gateway) -> Option<Instant> {
         let (head, through) = (self.head.borrow(), self.base.borrow().through);
         let is_wanted = self.schedule.wanted.get() > through;
         // Nothing can be cloned from a snapshot, or read from it, until it is in objects.
@@ -113,6 +117,8 @@ impl Session {
             None
         } else if is_wanted || has_new_snapshot || self.share.is_due() || self.stager.is_due() {
             Some(Instant::default())
+        } else if self.schedule.trickle.waits_for_round() {
+            Some(self.schedule.trickle.next_round(gateway.peers.me(), self.schedule.dirty_since.get()))
         } else {
             // Disks that were attached together shouldn't keep writing back together.
             let age = AGE_MAX - AGE_MAX * (self.number % 256) as u32 / 1024;
@@ -121,8 +127,11 @@ impl Session {
     }
 
     pub(super) async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
+        let is_in_round = self.schedule.trickle.waits_for_round();
+        self.schedule.trickle.note_checkpoint();
         self.store_inode_if_due(self.rt.now() >= self.schedule.last_append.get() + QUIET);
         let through = self.writer.last();
+        self.schedule.trickle.clear();
         self.surcharges.borrow_mut().begin_checkpoint();
         self.stager.begin_checkpoint();
         self.writer.commit(through).await?;
@@ -130,7 +139,10 @@ impl Session {
         // Half as long as it took to gather, so that it is done before the next is due.
         let leisure = ((began - self.schedule.dirty_since.replace(began)) / 2).min(LEISURE_MAX);
         let steps = self.steps_to_fold(through).await;
-        let Some(folded) = self.store(gateway, &steps, through, leisure).await else { return Ok(()) };
+        let Some(folded) = self.store(gateway, &steps, through, leisure, is_in_round).await else {
+            self.schedule.trickle.note_failure();
+            return Ok(());
+        };
         self.refresh_cache(gateway, &folded).await;
         let Folded { mut meta, data, mut suspects, retired, inode, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
@@ -229,6 +241,7 @@ impl Session {
         steps: &[Step],
         through: Position,
         leisure: Duration,
+        is_in_round: bool,
     ) -> Option<Folded> {
         let base = self.base.borrow().clone();
         let mut folded = loop {
@@ -259,6 +272,7 @@ impl Session {
             stagings: &stagings,
             space: if frees { Space::Reserve } else { Space::Normal },
             leisure,
+            is_in_round,
             urgency: &|| self.urgency(),
             on_progress: &|progress| self.note_progress(gateway, progress),
         };

@@ -34,6 +34,7 @@ mod stopped;
 mod surcharge;
 mod sweep;
 mod takeover;
+mod trickle;
 mod write;
 
 use std::cell::{Cell, RefCell};

@@ -117,7 +117,7 @@ impl Session {
             abandoned: Cell::new(false),
             stager: Stager::new(&rt, gateway.staging),
             brake: Brake::default(),
-            schedule: Schedule::new(now),
+            schedule: Schedule::new(gateway.rt()),
             sweeper: Sweeper::default(),
             told: Told::default(),
             rt,
@@ -213,6 +213,9 @@ impl Session {
             self.brake.overdraw(cost);
         }
         self.share.take(cost);
+        if self.schedule.trickle.note_record(&step.op, cost) {
+            self.schedule.due.notify();
+        }
         let mut tail = self.tail.borrow_mut();
         self.schedule.note_append(self.rt.now(), tail.is_empty(), &self.share);
         tail.push_back(step);

@@ -9,6 +9,7 @@ mod read;
 mod reader;
 mod stage;
 mod staged;
+mod together;
 mod write_back;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ pub struct Objects {
     reader: Rc<Reader>,
     hedging: Rc<stage::Hedging>,
     outbox: Rc<stage::Outbox>,
+    gathered: Rc<together::Gathered>,
 }
 
 impl Objects {
@@ -57,6 +59,7 @@ impl Objects {
             outflow: Rc::new(Semaphore::new(write_back::OUTFLOW_KIB)),
             hedging: Rc::default(),
             outbox: Rc::default(),
+            gathered: Rc::default(),
         }
     }
 

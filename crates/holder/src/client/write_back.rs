@@ -12,7 +12,7 @@ use kelpie_env::{Pacer, YieldBudget, race};
 use kelpie_epoch::{Nodes, View};
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SemaphorePermit};
 
 use super::staged::by_reference;
 use super::{Objects, Stagings};
@@ -22,11 +22,11 @@ use crate::messages::{Doubt, Merge, NotStored};
 pub(super) const OUTFLOW_KIB: usize = 24 << 10;
 const MESSAGES_PER_NODE: usize = 8;
 /// A holder that answers nothing at all for this long is passed over, if somebody is waiting.
-const SILENCE: Duration = Duration::from_millis(250);
+pub(super) const SILENCE: Duration = Duration::from_millis(250);
 /// Otherwise it gets this long. It may only be busy, and a stand-in's patch makes work for recovery.
 const SILENCE_AT_LEISURE: Duration = Duration::from_secs(3);
 /// A holder that merges nothing for this long is passed over too. Each round that falls short doubles it.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
 /// One that is merging other messages gets this long for each.
 const MERGE_TIMEOUT_MIN: Duration = Duration::from_secs(16);
@@ -71,6 +71,8 @@ pub struct Terms<'a> {
     pub space: Space,
     /// They are spread over this long, unless somebody is waiting.
     pub leisure: Duration,
+    /// Other disks are writing back too, so it is worth waiting a moment to share their messages.
+    pub is_in_round: bool,
     pub urgency: &'a dyn Fn() -> Urgency,
     /// Is told what share of the changes is on three hosts.
     pub on_progress: &'a dyn Fn(f64),
@@ -164,6 +166,9 @@ impl Objects {
                 detour.passed_over.push(node);
             }
         }
+        if terms.is_in_round {
+            self.store_with_others(&all, needed, &detour, terms).await;
+        }
         let (mut full, mut patience, mut irregular) = (false, PATIENCE, false);
         let done = Cell::new(0);
         let on_stored = &|more| {
@@ -208,6 +213,34 @@ impl Objects {
 
     fn is_silent(&self, node: NodeId, terms: &Terms) -> bool {
         self.lateness.is_excessive(self.peers.silence(node), terms.silence_max())
+    }
+
+    /// Notes the copies that shared messages have made, unless somebody begins to wait first.
+    async fn store_with_others(&self, all: &[Progress], needed: usize, detour: &Detour, terms: &Terms<'_>) {
+        let (view, mut outcomes) = (self.peers.view(), Vec::new());
+        for (node, batch) in assign(&view, all, needed, detour).await {
+            let gather = |it: &'_ Progress| self.gather(node, view.number, it.change.clone());
+            outcomes.extend(batch.into_iter().map(|progress| (node, progress, gather(progress))));
+        }
+        let stored = async {
+            for (node, progress, outcome) in outcomes {
+                if outcome.await.is_ok() {
+                    progress.note_stored(node);
+                }
+            }
+        };
+        let is_wanted = async {
+            while !terms.is_urgent() {
+                self.peers.rt().sleep(4 * LOOK_INTERVAL).await;
+            }
+        };
+        race(is_wanted, stored).await
+    }
+
+    /// Waits until this node may have so many more bytes of write-back on the network.
+    pub(super) async fn room_for(&self, bytes: usize) -> SemaphorePermit<'_> {
+        let kib = bytes.div_ceil(1024).min(OUTFLOW_KIB) as u32;
+        self.outflow.acquire_many(kib).await.expect("the semaphore is never closed")
     }
 
     fn should_bypass(&self, node: NodeId, terms: &Terms) -> bool {
@@ -266,11 +299,11 @@ impl Round<'_> {
 
     /// Sends one message, and waits for as long as the node is neither late, slow nor silent.
     async fn merge(&self, node: NodeId, changes: Vec<Rc<Change>>) -> Result<(), Failure> {
-        let (Objects { peers, outflow, lateness, .. }, terms) = (self.objects, self.terms);
+        let (Objects { peers, lateness, .. }, terms) = (self.objects, self.terms);
         let weight: usize = changes.iter().map(|change| change.weight()).sum();
         let partition = changes[0].object.partition();
         self.keep_pace(weight as u64).await;
-        let room = outflow.acquire_many(weight.div_ceil(1024).min(OUTFLOW_KIB) as u32).await;
+        let room = self.objects.room_for(weight).await;
         let (rt, began, leisurely) = (peers.rt(), peers.rt().now(), 3 * self.patience);
         let merge = Merge { epoch: self.epoch, changes, space: terms.space };
         let stored = peers.call_untimed(node, merge, leisurely.max(MERGE_TIMEOUT_MIN)).map(|reply| {

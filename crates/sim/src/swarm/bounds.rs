@@ -1,5 +1,7 @@
 //! The limits of a seed's nodes. A third of the seeds have them so low that a few tenants meet them.
 
+use std::time::Duration;
+
 use kelpie_env::Bounds;
 use kelpie_fake::Random;
 
@@ -24,6 +26,8 @@ pub fn scaled_bounds(seed: u64) -> Option<Bounds> {
         clones: *random.pick(&[1, 2]),
         disks_per_shard: *random.pick(&[1, 2, 100]),
         pending_commands: *random.pick(&[2, 4]),
+        small_checkpoints: 0,
+        write_back_round: Duration::from_secs(2),
         pins: *random.pick(&[1, 8]),
         sweep_backlog: *random.pick(&[2, 1000]),
         store_bytes: if seed.is_multiple_of(2) { 1 << 10 } else { 32 << 10 },
