@@ -2,11 +2,12 @@
 //!
 //! A worker shares nothing with its owner but the closures that it is sent, and their results.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use kelpie_env::{Local, Rt};
@@ -23,8 +24,8 @@ type Job<S> = Box<dyn FnOnce(&Worker<S>) + Send>;
 pub struct Workers<S> {
     name: &'static str,
     make_state: Arc<dyn Fn(Rt) -> S + Send + Sync>,
-    threads: Box<[OnceCell<mpsc::UnboundedSender<Job<S>>>]>,
-    last_ticket: Cell<u64>,
+    threads: Box<[OnceLock<mpsc::UnboundedSender<Job<S>>>]>,
+    next_ticket: AtomicU64,
 }
 
 /// What lives on one thread.
@@ -58,8 +59,8 @@ impl<S: 'static> Workers<S> {
         count: usize,
         make_state: impl Fn(Rt) -> S + Send + Sync + 'static,
     ) -> Self {
-        let threads = (0..count).map(|_| OnceCell::new()).collect();
-        Self { name, make_state: Arc::new(make_state), threads, last_ticket: Cell::new(0) }
+        let threads = (0..count).map(|_| OnceLock::new()).collect();
+        Self { name, make_state: Arc::new(make_state), threads, next_ticket: AtomicU64::new(0) }
     }
 
     /// Runs `job` on the thread that `key` chooses, after those that were sent there before.
@@ -75,8 +76,7 @@ impl<S: 'static> Workers<S> {
         key: usize,
         job: impl FnOnce(&S) -> Local<'static, T> + Send + 'static,
     ) -> Answer<S, T> {
-        self.last_ticket.update(|ticket| ticket + 1);
-        let ((sender, outcome), ticket) = (oneshot::channel(), self.last_ticket.get());
+        let ((sender, outcome), ticket) = (oneshot::channel(), self.next_ticket.fetch_add(1, Relaxed));
         let begin = move |worker: &Worker<S>| {
             let work = job(&worker.state);
             worker.see_through(ticket, Box::pin(async { drop(sender.send(work.await)) }));

@@ -231,15 +231,14 @@ fn a_slow_request_is_overtaken() {
 fn a_turn_of_messages_shares_one_tls_record() {
     run(async |rt| {
         let pair = Rc::new(Pair::new(&rt));
-        pair.call(Lane::Guest, "").await.unwrap();
+        pair.dedicate(Lane::Guest).await;
         let before = pair.network.bytes_sent();
         let tasks =
             (0..100).map(|_| pair.clone()).map(|pair| async move { pair.call(Lane::Guest, "").await });
         for reply in join_all(tasks.map(tokio::task::spawn_local)).await {
             reply.unwrap().unwrap();
         }
-        // With one segment's header.
-        const RECORD_OVERHEAD: usize = 22 + 4;
+        const RECORD_OVERHEAD: usize = 22;
         assert_eq!(pair.network.bytes_sent() - before, (100 * frame::HEADER_SIZE + RECORD_OVERHEAD) as u64);
     });
 }

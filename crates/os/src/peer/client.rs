@@ -74,6 +74,10 @@ impl Links {
         }
     }
 
+    pub fn rt(&self) -> &Rt {
+        &self.rt
+    }
+
     pub fn has(&self, to: &Address, channel: Channel) -> bool {
         self.find(to, channel).is_some()
     }

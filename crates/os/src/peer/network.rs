@@ -1,19 +1,18 @@
 //! Which connection a call goes by, and which thread makes it.
 //!
-//! Handing a message to another thread costs as much as encrypting and sending 64 KiB. So the shared connections
-//! are on the thread that makes most calls, and only the dedicated ones that carry bulk go to workers.
+//! Handing a message to another thread costs as much as encrypting and sending 64 KiB. So small calls on dedicated
+//! connections are made where they arise. Any connection that may carry bulk, as the shared ones do, is a worker's.
 
 use std::cell::RefCell;
+use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{
-    Address, Bound, Lane, Local, MESSAGE_OVERHEAD, Message, NetError, Network, Remote, Rt, yield_now,
-};
-use rustc_hash::FxHashMap;
+use kelpie_env::{Address, Bound, Lane, Local, MESSAGE_OVERHEAD, Message, NetError, Network, Rt, yield_now};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::client::Links;
 use super::usage::{Change, Usage};
@@ -21,11 +20,14 @@ use super::{Channel, LANES, is_bulky};
 use crate::Secret;
 use crate::workers::{Workers, thread_count};
 
-/// The bytes of requests that other threads have yet to look at. Each link's own limit applies after that.
+/// The bytes of requests that workers have yet to look at, of bulk and again of the rest.
+/// Each link's own limit applies after that.
 const HANDED_OVER_MAX: u64 = 256 << 20;
 /// Between connections that are made ahead of need, since each handshake holds up two event loops.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(40);
-const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
+/// Even an idle node starts these.
+const SHARED_THREADS_MAX: usize = 2;
 
 /// Makes calls to other nodes' [`PeerListener`](super::PeerListener)s.
 ///
@@ -35,39 +37,46 @@ pub struct PeerNetwork {
     rt: Rt,
     secret: Secret,
     links: Rc<Links>,
-    /// The thread that has the shared connections, unless this one does.
-    owner: Option<Remote<Links>>,
+    /// They have the shared connections, for all of the node's threads.
+    shared: Arc<Workers<Rc<Links>>>,
     usage: Rc<RefCell<[Usage; LANES.len()]>>,
+    /// They have this thread's dedicated connections for bulk.
     workers: Workers<Rc<Links>>,
     /// Peers are dealt to the workers in turn. Hashing would share a few of them unevenly.
     dealt: RefCell<FxHashMap<Address, usize>>,
-    handed_over: Arc<AtomicU64>,
+    handed_over: [Arc<AtomicU64>; 2],
     bytes_sent: Arc<AtomicU64>,
 }
 
 impl PeerNetwork {
     pub fn new(rt: Rt, secret: &Secret) -> Rc<Self> {
-        Self::with_owner(rt, secret.clone(), None)
+        let bytes_sent = Arc::default();
+        let count = thread_count().min(SHARED_THREADS_MAX);
+        let shared = Workers::new("kelpie-shared", count, links_maker(secret, &bytes_sent));
+        Self::with_shared(rt, secret.clone(), Arc::new(shared), bytes_sent)
     }
 
     /// Makes a network on another thread, which uses this one's shared connections.
     pub fn for_another_thread(&self) -> impl FnOnce(Rt) -> Rc<Self> + Send + use<> {
-        let owner = self.owner.clone().unwrap_or_else(|| Remote::new(&self.rt, self.links.clone()));
-        let secret = self.secret.clone();
-        |rt| Self::with_owner(rt, secret, Some(owner))
+        let (secret, shared, bytes_sent) =
+            (self.secret.clone(), self.shared.clone(), self.bytes_sent.clone());
+        |rt| Self::with_shared(rt, secret, shared, bytes_sent)
     }
 
-    fn with_owner(rt: Rt, secret: Secret, owner: Option<Remote<Links>>) -> Rc<Self> {
-        let bytes_sent = Arc::<AtomicU64>::default();
-        let (key, count) = (secret.clone(), bytes_sent.clone());
-        let make_links = move |rt| Links::new(rt, &key, count.clone());
+    fn with_shared(
+        rt: Rt,
+        secret: Secret,
+        shared: Arc<Workers<Rc<Links>>>,
+        bytes_sent: Arc<AtomicU64>,
+    ) -> Rc<Self> {
+        let make_links = links_maker(&secret, &bytes_sent);
         Rc::new(Self {
             links: make_links(rt.clone()),
-            owner,
+            shared,
             usage: Rc::default(),
             workers: Workers::new("kelpie-send", thread_count(), make_links),
             dealt: RefCell::default(),
-            handed_over: Arc::default(),
+            handed_over: Default::default(),
             bytes_sent,
             secret,
             rt,
@@ -81,17 +90,12 @@ impl PeerNetwork {
 
     /// Keeps a shared connection open to each of the `peers`, so that no call to them waits for a handshake.
     pub async fn keep_connected(self: Rc<Self>, peers: impl Fn() -> Vec<Address>) {
-        assert!(self.owner.is_none(), "only one thread has shared connections");
         loop {
-            let mut peers = peers();
-            // Or all the nodes that start together would call the same one at once.
-            let first = self.rt.random() as usize % peers.len().max(1);
-            peers.rotate_left(first);
-            for peer in peers {
-                if !self.links.has(&peer, Channel::Shared) {
-                    drop(self.links.open(&peer, Channel::Shared));
-                    self.rt.sleep(CONNECT_INTERVAL).await;
-                }
+            let mut by_worker = <[Vec<Address>; SHARED_THREADS_MAX]>::default();
+            peers().into_iter().for_each(|peer| by_worker[shared_worker_for(&peer)].push(peer));
+            for (worker, peers) in by_worker.into_iter().enumerate().filter(|(_, peers)| !peers.is_empty()) {
+                let connect = |links: &Rc<Links>| Box::pin(connect_ahead(links.clone(), peers)) as Local<()>;
+                self.shared.ask(worker, connect).await;
             }
             self.rt.sleep(REVIEW_INTERVAL).await;
         }
@@ -138,31 +142,52 @@ impl PeerNetwork {
     }
 }
 
+fn links_maker(
+    secret: &Secret,
+    bytes_sent: &Arc<AtomicU64>,
+) -> impl Fn(Rt) -> Rc<Links> + Send + Sync + use<> {
+    let (secret, bytes_sent) = (secret.clone(), bytes_sent.clone());
+    move |rt| Links::new(rt, &secret, bytes_sent.clone())
+}
+
+/// By a hash, since every thread must come to the same one.
+fn shared_worker_for(peer: &Address) -> usize {
+    FxBuildHasher.hash_one(peer) as usize % SHARED_THREADS_MAX
+}
+
+async fn connect_ahead(links: Rc<Links>, mut peers: Vec<Address>) {
+    // Or all the nodes that start together would call the same one at once.
+    let first = links.rt().random() as usize % peers.len();
+    peers.rotate_left(first);
+    for peer in peers {
+        if !links.has(&peer, Channel::Shared) {
+            drop(links.open(&peer, Channel::Shared));
+            links.rt().sleep(CONNECT_INTERVAL).await;
+        }
+    }
+}
+
 impl Network for PeerNetwork {
     fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
         let channel = self.route(to, lane);
-        let owner = self.owner.as_ref().filter(|_| channel == Channel::Shared);
-        let is_for_worker = channel != Channel::Shared && is_bulky(lane);
-        if owner.is_none() && !is_for_worker {
-            return self.links.call(to, channel, lane, request);
-        }
-        if self.handed_over.load(Relaxed) >= HANDED_OVER_MAX {
+        let (workers, worker) = match channel {
+            Channel::Shared => (&*self.shared, shared_worker_for(to)),
+            Channel::Dedicated(_) if is_bulky(lane) => (&self.workers, self.worker_for(to)),
+            Channel::Dedicated(_) => return self.links.call(to, channel, lane, request),
+        };
+        let handed_over = self.handed_over[usize::from(is_bulky(lane))].clone();
+        if handed_over.load(Relaxed) >= HANDED_OVER_MAX {
             self.rt.reached(Bound::LaneQueue);
             return Box::pin(async {
                 yield_now().await;
                 Err(NetError::Congested)
             });
         }
-        let weight = (request.size() + MESSAGE_OVERHEAD) as u64;
-        self.handed_over.fetch_add(weight, Relaxed);
-        let (peer, handed_over) = (to.clone(), self.handed_over.clone());
-        let call = move |links: &Rc<Links>| {
+        let (peer, weight) = (to.clone(), (request.size() + MESSAGE_OVERHEAD) as u64);
+        handed_over.fetch_add(weight, Relaxed);
+        Box::pin(workers.ask(worker, move |links| {
             handed_over.fetch_sub(weight, Relaxed);
             links.call(&peer, channel, lane, request)
-        };
-        match owner {
-            Some(owner) => Box::pin(owner.ask(move |links| call(&links))),
-            None => Box::pin(self.workers.ask(self.worker_for(to), call)),
-        }
+        }))
     }
 }
