@@ -10,9 +10,12 @@ use crate::{Auditor, Holder};
 /// Objects a second.
 const AUDIT_RATE: u64 = 100;
 const AUDIT_RATE_AFTER_ABSENCE: u64 = 2000;
-/// Fetching a disk's checkpoint takes up to three calls, which is charged as this many objects. In a large cluster a
-/// holder has a few objects of nearly every disk, so this sets how many calls it makes, however idle it is.
-const DISK_COST: u64 = 100;
+/// Fetching a disk's checkpoint costs about as much as auditing this many objects.
+const DISK_COST: u64 = 20;
+/// In a large cluster a holder has a few objects of nearly every disk, and would never stop making calls for them.
+/// So after this many in a round, disks are charged more.
+const CHEAP_DISKS: u64 = 64;
+const LATER_DISK_COST: u64 = 100;
 const AUDIT_BATCH: usize = 128;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
 
@@ -34,11 +37,14 @@ impl Holder {
     }
 
     async fn audit_all(&self, auditor: &dyn Auditor, pacer: &Pacer, rate: u64) {
-        let mut objects = self.copies_after(None, AUDIT_BATCH);
+        let (mut objects, mut disks) = (self.copies_after(None, AUDIT_BATCH), 0);
         while let Some(&last) = objects.last() {
             for of_one_disk in objects.chunk_by(|a, b| a.disk == b.disk) {
                 auditor.audit(of_one_disk.to_vec()).await;
-                pacer.pay(of_one_disk.len() as u64 + DISK_COST, rate).await;
+                disks += 1;
+                let is_cheap = disks <= CHEAP_DISKS || self.may_hold_garbage.get();
+                let disk_cost = if is_cheap { DISK_COST } else { LATER_DISK_COST };
+                pacer.pay(of_one_disk.len() as u64 + disk_cost, rate).await;
             }
             objects = self.copies_after(Some(last), AUDIT_BATCH);
         }
