@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::Node;
 
 /// Each look wakes an idle node, so they are only samples: a shorter hold-up may fall between two.
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Timers are rounded up by as much as this, even on an idle loop.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
