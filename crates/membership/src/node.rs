@@ -17,7 +17,7 @@ use crate::folder::{Record, Saver};
 use crate::heartbeats::{Findings, Inbox, Plan};
 use crate::ledger::{Delta, Ledger};
 use crate::probes::Links;
-use crate::relay::Unanswered;
+use crate::relay::{Relaying, Unanswered};
 use crate::wire::{Answer, Ask, Envelope, Sender};
 use crate::{Config, SERVICE};
 
@@ -69,6 +69,7 @@ pub struct Node {
     /// The last node of another, established cluster that called.
     pub foreign_caller: Cell<Option<Address>>,
     pub unanswered: RefCell<Unanswered>,
+    pub relaying: RefCell<Relaying>,
 
     // To and from the heartbeats.
     pub plan: watch::Sender<Option<Plan>>,

@@ -5,13 +5,13 @@
 //! So `peers` can't help, and any node that has an epoch of this cluster passes these calls on.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::select_ok;
-use kelpie_env::{Address, Lane, NetError};
+use kelpie_env::{Address, Bound, Lane, NetError};
 use kelpie_epoch::State;
 use kelpie_types::codec;
 use tokio::sync::oneshot;
@@ -27,6 +27,8 @@ const UNANSWERED_MAX: usize = 1024;
 
 /// The addresses at which the last direct call failed.
 pub type Unanswered = BTreeSet<Address>;
+/// Where each call that is being passed on is going. An entry lapses with its call.
+pub type Relaying = Vec<Weak<Address>>;
 
 impl Node {
     /// Gives the encoded reply.
@@ -50,7 +52,22 @@ impl Node {
 
     /// Passes a request on, always directly, so that none can go round in circles.
     pub async fn relay(&self, to: &Address, request: Bytes) -> Answer {
+        let Some(_place) = self.admit_relay(to) else { return Answer::Relayed(None) };
         Answer::Relayed(self.transmit(to, Lane::Control, request, RELAY_TIMEOUT).await.ok())
+    }
+
+    /// Calls for a silent address would otherwise fill this node's control lane, and it would seem silent itself.
+    fn admit_relay(&self, to: &Address) -> Option<Rc<Address>> {
+        let mut relaying = self.relaying.borrow_mut();
+        relaying.retain(|call| call.strong_count() > 0);
+        let under_way = relaying.iter().filter_map(Weak::upgrade).filter(|address| **address == *to).count();
+        if under_way >= self.env.rt.bounds().long_calls {
+            self.env.rt.reached(Bound::LongCalls);
+            return None;
+        }
+        let place = Rc::new(to.clone());
+        relaying.push(Rc::downgrade(&place));
+        Some(place)
     }
 
     fn encode(&self, body: Ask) -> Bytes {

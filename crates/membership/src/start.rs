@@ -110,6 +110,7 @@ impl Node {
             next_fetch: Cell::default(),
             moved: RefCell::default(),
             unanswered: RefCell::default(),
+            relaying: RefCell::default(),
             plan,
             inbox: Cell::new(Some(inbox)),
             findings: RefCell::default(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kelpie_env::Bounds;
 use kelpie_epoch::State;
 use kelpie_membership::{Awaited, Request, RequestError};
 
@@ -215,5 +216,24 @@ fn a_dead_voter_goes_out_although_a_link_between_two_others_is_broken() {
         cluster.world.cut(cluster.machine(0), cluster.machine(1));
         cluster.machine(3).kill();
         cluster.until(secs(75), |cluster| cluster.state(3) == Some(State::Out));
+    }
+}
+
+/// The others ask the emptied voter to pass their calls on to the dead one, and its link swallows them.
+#[test]
+fn calls_that_a_voter_relays_in_vain_leave_room_for_those_to_itself() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::formed(seed, 4);
+        cluster.world.set_bounds(Bounds { requests_per_peer: 8, long_calls: 1, ..Bounds::STANDARD });
+        let dead = vec![cluster.id(2)];
+        cluster.world.cut_one_way(cluster.machine(1), cluster.machine(2));
+        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+        cluster.start(1);
+        for _ in 0..20 {
+            cluster.run_for(secs(1));
+            assert_eq!(cluster.awaited_voters(0).map(|awaited| awaited.voters), Some(dead.clone()));
+        }
+        assert_eq!(cluster.request(0, Request::Remove { nodes: dead }), Ok(()));
+        cluster.settle(secs(10));
     }
 }
