@@ -149,8 +149,8 @@ impl Holder {
             rt.spawn(self.clone().settle_doubts(pass, auditor.clone()));
         }
         rt.spawn(self.clone().mend(auditor.clone()));
-        rt.spawn(self.clone().collect_garbage(auditor));
-        rt.spawn(self.clone().scrub());
+        rt.spawn(self.clone().collect_garbage(auditor.clone()));
+        rt.spawn(self.clone().scrub(auditor));
     }
 
     pub fn store(&self) -> &Rc<Drives> {

@@ -14,9 +14,9 @@ use kelpie_types::{BLOCK_SIZE, NodeId, ObjectId};
 use round::Round;
 use serde::{Deserialize, Serialize};
 
-use crate::Holder;
 use crate::messages::{Match, Offer};
 use crate::recovery::Cause;
+use crate::{Auditor, Holder};
 
 /// It never goes slower than these, which cost next to nothing, so a node with little data finishes early.
 const RATE_MIN_IDLE: u64 = 16 << 20;
@@ -88,17 +88,17 @@ impl Holder {
         copies.map(|copy| copy.object).filter(|&object| Some(object) > previous).take(limit).collect()
     }
 
-    pub(crate) async fn scrub(self: Rc<Self>) {
+    pub(crate) async fn scrub(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
         let (rt, scrubber) = (self.peers.rt(), &self.scrubber);
         scrubber.round.set(Round::load(&*scrubber.folder).await.unwrap_or_default());
         loop {
             rt.sleep(rt.jitter(BETWEEN_ROUNDS.min(scrubber.period / 16))).await;
             scrubber.round.update(|round| Round { began: round.began.or(Some(rt.unix_time())), ..round });
-            self.finish_round().await;
+            self.finish_round(&*auditor).await;
         }
     }
 
-    async fn finish_round(&self) {
+    async fn finish_round(&self, auditor: &dyn Auditor) {
         let (rt, scrubber) = (self.peers.rt(), &self.scrubber);
         let (pacer, mut saved_at) = (Pacer::new(rt.clone(), BURST), rt.now());
         // A round that is too short to save costs an idle node no write.
@@ -106,7 +106,7 @@ impl Holder {
         while let Some(object) = self.copies_after(scrubber.round.get().after, 1).pop() {
             self.scrub_copy(object, &pacer).await;
             if rt.random().is_multiple_of(SPOT_CHECK_EVERY) {
-                self.spot_check(object).await;
+                self.spot_check(object, auditor).await;
             }
             scrubber.round.update(|round| Round { after: Some(object), ..round });
             if rt.now() - saved_at >= BETWEEN_SAVES {
@@ -150,7 +150,7 @@ impl Holder {
         self.peers.view().settings.scrub_rate.unwrap_or(needed.max(least))
     }
 
-    async fn spot_check(&self, object: ObjectId) {
+    async fn spot_check(&self, object: ObjectId, auditor: &dyn Auditor) {
         let view = self.peers.view();
         // A staged object may rightly be on a stand-in instead.
         let Some(copy) = self.store.info(object).filter(|_| !object.is_staged()) else { return };
@@ -161,7 +161,12 @@ impl Holder {
             while self.store.info(object).as_ref() == Some(&copy) && self.lacks(home, &copy).await {
                 looks += 1;
                 if looks == LOOKS_MAX {
-                    return self.doubt(object.partition(), Cause::SpotCheck);
+                    // The home may have freed it, and repair would hand the garbage back.
+                    auditor.audit(vec![object]).await;
+                    if self.store.info(object).is_some() {
+                        self.doubt(object.partition(), Cause::SpotCheck);
+                    }
+                    return;
                 }
                 self.peers.rt().sleep(BETWEEN_LOOKS).await;
             }

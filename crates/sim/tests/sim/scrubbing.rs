@@ -95,3 +95,28 @@ fn a_round_that_is_overdue_is_a_warning_until_it_ends() {
         assert_eq!(cluster.server(0).status().await.unwrap().warnings, [""; 0]);
     });
 }
+
+/// Otherwise the homes would hand it back and forth, each before its own audit could free it.
+#[test]
+fn garbage_that_one_home_still_has_is_not_copied_back_to_the_others() {
+    for seed in 0..10 {
+        Cluster::simulate(seed, Layout { scrub_period: secs(30), ..Layout::of(5) }, async |cluster| {
+            let guest = fill(&cluster, 200).await;
+            administer(&cluster, ClusterCommand::ScrubRate { rate: None }).await;
+            cluster.sleep(secs(30 + 2 * seed)).await;
+            // So the node is never marked down, and has no reason to think that it missed anything.
+            cluster.halt_agreement(true);
+            cluster.machine(NODE).set_isolated(true);
+            guest.zero(0, 200 * SLOT).await.unwrap();
+            cluster.sleep(secs(8)).await;
+            cluster.world.heal();
+            cluster.sleep(secs(3)).await;
+            cluster.halt_agreement(false);
+            cluster.sleep(secs(60)).await;
+            for node in cluster.until_healthy(RECOVERY).await.nodes {
+                // What is left is the inode.
+                assert!(node.objects <= 3 && node.bytes_copied == 0, "seed {seed}: {node:?}");
+            }
+        });
+    }
+}
