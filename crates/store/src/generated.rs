@@ -68,7 +68,7 @@ impl Image {
         })
     }
 
-    /// Writes the log: a state for each object with `edits` edits in its root, and then `deltas` overwrites of
+    /// Writes the log: a state for each object, with `edits` edits in its root on average, and then `deltas` overwrites of
     /// single blocks.
     pub async fn write(
         &self,
@@ -86,7 +86,8 @@ impl Image {
         log.replay(&mut Nothing).await?;
         for nth in 0..self.objects + deltas {
             match nth.checked_sub(self.objects) {
-                None => self.state(nth, edits, &mut commit),
+                // Each copy's edits build up until it is flushed.
+                None => self.state(nth, hash(nth, u64::MAX) % (2 * edits + 1), &mut commit),
                 Some(nth) => self.delta(nth, &mut commit),
             }
             if commit.len() >= COMMIT_BYTES || nth + 1 == self.objects + deltas {

@@ -10,6 +10,7 @@
 //!
 //! `docs/store.md` describes it, and `journal/store-layout.md` has the reasons and the figures.
 
+mod backlog;
 mod batch;
 mod breath;
 mod cache;

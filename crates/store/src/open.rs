@@ -7,6 +7,7 @@ use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{FileError, Folder, Rt};
 use kelpie_types::ObjectId;
 
+use crate::backlog::Backlog;
 use crate::breath::Breath;
 use crate::cache::Leaves;
 use crate::clean::Cleaning;
@@ -99,7 +100,7 @@ struct Replaying<'a> {
 impl Replay for Replaying<'_> {
     async fn apply(&mut self, commit: &[u8], is_last: bool) -> Result<bool, FileError> {
         // All of a commit is parsed first, so that a malformed one changes nothing.
-        let mut records = Vec::new();
+        let mut records = Vec::with_capacity(commit.len() / 32);
         for parsed in Record::parse(commit) {
             let Some(parsed) = parsed else { return Ok(false) };
             records.push(parsed);
@@ -124,14 +125,17 @@ impl Replay for Replaying<'_> {
                 Record::Taken(runs) => runs.into_iter().for_each(|run| spare.remove(run)),
                 Record::Totals(newer) => *totals = newer,
                 Record::SpareBits { region, bits } => spare.insert_bits(region, bits),
-                Record::State { info, .. } | Record::Delta { info, .. } => backlog.push(info.object, bytes),
-                Record::Removed(object) => backlog.push(object, bytes),
+                Record::Delta { info, edits } => backlog.push(info.object, bytes, edits),
+                Record::State { info: CopyInfo { object, .. }, .. } | Record::Removed(object) => {
+                    backlog.supersede(object);
+                    index.apply(record);
+                }
                 Record::Overwrites(_) => commit.clone_into(&mut self.overwriting),
                 Record::Unverified => {}
             }
-            self.breath.spend(100 + bytes.len()).await;
+            self.breath.spend(100 + bytes.len() / 8).await;
         }
-        if backlog.is_full() {
+        if backlog.is_full(index) {
             backlog.apply(index).await;
         }
         Ok(true)
@@ -153,36 +157,6 @@ async fn replay(log: &Log, data: &Pages) -> Result<Replayed, OpenError> {
     sum.index.replaying = false;
     list_all(&mut sum.index).await;
     Ok(sum)
-}
-
-/// Records about copies, held back to be applied in id order. In the log's order, each would miss the
-/// processor's caches several times, and that would be most of a restart.
-#[derive(Default)]
-struct Backlog {
-    /// With where each starts in `bytes`.
-    records: Vec<(ObjectId, usize)>,
-    bytes: Vec<u8>,
-}
-
-impl Backlog {
-    fn push(&mut self, object: ObjectId, bytes: &[u8]) {
-        self.records.push((object, self.bytes.len()));
-        self.bytes.extend_from_slice(bytes);
-    }
-
-    fn is_full(&self) -> bool {
-        size_of_val(&self.records[..]) + self.bytes.len() >= SORTED_BYTES_MAX
-    }
-
-    async fn apply(&mut self, index: &mut Index) {
-        self.records.sort_unstable_by_key(|&(object, start)| (object, start));
-        let mut breath = Breath::default();
-        for (_, start) in self.records.drain(..) {
-            index.apply(Record::first_of(&self.bytes[start..]));
-            breath.spend(500).await;
-        }
-        self.bytes.clear();
-    }
 }
 
 /// Tells the partitions of their copies, many at a time and in order, for the same reason.

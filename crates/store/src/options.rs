@@ -45,7 +45,7 @@ impl Options {
             directories: base / 8 + stored / 3,
             spare: base / 4 + stored / 3,
             // The rest goes to the cache, and to the gaps that the allocator leaves between roots.
-            index: stored * 3 / 4,
+            index: stored * 5 / 8,
             edits_min: base / 10 + stored / 8,
         }
     }

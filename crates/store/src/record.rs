@@ -77,11 +77,6 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// The record that `bytes` begin with, which have been [parsed](Self::parse) before.
-    pub fn first_of(bytes: &'a [u8]) -> Self {
-        postcard::from_bytes(bytes).expect("it has been parsed before")
-    }
-
     /// The records of a commit, each with its bytes, ending with `None` at one that is malformed.
     pub fn parse(mut rest: &'a [u8]) -> impl Iterator<Item = Option<(Self, &'a [u8])>> {
         std::iter::from_fn(move || {

@@ -16,6 +16,10 @@ pub struct Coverage(Spans);
 
 impl From<Spans> for Coverage {
     fn from(spans: Spans) -> Self {
+        // As nearly all are, and a store's start decodes millions.
+        if matches!(spans[..], [(from, to)] if from < to) {
+            return Self(spans);
+        }
         let mut coverage = Self::default();
         spans.into_iter().for_each(|(from, to)| coverage.add(from, to));
         coverage
@@ -25,9 +29,7 @@ impl From<Spans> for Coverage {
 impl Coverage {
     /// The positions after `from`, up to and including `to`.
     pub fn span(from: Position, to: Position) -> Self {
-        let mut coverage = Self::default();
-        coverage.add(from, to);
-        coverage
+        if from < to { Self(Spans::from_buf([(from, to)])) } else { Self::default() }
     }
 
     pub fn up_to(version: Position) -> Self {

@@ -16,8 +16,8 @@ use crate::meter::{Done, Meter};
 #[derive(Args)]
 pub struct Generate {
     pub objects: u64,
-    /// In each object's root. Twenty fill the memory that edits may have.
-    #[arg(long, default_value_t = 20)]
+    /// In each object's root, on average. With the deltas, these fill the memory that edits may have.
+    #[arg(long, default_value_t = 15)]
     edits: u64,
     /// For each object. A pass begins at about three.
     #[arg(long, default_value_t = 3.0)]

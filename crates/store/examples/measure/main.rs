@@ -19,6 +19,10 @@ use crate::large::StandIn;
 use crate::load::Bench;
 use crate::meter::Meter;
 
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     folder: PathBuf,

@@ -49,8 +49,12 @@ impl Log {
             newest: None,
             at_end: false,
         };
+        let mut stride = self.read_stride(cursor.next).await;
         while !cursor.at_end {
-            self.replay_stride(&mut cursor, into).await?;
+            let following = self.read_stride(cursor.next + stride[0].len() as u64);
+            let (following, replayed) = join(following, self.replay_stride(&stride, &mut cursor, into)).await;
+            replayed?;
+            stride = following;
         }
         if let Some(last) = cursor.newest {
             self.hand_over(last, true, into).await?;
@@ -72,12 +76,21 @@ impl Log {
         Ok(())
     }
 
-    async fn replay_stride(&self, cursor: &mut Cursor, into: &mut impl Replay) -> Result<(), FileError> {
-        let stride = (cursor.next - self.start.get()).clamp(STRIDE_MIN, STRIDE_MAX);
-        let numbers: Vec<u64> = (cursor.next..cursor.next + stride).collect();
-        let (first, second) = join(self.mirrors[0].read(&numbers), self.mirrors[1].read(&numbers)).await;
+    /// Some pages of each mirror, from `first` on.
+    async fn read_stride(&self, first: u64) -> [Vec<Bytes>; 2] {
+        let length = (first - self.start.get()).clamp(STRIDE_MIN, STRIDE_MAX);
+        let numbers: Vec<u64> = (first..first + length).collect();
+        join(self.mirrors[0].read(&numbers), self.mirrors[1].read(&numbers)).await.into()
+    }
+
+    async fn replay_stride(
+        &self,
+        [first, second]: &[Vec<Bytes>; 2],
+        cursor: &mut Cursor,
+        into: &mut impl Replay,
+    ) -> Result<(), FileError> {
         let mut mends = [Vec::new(), Vec::new()];
-        for (first, second) in first.iter().zip(&second) {
+        for (first, second) in first.iter().zip(second) {
             let Some((page, good)) = self.next_page(cursor, [first, second]).await? else {
                 cursor.at_end = true;
                 break;
@@ -96,7 +109,8 @@ impl Log {
                     cursor.at_end = true;
                     break;
                 }
-                let commit = std::mem::take(&mut cursor.commit);
+                let next_commit = Vec::with_capacity(cursor.commit.len());
+                let commit = std::mem::replace(&mut cursor.commit, next_commit);
                 cursor.newest = Some(Whole { commit, end: cursor.next, last_checksum: page.checksum });
             }
         }
