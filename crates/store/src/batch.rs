@@ -35,7 +35,7 @@ pub struct Batch<'a> {
     pub buries: bool,
     /// Whether leaves were to be written, and found no room.
     pub lacked_room: bool,
-    /// Staged copies that it leaves empty, to be removed afterwards.
+    /// Staged copies that it leaves empty, or has copied from, to be removed once all of it is durable.
     pub emptied: Vec<ObjectId>,
     /// The region of spare pages from which it carries a pass on. Committing advances it.
     pub next_region: Option<u64>,
@@ -47,6 +47,9 @@ pub struct Batch<'a> {
     /// The pages that it may still take.
     promise: Promise<'a>,
 }
+
+/// All that a batch brings for one copy, with its blocks sorted by index.
+pub type United = (ObjectId, (Coverage, Vec<Block>));
 
 /// What is to become of one copy.
 pub struct Plan {
@@ -162,6 +165,7 @@ impl<'a> Batch<'a> {
             let wanted =
                 window.iter().map(|(object, (_, blocks))| (*object, map::any_of(blocks, |it| it.index)));
             let maps = self.load(wanted).await;
+            self.copy_short_promotions(window, &maps, &sources).await;
             for ((object, (coverage, blocks)), map) in window.iter_mut().zip(maps) {
                 let (old, blocks) = (self.shared.index.borrow().info(*object), std::mem::take(blocks));
                 if self.shared.index.borrow().doomed.contains(object) {
@@ -186,8 +190,7 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// One change for each copy, with its blocks sorted by index.
-    async fn unite(&mut self, merges: &mut [Merge]) -> Vec<(ObjectId, (Coverage, Vec<Block>))> {
+    async fn unite(&mut self, merges: &mut [Merge]) -> Vec<United> {
         let mut united: BTreeMap<ObjectId, (Coverage, Vec<Block>)> = BTreeMap::new();
         for merge in merges {
             for (mut change, watch) in std::mem::take(&mut merge.changes).into_iter().zip(&merge.watches) {

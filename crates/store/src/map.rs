@@ -24,9 +24,14 @@ impl Map {
 
     /// The entries for one index, oldest first.
     pub fn versions(&self, index: u16) -> &[Entry] {
-        let (indices, entries) = &self.0[self.0.partition_point(|(indices, _)| indices.end <= index)];
-        assert!(indices.contains(&index), "the leaf for block {index} wasn't asked for");
+        let (_, entries) = self.leaf_with(index);
         &entries[entry::range_of(entries, index)]
+    }
+
+    pub fn leaf_with(&self, index: u16) -> &(Range<u16>, Entries) {
+        let leaf = &self.0[self.0.partition_point(|(indices, _)| indices.end <= index)];
+        assert!(leaf.0.contains(&index), "the leaf for block {index} wasn't asked for");
+        leaf
     }
 
     /// Whether it has the leaf that begins at `first`.

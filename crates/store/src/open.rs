@@ -44,6 +44,7 @@ pub async fn open(
 
     let shared = Rc::new(Shared {
         last_commit: rt.now().into(),
+        cleaning: Cleaning::new(rt.clone(), &options),
         rt,
         data,
         log,
@@ -52,7 +53,6 @@ pub async fn open(
         gauge: Gauge::new(folder),
         index: RefCell::new(index),
         leaves: Leaves::new(options.budget(totals.used).cache),
-        cleaning: Cleaning::new(options.cleaning_percent),
         options: options.into(),
         unlogged: suspects.into(),
         is_overwriting: false.into(),

@@ -12,6 +12,8 @@ pub struct Options {
     pub memory_per_terabyte: u64,
     /// How many blocks may be moved to put objects back in order, for each hundred that are written.
     pub cleaning_percent: u64,
+    /// How fast blocks may be moved to keep objects in order, or to put them back in order.
+    pub reordering_bytes_per_second: u64,
 }
 
 impl Default for Options {
@@ -20,6 +22,7 @@ impl Default for Options {
             base_memory: Bounds::STANDARD.store_bytes as u64,
             memory_per_terabyte: 200_000_000,
             cleaning_percent: 10,
+            reordering_bytes_per_second: 16 << 20,
         }
     }
 }

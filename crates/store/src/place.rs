@@ -1,7 +1,8 @@
 //! Choosing the page for each block that a merge brings.
 //!
 //! A small write takes the page of the block that was the newest at its index, so that objects stay in order.
-//! If a snapshot keeps that block, it is copied away first. A large write gets an extent of its own instead.
+//! If a snapshot keeps that block, it is copied away first. A large write gets an extent of its own instead,
+//! and so does a middling one, until its part of the object is in several pieces.
 
 use std::ops::Range;
 
@@ -10,11 +11,17 @@ use bytes::Bytes;
 use crate::batch::{Batch, Plan};
 use crate::entry::{self, Entry, Kind};
 use crate::map::Map;
+use crate::pages::MIB;
+use crate::root;
 use crate::rules::{Difference, INCOMING};
 use crate::space::Order;
 
 /// This many consecutive blocks are worth an extent of their own. It is the smallest staged write.
 const EXTENT_MIN: usize = 8;
+/// And this many are, whatever that does to the object: pieces so long read as fast as a whole.
+const LONG_RUN: usize = 32;
+/// Shorter ones may cut each MiB up until it has this many breaks. A root can list about so many extents.
+const BREAKS_ALLOWED: usize = 8;
 
 /// A batch's merges, while some of their blocks have no page.
 #[derive(Default)]
@@ -53,12 +60,16 @@ impl Batch<'_> {
     /// Places those of a plan's blocks that don't depend on the other plans.
     pub async fn place(&mut self, plan: Plan, map: &Map, placing: &mut Placing) {
         let (number, runs) = (placing.plans.len(), incoming_runs(&plan.difference.edits));
-        self.shared.cleaning.earn(plan.difference.edits.len());
+        self.note_strays(&plan, map);
         placing.plans.push(plan);
         for run in runs {
             let difference = &placing.plans[number].difference;
             let predecessors: Vec<_> = run.clone().map(|at| predecessor(difference, at, map)).collect();
-            if run.len() >= EXTENT_MIN && !is_one_replaced_extent(&predecessors) {
+            let indices = difference.edits[run.start].index..difference.edits[run.end - 1].index + 1;
+            if run.len() >= EXTENT_MIN
+                && !is_one_replaced_extent(&predecessors)
+                && !would_fragment(map, indices)
+            {
                 self.write_edits(run.map(|at| (number, at)).collect(), Order::Consecutive, placing).await;
                 continue;
             }
@@ -75,6 +86,24 @@ impl Batch<'_> {
                     None => placing.scattered.push(edit),
                 }
             }
+        }
+    }
+
+    /// Tells the cleaner of the short runs that can't go where their neighbours are: first writes, and promotions.
+    fn note_strays(&self, Plan { info, difference, .. }: &Plan, map: &Map) {
+        let (mut cuts, mut strays, mut firsts) = (0, 0, 0);
+        let is_first = |edit: &Entry| map.versions(edit.index).last().is_none_or(|old| !old.kind.has_page());
+        for run in difference.edits.chunk_by(|a, b| a.index + 1 == b.index).filter(|run| run.len() < LONG_RUN)
+        {
+            let is_promoted = run[0].page & INCOMING == 0;
+            if run[0].kind == Kind::Data && !info.object.is_staged() && (is_promoted || is_first(&run[0])) {
+                (cuts, strays) = (cuts + 1, strays + run.len());
+                firsts += run.iter().filter(|edit| is_first(edit)).count();
+            }
+        }
+        self.shared.cleaning.earn(difference.edits.len(), strays, self.shared.gauge.used.get());
+        if cuts > 0 {
+            self.shared.cleaning.consider_leaves(info.object, map, cuts, firsts);
         }
     }
 
@@ -121,6 +150,20 @@ impl Batch<'_> {
         let pages = self.write(edits.iter().map(|&edit| placing.take_bytes(edit)).collect(), order).await;
         edits.into_iter().zip(pages).for_each(|(edit, page)| placing.edit(edit).page = page);
     }
+}
+
+/// Whether new blocks at these indices should have the pages of the old, since their leaf is in enough pieces, and
+/// an extent of their own would make more.
+pub fn would_fragment(map: &Map, indices: Range<u16>) -> bool {
+    let has_page = |index| map.versions(index).last().is_some_and(|old| old.kind == Kind::Data);
+    if indices.len() >= LONG_RUN || !indices.clone().all(has_page) {
+        return false;
+    }
+    let (span, leaf) = map.leaf_with(indices.start);
+    let before = |index: u16| leaf.partition_point(|entry| entry.index < index);
+    let with_neighbours = &leaf[before(indices.start.saturating_sub(1))..before(indices.end + 1)];
+    let adds_breaks = root::count_breaks(entry::newest(with_neighbours)) < 2;
+    adds_breaks && root::count_breaks(entry::newest(leaf)) * MIB as usize >= BREAKS_ALLOWED * span.len()
 }
 
 /// The stretches of `edits` that bring bytes for consecutive blocks.

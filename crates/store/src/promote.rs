@@ -1,17 +1,18 @@
-//! Moving staged blocks into the object that they were written for, without touching their bytes.
+//! Moving staged blocks into the object that they were written for, usually without touching their bytes.
 
 use std::collections::BTreeMap;
 
-use kelpie_types::{Change, Content, ObjectId, Set, readdress};
+use kelpie_types::{Block, BlockData, Change, Content, ObjectId, Position, Set, readdress};
 
-use crate::batch::{Batch, Plan};
+use crate::batch::{Batch, Plan, United};
 use crate::entry::{Entry, Kind};
 use crate::map::{self, Map};
+use crate::place::would_fragment;
 use crate::record::Record;
 use crate::root;
 use crate::shared::Merge;
 use crate::watch::Watch;
-use crate::{CopyInfo, WriteError};
+use crate::{CopyInfo, Space, WriteError};
 
 /// The staged copies that one batch draws on.
 #[derive(Default)]
@@ -32,6 +33,23 @@ pub fn named_by(changes: &[Change]) -> Vec<ObjectId> {
     named.sort();
     named.dedup();
     named
+}
+
+fn birth_of(block: &Block) -> Option<Position> {
+    if let Content::Staged { birth, .. } = block.content { Some(birth) } else { None }
+}
+
+/// The births of the staged writes among `blocks` that lie wholly in runs which would cut the object up.
+fn fragmenting_births(map: &Map, blocks: &[Block]) -> Set<Position> {
+    let (mut births, mut others) = (Set::default(), Set::default());
+    for run in blocks.chunk_by(|a, b| b.index <= a.index + 1) {
+        if run.iter().any(|block| birth_of(block).is_some()) {
+            let is_harmful = would_fragment(map, run[0].index..run[run.len() - 1].index + 1);
+            if is_harmful { &mut births } else { &mut others }.extend(run.iter().filter_map(birth_of));
+        }
+    }
+    births.retain(|birth| !others.contains(birth));
+    births
 }
 
 impl Sources {
@@ -68,13 +86,15 @@ impl Batch<'_> {
                         .map(|map| (source, map)),
                 );
             }
-            let mut claimed = Set::default();
+            let (mut claimed, mut targets) = (Set::default(), BTreeMap::new());
             for change in merge.changes.iter().filter(|_| !named.is_empty()) {
                 let mut staged =
                     change.blocks.iter().filter(|block| matches!(block.content, Content::Staged { .. }));
                 found &= staged.all(|block| {
-                    own.entry(change.object, block.index, &block.content)
-                        .is_some_and(|entry| claimed.insert(entry.page))
+                    let source = birth_of(block).map(|birth| ObjectId { birth, ..change.object });
+                    let has_one_target = *targets.entry(source).or_insert(change.object) == change.object;
+                    let entry = own.entry(change.object, block.index, &block.content);
+                    has_one_target && entry.is_some_and(|entry| claimed.insert(entry.page))
                 });
                 self.breath.spend(100 * change.blocks.len()).await;
             }
@@ -88,6 +108,53 @@ impl Batch<'_> {
         (complete, sources)
     }
 
+    /// Replaces references by their bytes where they would cut an object up, as far as the rate allows.
+    ///
+    /// Those then overwrite older blocks, and the disk's log has only a pointer. So their source stays whole until
+    /// the overwrites are durable, and none of its pages may be given away.
+    pub async fn copy_short_promotions(
+        &mut self,
+        window: &mut [United],
+        maps: &[Option<Map>],
+        sources: &Sources,
+    ) {
+        let mut chosen: Vec<(ObjectId, &mut Block, Entry)> = Vec::new();
+        for ((object, (_, blocks)), map) in window.iter_mut().zip(maps).filter(|_| !sources.0.is_empty()) {
+            let births = map.as_ref().map(|map| fragmenting_births(map, blocks)).unwrap_or_default();
+            let is_chosen = |block: &Block| birth_of(block).is_some_and(|birth| births.contains(&birth));
+            let count = blocks.iter().filter(|block| is_chosen(block)).count() as u64;
+            // They take pages if a snapshot keeps the older ones.
+            if count > 0 && self.shared.cleaning.may_move(count) && self.promise(count, Space::Normal).await {
+                for block in blocks.iter_mut().filter(|block| is_chosen(block)) {
+                    let entry =
+                        sources.entry(*object, block.index, &block.content).expect("its source was found");
+                    let birth = birth_of(block).expect("it was chosen");
+                    chosen.push((ObjectId { birth, ..*object }, block, entry));
+                }
+                let own = chosen.len() - count as usize;
+                chosen[own..].sort_by_key(|(source, ..)| *source);
+            }
+            self.breath.spend(500 + 20 * count as usize).await;
+        }
+        let pages: Vec<u64> = chosen.iter().map(|(.., entry)| entry.page).collect();
+        let mut contents = self.shared.data.read(&pages).await.into_iter();
+        for of_source in chosen.chunk_by_mut(|a, b| a.0 == b.0) {
+            let (source, read) = (of_source[0].0, Vec::from_iter(contents.by_ref().take(of_source.len())));
+            self.breath.spend(400 * read.len()).await;
+            // One that reads badly goes by reference, like any other damage that hasn't been found yet.
+            if of_source.iter().zip(&read).all(|((.., entry), bytes)| entry.verified(source, bytes).is_some())
+            {
+                for ((_, block, _), bytes) in of_source.iter_mut().zip(read) {
+                    let Content::Staged { checksum, .. } = block.content else {
+                        unreachable!("it was chosen")
+                    };
+                    block.content = Content::Data(BlockData { bytes, checksum });
+                }
+                self.emptied.push(source);
+            }
+        }
+    }
+
     /// Empties, in the same commit, each source that has given up pages. It then covers nothing.
     pub async fn empty_sources(&mut self, sources: Sources, plans: &[Plan]) {
         let (shared, mut moved) = (self.shared, Set::default());
@@ -98,6 +165,7 @@ impl Batch<'_> {
         for (object, map) in sources.0 {
             let pages = || map.entries().filter(|entry| entry.kind.has_page()).map(|entry| entry.page);
             if pages().any(|page| moved.contains(&page)) {
+                assert!(!self.emptied.contains(&object), "{object} has to outlast the overwrites");
                 pages().filter(|page| !moved.contains(page)).for_each(|page| self.free(page));
                 self.free_leaves(shared.index.borrow().root(object).expect("only the writer drops rows"));
                 Record::State { info: CopyInfo::empty(object), root: root::EMPTY }

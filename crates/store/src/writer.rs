@@ -84,7 +84,9 @@ impl Writer {
     fn has_flushes(&self) -> bool {
         let shared = &self.shared;
         let is_pressing = !shared.flawed.borrow().is_empty() || !shared.outgrown.borrow().is_empty();
-        is_pressing || flush::excess(shared) > 0 || shared.cleaning.is_due()
+        is_pressing
+            || flush::excess(shared) > 0
+            || (shared.cleaning.is_due() && self.allocator.can_make_long_run())
     }
 
     /// Whether a commit without jobs would be of use. It spares the next start verifying the last.
@@ -97,6 +99,7 @@ impl Writer {
             && self.shared.log.is_synced()
             && self.shared.rt.now() >= self.chores_resume
             && !self.has_flushes()
+            && !(self.shared.cleaning.is_wanted() && self.allocator.can_make_long_run())
             && !self.has_chores(true)
     }
 

@@ -237,14 +237,73 @@ fn write_backs_that_wait_for_one_node_share_their_pings() {
     });
 }
 
-#[test]
-fn a_power_cut_that_tears_an_overwrite_on_all_three_holders_loses_nothing() {
-    const BLOCKS: u64 = 24;
-    let is_rewritten = |index: u64| index.is_multiple_of(2);
+/// Cuts the power while all three holders are overwriting, and waits until the cluster is healthy again. That takes
+/// the pages which hold `block(2)` from the start of `counts` to its end. Says whether it left every holder short.
+async fn tear_overwrites(cluster: &Cluster, counts: std::ops::Range<u64>, cut: fn(&Machine)) -> bool {
     let count_new = |drive: &Drive| {
         let bytes = drive.read_file("store-data-0").unwrap();
         bytes.chunks(BLOCK).filter(|page| *page == block(2)).count() as u64
     };
+    // Each drive stops between its overwrites and their sync, until the power fails.
+    let latency = Duration::from_millis(10);
+    drives(cluster).for_each(|drive| drive.set_latency(latency..=latency));
+    while drives(cluster).any(|drive| count_new(&drive) <= counts.start) {
+        drives(cluster).filter(|drive| count_new(drive) > counts.start).for_each(|drive| drive.freeze());
+        cluster.sleep(latency / 5).await;
+    }
+    // A sync that is under way may still take effect as the power fails. These must not.
+    drives(cluster).for_each(|drive| drive.fail_syncs(1.0));
+    (0..3).for_each(|index| cut(&cluster.machine(index)));
+    let is_torn_everywhere = drives(cluster).all(|drive| count_new(&drive) < counts.end);
+
+    drives(cluster).for_each(|drive| drive.mend());
+    restart_the_dead(cluster);
+    // With no guest to take the disk up.
+    cluster.until_healthy(RECOVERY).await;
+    is_torn_everywhere
+}
+
+/// The log has only a pointer to these blocks, so the staged copies are all that is left of them.
+#[test]
+fn a_power_cut_that_tears_a_copied_promotion_on_all_three_holders_loses_nothing() {
+    const STAGED: std::ops::Range<u64> = 16..32;
+    let torn_everywhere = std::rc::Rc::new(std::cell::Cell::new(0));
+    for seed in 0..16 {
+        let torn_everywhere = torn_everywhere.clone();
+        let cut = if seed % 2 == 0 { Machine::power_cut_losing_all } else { Machine::power_cut };
+        Cluster::simulate(seed, Layout::of(3), async move |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            guest.write(0, block(1).repeat(64)).await.unwrap();
+            // Puts the rest of the object in too many pieces for another.
+            for parity in 0..2 {
+                for index in (100 + parity..160).step_by(2) {
+                    guest.write(index * BLOCK as u64, block(1)).await.unwrap();
+                }
+                cluster.sleep(QUIET).await;
+            }
+            let count = STAGED.end - STAGED.start;
+            guest.write(STAGED.start * BLOCK as u64, block(2).repeat(count as usize)).await.unwrap();
+            let torn =
+                cluster.rt().timeout(secs(600), tear_overwrites(&cluster, count..2 * count, cut)).await;
+            torn_everywhere.update(|count| count + u32::from(torn.expect("the write wasn't copied")));
+
+            let guest = open(&cluster, "disk").await;
+            for index in 0..64 {
+                assert_eq!(
+                    read_number(&guest, index * BLOCK as u64).await,
+                    1 + u64::from(STAGED.contains(&index))
+                );
+            }
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
+    assert!(torn_everywhere.get() > 0, "no run tore all three");
+}
+
+#[test]
+fn a_power_cut_that_tears_an_overwrite_on_all_three_holders_loses_nothing() {
+    const BLOCKS: u64 = 24;
+    let is_rewritten = |index: u64| index.is_multiple_of(2);
     let torn_everywhere = std::rc::Rc::new(std::cell::Cell::new(0));
     for seed in 0..8 {
         let torn_everywhere = torn_everywhere.clone();
@@ -261,24 +320,9 @@ fn a_power_cut_that_tears_an_overwrite_on_all_three_holders_loses_nothing() {
             for index in (0..BLOCKS).filter(|&index| is_rewritten(index)) {
                 guest.write(index * BLOCK as u64, block(2)).await.unwrap();
             }
-            // Each drive stops between its overwrites and their sync, until the power fails.
-            let latency = Duration::from_millis(10);
-            drives(&cluster).for_each(|drive| drive.set_latency(latency..=latency));
-            while drives(&cluster).any(|drive| count_new(&drive) == 0) {
-                drives(&cluster).filter(|drive| count_new(drive) > 0).for_each(|drive| drive.freeze());
-                cluster.sleep(latency / 5).await;
-            }
-            // A sync that is under way may still take effect as the power fails. These must not.
-            drives(&cluster).for_each(|drive| drive.fail_syncs(1.0));
             let cut = if seed < 2 { Machine::power_cut_losing_all } else { Machine::power_cut };
-            (0..3).for_each(|index| cut(&cluster.machine(index)));
-            let is_torn_everywhere = drives(&cluster).all(|drive| count_new(&drive) < BLOCKS / 2);
-            torn_everywhere.update(|count| count + u32::from(is_torn_everywhere));
-
-            drives(&cluster).for_each(|drive| drive.mend());
-            restart_the_dead(&cluster);
-            // With no guest to take the disk up.
-            cluster.until_healthy(RECOVERY).await;
+            let is_torn = tear_overwrites(&cluster, 0..BLOCKS / 2, cut).await;
+            torn_everywhere.update(|count| count + u32::from(is_torn));
             let guest = open(&cluster, "disk").await;
             for index in 0..BLOCKS {
                 assert_eq!(

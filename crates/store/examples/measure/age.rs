@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use clap::Args;
 use futures::future::join;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use kelpie_types::{BlockMask, OBJECT_SIZE, Pin, Position};
 
 use crate::load::{Bench, object, shuffle, sum};
@@ -39,6 +39,9 @@ pub struct Options {
     /// The share of the data's size that is written between snapshots.
     #[arg(long, default_value_t = 0.03)]
     snapshot_every: f64,
+    /// Seconds without writes before the last reads, for the cleaner.
+    #[arg(long, default_value_t = 0)]
+    rest: u64,
 }
 
 pub async fn age(bench: &Bench, options: &Options) {
@@ -70,6 +73,10 @@ pub async fn age(bench: &Bench, options: &Options) {
             written
         };
         bench.report(&format!("overwrites {time}"), overwrite).await;
+    }
+    if options.rest > 0 {
+        let rest = bench.rt.sleep(std::time::Duration::from_secs(options.rest));
+        bench.report("rest", rest.map(|()| objects * 1024)).await;
     }
     read(bench, "aged", objects).await;
 }

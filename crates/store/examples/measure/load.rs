@@ -22,6 +22,7 @@ const SHUFFLE: u128 = 2_654_435_761;
 const PAYLOADS: usize = 64;
 
 pub struct Bench {
+    pub rt: Rt,
     pub store: Store,
     pub meter: Rc<Meter>,
     pub random: Random,
@@ -44,11 +45,11 @@ pub fn shuffle(number: u64, count: u64) -> u64 {
 impl Bench {
     pub async fn open(rt: Rt, folder: Rc<dyn Folder>, meter: Rc<Meter>, options: Options) -> Self {
         let (folder, rt) = (Rc::new(Metered(folder, meter.clone())), Rt(Rc::new(Metered(rt, meter.clone()))));
-        let store = Store::open(rt, folder, options).await.unwrap();
+        let store = Store::open(rt.clone(), folder, options).await.unwrap();
         let random = Random::new(1);
         let payload = |_| Bytes::from(random.bytes(BLOCK_SIZE));
         let payloads = (0..PAYLOADS).map(payload).collect();
-        Self { store, meter, random, floor: Cell::default(), position: Cell::default(), payloads }
+        Self { rt, store, meter, random, floor: Cell::default(), position: Cell::default(), payloads }
     }
 
     pub fn next_position(&self) -> Position {

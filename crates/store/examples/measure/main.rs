@@ -35,6 +35,9 @@ struct Arguments {
     /// Blocks that may be cleaned for each hundred written.
     #[arg(long, default_value_t = Options::default().cleaning_percent)]
     cleaning: u64,
+    /// MiB a second that may be moved to keep objects in order. This writes far faster than a drive's guests do.
+    #[arg(long, default_value_t = Options::default().reordering_bytes_per_second >> 20)]
+    reordering: u64,
     #[command(subcommand)]
     command: Command,
 }
@@ -55,7 +58,12 @@ enum Command {
 
 impl Arguments {
     fn options(&self) -> Options {
-        Options { base_memory: self.base_memory << 10, cleaning_percent: self.cleaning, ..Options::default() }
+        Options {
+            base_memory: self.base_memory << 10,
+            cleaning_percent: self.cleaning,
+            reordering_bytes_per_second: self.reordering << 20,
+            ..Options::default()
+        }
     }
 }
 

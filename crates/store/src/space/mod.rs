@@ -139,8 +139,25 @@ impl Allocator {
         working_room.max((used / 8).min(3 * room))
     }
 
-    pub fn has_long_run(&self) -> bool {
+    /// Whether the cleaner can have a long run. Where there are only scraps the file grows, if the drive has
+    /// ample room, and no faster than holes are punched in the scraps.
+    pub fn can_make_long_run(&self) -> bool {
+        let state = self.state.borrow();
+        state.spare.long_pages() > 0
+            || (self.has_ample_room(&state) && state.spare.pages() <= self.limit(&state))
+    }
+
+    pub async fn make_long_run(&self) -> bool {
+        let _growing = self.growing.lock().await;
+        if self.state.borrow().spare.long_pages() == 0 && self.can_make_long_run() {
+            let frontier = self.state.borrow().frontier;
+            self.grow(frontier.next_multiple_of(MIB) + MIB - frontier).await;
+        }
         self.state.borrow().spare.long_pages() > 0
+    }
+
+    fn has_ample_room(&self, state: &State) -> bool {
+        self.shared.gauge.room(Space::Normal) > 4 * state.spare.pages()
     }
 
     /// Sets `pages` aside, if there is room.

@@ -26,7 +26,7 @@ const GUEST_MEMORY: Duration = Duration::from_secs(16);
 
 impl Allocator {
     /// How many spare pages are kept for now. It is more than growing takes, or the two would take turns.
-    fn limit(&self, state: &State) -> u64 {
+    pub(super) fn limit(&self, state: &State) -> u64 {
         let mut kept = self.worthwhile(state) * 4 / 3;
         if self.shared.rt.now() - state.last_write >= IDLE {
             let short_pages = state.spare.pages() - state.spare.long_pages();
@@ -82,8 +82,9 @@ impl Allocator {
         let has_excess = state.spare.pages() > limit;
         state.excess_since = has_excess.then(|| state.excess_since.unwrap_or(now));
         let is_recent = state.excess_since.is_some_and(|since| now - since < EXCESS_KEPT_FOR);
-        let has_room = self.shared.gauge.room(Space::Normal) > 4 * state.spare.pages();
-        is_recent && has_room && now - state.last_write < IDLE && !self.is_crowded_in(&state)
+        let starves_cleaner = state.spare.long_pages() == 0 && self.shared.cleaning.is_wanted();
+        let is_harmless = self.has_ample_room(&state) && !starves_cleaner && !self.is_crowded_in(&state);
+        is_recent && is_harmless && now - state.last_write < IDLE
     }
 
     /// When a pause between holes ends, if one is under way.

@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod hiccups;
 mod model;
+mod order;
 mod overwrites;
 mod promotion;
 mod rig;

@@ -12,11 +12,11 @@ use crate::rig::{MIB, Rig, block, data, object, write};
 const BLOCKS: u16 = 64;
 
 /// The staged object for the write at `position`.
-fn source(target: ObjectId, position: u64) -> ObjectId {
+pub fn source(target: ObjectId, position: u64) -> ObjectId {
     ObjectId { birth: Position(Position::FIRST_STAGED.0 + position), ..target }
 }
 
-fn stage(target: ObjectId, indices: Range<u16>, position: u64) -> Change {
+pub fn stage(target: ObjectId, indices: Range<u16>, position: u64) -> Change {
     let object = source(target, position);
     let mut change = write(object, indices, object.birth.0, 0);
     for block in &mut change.blocks {
@@ -27,7 +27,7 @@ fn stage(target: ObjectId, indices: Range<u16>, position: u64) -> Change {
 }
 
 /// The same write as [`write`] makes, by reference.
-fn promote(target: ObjectId, indices: Range<u16>, position: u64, floor: u64) -> Change {
+pub fn promote(target: ObjectId, indices: Range<u16>, position: u64, floor: u64) -> Change {
     let mut change = write(target, indices, position, floor);
     for block in &mut change.blocks {
         let checksum = data(target, block.index, position).checksum;
