@@ -187,7 +187,8 @@ class Ceph(Cluster):
 
     def start(self, data_mib, has_scaled_caches):
         # Everything must fit on five OSDs once one is out.
-        osd_mib = int(3.5 * data_mib / (NODES - 1)) + 1536
+        # Compacting RocksDB takes room of its own.
+        osd_mib = int(3.5 * data_mib / (NODES - 1)) + (2560 if has_scaled_caches else 1536)
         if shutil.disk_usage(self.folder.parent).free < (NODES * osd_mib + 1024) * MIB:
             raise Failure(f"Ceph needs {NODES * osd_mib // 1024 + 1} GiB: give a smaller --span-mib or --disk-mib")
         env = dict(os.environ, CEPH_OSD_MIB=str(osd_mib), CEPH_PORT=str(self.options.base_port + 3 * NODES))
