@@ -1,7 +1,10 @@
 //! Measuring how long the node's event loop is held up, which delays every request whatever it waits for.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
+
+use kelpie_env::Instant;
 
 use crate::Node;
 
@@ -9,6 +12,34 @@ use crate::Node;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Timers are rounded up by as much as this, even on an idle loop.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// A hold-up counts as lasting if it shows in the mean of each of this many periods.
+const PERIODS: usize = 4;
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// Tells a node that is short of CPU from one that was held up once.
+#[derive(Default)]
+pub(crate) struct LastingDelay {
+    /// Of the latest periods.
+    means: VecDeque<Duration>,
+    period_began: Instant,
+    sum: Duration,
+    samples: u32,
+}
+
+impl LastingDelay {
+    fn record(&mut self, delay: Duration, now: Instant) {
+        (self.sum, self.samples) = (self.sum + delay, self.samples + 1);
+        if now - self.period_began >= PERIOD {
+            self.means.truncate(PERIODS - 1);
+            self.means.push_front(self.sum / self.samples);
+            (self.period_began, self.sum, self.samples) = (now, Duration::ZERO, 0);
+        }
+    }
+
+    pub fn get(&self) -> Duration {
+        self.means.iter().copied().min().filter(|_| self.means.len() == PERIODS).unwrap_or_default()
+    }
+}
 
 impl Node {
     /// Records by how much a timer runs late. It is left to the caller to start, since in the simulator work
@@ -19,6 +50,7 @@ impl Node {
             self.rt().sleep_until(due).await;
             let delay = self.rt().now() - (due + TIMER_RESOLUTION);
             self.event_loop_delays.borrow_mut().record(delay.as_micros() as u64);
+            self.lasting_delay.borrow_mut().record(delay, self.rt().now());
         }
     }
 }

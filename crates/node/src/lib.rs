@@ -96,6 +96,7 @@ pub struct Node {
     /// How many of the copies that the holder has found ruined the epoch's losses account for.
     ruined_copies_reported: Cell<u64>,
     event_loop_delays: RefCell<Histogram>,
+    lasting_delay: RefCell<event_loop::LastingDelay>,
     check_permits: tokio::sync::Semaphore,
     /// Has a permit if some node has asked this one, as the surveyor, to look at the balance.
     balance_due: tokio::sync::Notify,
@@ -155,6 +156,7 @@ impl Node {
             harmed_disks: RefCell::default(),
             ruined_copies_reported: Cell::new(0),
             event_loop_delays: RefCell::default(),
+            lasting_delay: RefCell::default(),
             check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),
             balance_due: Default::default(),
         });

@@ -53,6 +53,8 @@ pub(crate) struct NodeReport {
     /// Where its data is, and how long a small synced write takes there.
     pub drive: String,
     pub write_time: Duration,
+    /// How late its event loop has been running for some seconds.
+    pub event_loop_delay: Duration,
     pub recovery_speed: Option<u64>,
     pub attached_disks: u64,
     pub traffic: Traffic,
@@ -91,6 +93,7 @@ impl Node {
             writes_lack_space: self.gateway.lacks_space(),
             drive: self.folder.location(),
             write_time: holder.write_time,
+            event_loop_delay: self.lasting_delay.borrow().get(),
             recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
             attached_disks: metrics.attached_disks,
             traffic: metrics.traffic,

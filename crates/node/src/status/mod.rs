@@ -130,6 +130,7 @@ impl Node {
                 roll.critical_racks(),
                 roll.broken_links(),
                 roll.slow_drives(),
+                roll.starved_nodes(),
                 roll.overdue_scrubs(),
                 roll.ailing_drives(),
                 roll.nearly_full(),

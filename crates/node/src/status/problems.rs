@@ -1,6 +1,7 @@
 //! What a status says is wrong, in plain sentences.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kelpie_catalog::SHARDS;
 use kelpie_epoch::{Member, RackLoss, State};
@@ -12,6 +13,8 @@ use crate::report::NodeReport;
 
 /// A drive is slow if its writes take this many times as long as those of the median node.
 pub(super) const SLOW_FACTOR: u32 = 4;
+/// A node whose event loop is less late than this is never called short of CPU.
+const STARVED_DELAY: Duration = Duration::from_millis(5);
 /// The most sentences of a kind that every node may have one of.
 pub(super) const SENTENCES_MAX: usize = 10;
 
@@ -197,21 +200,41 @@ impl RollCall<'_> {
         )
     }
 
-    pub fn slow_drives(&self) -> Vec<String> {
+    /// The nodes at which some time is at least `floor`, and far above the median. The worst come first.
+    fn outliers(
+        &self,
+        time: fn(&NodeReport) -> Duration,
+        floor: Duration,
+    ) -> (Vec<(&Member, &NodeReport)>, Duration) {
         let mut timed: Vec<_> = self.answered().collect();
-        timed.sort_by_key(|(_, report)| std::cmp::Reverse(report.write_time));
-        let Some(usual) = timed.get(timed.len() / 2).map(|(_, report)| report.write_time) else {
-            return Vec::new();
-        };
-        let slow =
-            timed.iter().take_while(|(_, report)| report.write_time >= SLOW_WRITE.max(SLOW_FACTOR * usual));
-        let describe = |(member, report): &(&Member, &NodeReport)| {
+        timed.sort_by_key(|(_, report)| std::cmp::Reverse(time(report)));
+        let median = timed.get(timed.len() / 2).map_or(Duration::ZERO, |(_, report)| time(report));
+        timed.retain(|(_, report)| time(report) >= floor.max(SLOW_FACTOR * median));
+        (timed, median)
+    }
+
+    pub fn slow_drives(&self) -> Vec<String> {
+        let (mut slow, usual) = self.outliers(|report| report.write_time, SLOW_WRITE);
+        // A node that is short of CPU is late to notice that a write has ended.
+        slow.retain(|(_, report)| report.write_time >= SLOW_FACTOR * report.event_loop_delay);
+        let describe = |(member, report): (&Member, &NodeReport)| {
             format!(
                 "{} on host {} has a slow drive ({}): a synced write takes {:.0?}, against {usual:.1?} on most nodes",
                 member.name, member.host, report.drive, report.write_time
             )
         };
-        slow.map(describe).take(SENTENCES_MAX).collect()
+        slow.into_iter().map(describe).take(SENTENCES_MAX).collect()
+    }
+
+    pub fn starved_nodes(&self) -> Vec<String> {
+        let (starved, usual) = self.outliers(|report| report.event_loop_delay, STARVED_DELAY);
+        let describe = |(member, report): (&Member, &NodeReport)| {
+            format!(
+                "{} on host {} is short of CPU: its event loop runs {:.0?} late, against {usual:.1?} on most nodes",
+                member.name, member.host, report.event_loop_delay
+            )
+        };
+        starved.into_iter().map(describe).take(SENTENCES_MAX).collect()
     }
 
     pub fn overdue_scrubs(&self) -> Vec<String> {

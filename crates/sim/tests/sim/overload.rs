@@ -1,4 +1,4 @@
-//! Every node is the gateway of guests that ask for far more than the cluster can do, and nothing is broken.
+//! Too much to do: guests that ask for far more than the cluster can give, and a host with too little CPU.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -78,5 +78,35 @@ fn busy_drives_cost_only_time() {
     Cluster::simulate(0, Layout { cache_size: 64 << 20, ..Layout::of(NODES) }, async |cluster| {
         expect_no_collapse(cluster.clone(), |node| cluster.machine(node).drive().set_bandwidth(24 << 20))
             .await;
+    });
+}
+
+#[test]
+fn a_node_that_is_short_of_cpu_is_named_for_as_long_as_it_is() {
+    Cluster::simulate(0, Layout::of(NODES), async |cluster| {
+        cluster.until_healthy(RECOVERY).await;
+        for node in cluster.nodes() {
+            cluster.rt().spawn({
+                let server = cluster.server(node);
+                async move { _ = server.call(|node| node.watch_event_loop()).await }
+            });
+        }
+        let victim = cluster.machine(3).process().unwrap();
+        let warnings_after = async |pauses: u32, length: Duration| {
+            for _ in 0..pauses {
+                victim.pause();
+                cluster.sleep(length).await;
+                victim.resume();
+                cluster.sleep(length / 10).await;
+            }
+            cluster.server(0).status().await.unwrap().warnings
+        };
+        cluster.sleep(secs(5)).await;
+        assert_eq!(warnings_after(1, secs(1)).await, [""; 0]);
+        let warnings = warnings_after(60, secs(1) / 10).await;
+        let naming = format!("{} on host h3 is short of CPU", cluster.member(3).name);
+        assert!(warnings.len() == 1 && warnings[0].starts_with(&naming), "{warnings:?}");
+        cluster.sleep(secs(3)).await;
+        assert_eq!(cluster.server(0).status().await.unwrap().warnings, [""; 0]);
     });
 }
