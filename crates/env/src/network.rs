@@ -74,8 +74,8 @@ impl Lane {
     /// See [`Bounds::work_bytes`](crate::Bounds::work_bytes).
     pub(crate) fn work_limit(self) -> usize {
         match self {
-            Self::Control | Self::Repair | Self::Probe => 16 << 20,
-            Self::Read | Self::HolderBulk | Self::Guest | Self::GuestBulk | Self::Bulk => 32 << 20,
+            Self::Guest | Self::GuestBulk | Self::Read => 8 << 20,
+            Self::Control | Self::HolderBulk | Self::Bulk | Self::Repair | Self::Probe => 16 << 20,
         }
     }
 

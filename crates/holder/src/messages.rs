@@ -55,7 +55,11 @@ impl Call for Read {
     type Reply = Vec<Result<Vec<BlockData>, ReadError>>;
 
     fn lane(&self) -> Lane {
-        Lane::for_holder(self.blocks() * kelpie_types::BLOCK_SIZE)
+        Lane::for_holder(self.reply_bytes())
+    }
+
+    fn reply_bytes(&self) -> usize {
+        self.blocks() * kelpie_types::BLOCK_SIZE
     }
 
     fn is_well_formed(&self) -> bool {

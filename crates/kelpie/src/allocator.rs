@@ -20,6 +20,12 @@ const UNUSED_MAX: usize = 48 << 20;
 const UNUSED_TICKS: usize = 60;
 /// A node that has taken no buffer for this many ticks gives back all that it can.
 const QUIET_TICKS: u32 = 5;
+/// The two heaps may each keep the peak of a different load. So in a process that is this much larger than its
+/// cache, both give back all that is free whenever it has grown by another step.
+const OVERHEAD_SOFT_MAX: u64 = 160 << 20;
+const GROWTH_STEP: u64 = 32 << 20;
+/// How often a busy node looks at its size.
+const LOOKS_PER_TICK: u32 = 10;
 
 #[global_allocator]
 static ALLOCATOR: BySize = BySize;
@@ -125,12 +131,49 @@ mod system {
     pub fn release_free_pages() {}
 }
 
+fn release_free_pages() {
+    system::release_free_pages();
+    // It gives memory back by itself only while it is busy.
+    mi_collect(true);
+}
+
+/// Without the pages of files.
+fn resident_bytes() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let mut pages = text.split(' ').skip(1).map(str::parse::<u64>);
+    let (resident, of_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
+    Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64)
+}
+
+/// Decides when a process has grown enough to be worth shrinking.
+struct SoftLimit {
+    bytes: u64,
+    /// The least that the process has been since it was last shrunk.
+    smallest: u64,
+}
+
+impl SoftLimit {
+    fn calls_for_release(&mut self, resident: u64) -> bool {
+        let is_due = resident >= self.bytes && resident >= self.smallest + GROWTH_STEP;
+        self.smallest = if is_due { resident } else { self.smallest.min(resident) };
+        is_due
+    }
+}
+
 /// Keeps freed memory while it is likely to be wanted again, since that would cost a fault for each page.
-pub async fn tend(rt: Rt) {
+pub async fn tend(rt: Rt, cache_size: u64) {
     system::keep_free_pages();
     let (mut held, mut quiet_ticks, mut needs) = (0, 0_u32, [0; UNUSED_TICKS]);
+    let mut soft_limit = SoftLimit { bytes: cache_size.saturating_add(OVERHEAD_SOFT_MAX), smallest: 0 };
     for tick in (0..UNUSED_TICKS).cycle() {
-        rt.sleep(TICK).await;
+        let is_busy = quiet_ticks == 0;
+        let looks = if is_busy { LOOKS_PER_TICK } else { 1 };
+        for _ in 0..looks {
+            rt.sleep(TICK / looks).await;
+            if is_busy && resident_bytes().is_some_and(|bytes| soft_limit.calls_for_release(bytes)) {
+                release_free_pages();
+            }
+        }
         let peak = PEAK.swap(0, Relaxed);
         quiet_ticks = if peak == 0 { quiet_ticks.saturating_add(1) } else { 0 };
         if quiet_ticks == QUIET_TICKS {
@@ -140,9 +183,7 @@ pub async fn tend(rt: Rt) {
         let needed = needs.into_iter().max().unwrap_or_default();
         held = needed.max(held);
         if held - needed > UNUSED_MAX || quiet_ticks == QUIET_TICKS {
-            system::release_free_pages();
-            // It gives memory back by itself only while it is busy.
-            mi_collect(true);
+            release_free_pages();
             held = needed;
         }
     }
@@ -150,6 +191,16 @@ pub async fn tend(rt: Rt) {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_that_needs_more_than_the_soft_limit_is_shrunk_only_when_it_grows() {
+        let mut limit = SoftLimit { bytes: 400 << 20, smallest: 0 };
+        let mut is_shrunk_at = |mib: &u64| limit.calls_for_release(mib << 20);
+        let sizes = [100, 399, 405, 300, 390, 401, 420, 500, 480, 490, 511, 512];
+        assert_eq!(Vec::from_iter(sizes.into_iter().filter(&mut is_shrunk_at)), [405, 401, 500, 512]);
+    }
+
     #[test]
     fn contents_survive_a_move_between_allocators() {
         let mut numbers = vec![0_u32];

@@ -7,10 +7,10 @@ use std::task::{Context, Poll, ready};
 
 use kelpie_front::{BLOCK_SIZE, IoError, Volume};
 use kelpie_nbd_wire::transmission::{Command, Request};
+use kelpie_turns::Account;
 use tokio::io::AsyncRead;
 
 use crate::Hangup;
-use crate::budget::Account;
 use crate::gate::Arrival;
 use crate::inbox::Inbox;
 use crate::piece::{EXTENTS_SIZE_MAX, OVERHEAD, Piece, Verdict};

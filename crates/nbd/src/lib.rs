@@ -6,7 +6,6 @@
 //! one that is overdue. `overtaking` says what the gate holds back.
 
 mod backlog;
-mod budget;
 mod gate;
 mod handshake;
 mod inbox;

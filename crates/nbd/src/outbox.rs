@@ -12,11 +12,10 @@ use kelpie_nbd_wire::transmission::{
     CHUNK_BLOCK_STATUS, CHUNK_DATA, CHUNK_ERROR, CHUNK_MAGIC, CHUNK_NONE, Command, Request,
     SIMPLE_REPLY_MAGIC, SimpleReply,
 };
-use kelpie_turns::yield_turn;
+use kelpie_turns::{Account, yield_turn};
 use tokio::io::AsyncWrite;
 
 use crate::Hangup;
-use crate::budget::Account;
 use crate::option::ALLOCATION_CONTEXT_ID;
 use crate::piece::{Finished, OVERHEAD, Piece};
 use crate::request::{Agreement, Failure};

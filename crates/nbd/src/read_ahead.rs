@@ -15,12 +15,11 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use kelpie_front::{OutagePolicy, Volume};
 use kelpie_nbd_wire::transmission::{Command, Request};
-use kelpie_turns::yield_turn;
+use kelpie_turns::{Account, yield_turn};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Hangup;
-use crate::budget::Account;
 use crate::pace::Pace;
 use crate::spool::Spool;
 

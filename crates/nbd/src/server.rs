@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{Exports, Volume, is_reserved, loggable};
-use kelpie_turns::Polling;
+use kelpie_turns::{Account, Budget, Polling};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, UnixListener, UnixStream};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -16,7 +16,6 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use crate::budget::{Account, Budget};
 use crate::handshake::{Encryption, Handshake, Outcome, SoleExport};
 use crate::inbox::{Inbox, Spare};
 use crate::lookups::Lookups;

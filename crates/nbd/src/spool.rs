@@ -15,12 +15,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kelpie_turns::Account;
 use kelpie_types::crc32c;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 use tracing::warn;
 
-use crate::budget::Account;
 use crate::read_ahead::{CHUNK_SIZE_MAX, STUCK_AFTER};
 
 /// The file is written and read in pages of at most this size. Each takes that much of it, however short.

@@ -8,14 +8,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{IoError, OutagePolicy, PATIENCE, Volume};
-use kelpie_turns::{Outage, Polling, Vigil, yield_turn};
+use kelpie_turns::{Account, Outage, Polling, Vigil, yield_turn};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use crate::Hangup;
 use crate::backlog::{Action, Backlog, Situation};
-use crate::budget::Account;
 use crate::gate::Gate;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Load, Next};

@@ -90,6 +90,11 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
         Lane::Control
     }
 
+    /// How much data the reply will carry, if that is far more than the request. Memory is set aside for it.
+    fn reply_bytes(&self) -> usize {
+        0
+    }
+
     /// Whether its lengths and numbers are ones that the handler can bear. If not, it is rejected unseen.
     fn is_well_formed(&self) -> bool {
         true

@@ -12,6 +12,7 @@ mod calls;
 mod detours;
 mod envelope;
 mod promptness;
+mod reply_memory;
 mod resending;
 mod sending;
 mod serving;
@@ -32,6 +33,7 @@ use kelpie_env::{Address, Lane, Network, Rt};
 use kelpie_epoch::{View, Views};
 use kelpie_types::NodeId;
 use promptness::Promptness;
+use reply_memory::ReplyMemory;
 use resending::LongCalls;
 use serving::Handlers;
 pub use sibling::Sibling;
@@ -69,6 +71,7 @@ struct Inner {
     long_calls: Rc<LongCalls>,
     promptness: Promptness,
     backlogs: Backlogs,
+    reply_memory: Rc<ReplyMemory>,
     broadcasts: Semaphore,
     traffic: Traffic,
 }
@@ -85,6 +88,7 @@ impl Peers {
         let peers = Self(Rc::new(Inner {
             promptness: Promptness::new(rt.clone()),
             backlogs: Backlogs::default(),
+            reply_memory: Rc::default(),
             rt,
             me,
             network,

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use crate::calls::Outcome;
 use crate::detours::Way;
 use crate::envelope::{self, Header, Rejection};
+use crate::reply_memory::LONG_REPLY_BYTES;
 use crate::resending::IsRunning;
 use crate::{Call, CallError, Handling, Kind, Peers};
 
@@ -65,6 +66,7 @@ impl Peers {
         });
         let (inner, views) = (typed.clone(), self.views());
         let (admission, rt) = (self.0.admission.clone(), self.rt().clone());
+        let reply_memory = self.0.reply_memory.clone();
         let wire: WireHandler = Rc::new(move |from, body| {
             let Some(request) = codec::decode_shared(&body).ok().filter(C::is_well_formed) else {
                 return envelope::reject(Rejection::Unreadable);
@@ -74,11 +76,19 @@ impl Peers {
             if let Some(None) = permit {
                 return envelope::reject(Rejection::Busy);
             }
-            let views = views.clone();
-            Box::pin(inner(from, request).map(move |reply| {
+            let (views, reply_bytes) = (views.clone(), request.reply_bytes());
+            let encode = move |reply| {
                 drop(permit);
                 envelope::reply(views.borrow().number, &reply)
-            }))
+            };
+            if reply_bytes < LONG_REPLY_BYTES {
+                return Box::pin(inner(from, request).map(encode));
+            }
+            let (inner, reply_memory) = (inner.clone(), reply_memory.clone());
+            Box::pin(async move {
+                let reservation = reply_memory.reserve(from, reply_bytes).await;
+                reservation.attach_to(encode(inner(from, request).await))
+            })
         });
         let handler = Handler { typed: Box::new(typed), wire, handling: C::HANDLING };
         self.0.handlers.0.borrow_mut().insert(C::KIND as u8, handler);

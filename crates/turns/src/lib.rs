@@ -1,11 +1,13 @@
 //! How the tasks that face the kernel share a node's thread: giving way when there is more to do,
-//! staying awake when there soon will be, and timing requests that had to wait for their turn.
+//! staying awake when there soon will be, timing requests that had to wait for their turn, and sharing out memory.
 //!
 //! This needs tokio and the real clock, so it is for `os` and the front ends, never for protocol code.
 
+mod budget;
 mod outage;
 mod vigil;
 
+pub use budget::{Account, Budget};
 pub use kelpie_env::poll_again_later as yield_turn;
 pub use outage::{Outage, Queued, STANDSTILL};
 pub use vigil::{Polling, Vigil};

@@ -52,7 +52,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     logging::start(settings.log_format)?;
     kelpie_os::set_bounds(crate::environment::bounds()?);
     kelpie_os::shorten_time_slice();
-    rt.spawn(crate::allocator::tend(rt.clone()));
+    rt.spawn(crate::allocator::tend(rt.clone(), settings.cache_size));
 
     let Claims { secret, folder, peers, heartbeats: socket, api, front_ends, socket_directories } =
         Claims::take(&rt, &settings)?;

@@ -26,7 +26,7 @@ use crate::runtime::reached;
 /// A lane lets no request in while it has this many bytes of replies unsent.
 const UNSENT_MAX: usize = 4 << 20;
 /// The bytes of long requests that may be on their way in, on each lane.
-const ARRIVING_MAX: usize = 64 << 20;
+const ARRIVING_MAX: usize = 8 << 20;
 /// The most that a TLS record holds.
 const RECORD_SIZE: usize = 16 << 10;
 

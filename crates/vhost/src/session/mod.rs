@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
-use kelpie_turns::{Outage, yield_turn};
+use kelpie_turns::{Account, Budget, Outage, yield_turn};
 use tokio::net::UnixStream;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 use tracing::warn;
@@ -29,18 +29,23 @@ use crate::ring::{Ring, Taken};
 use crate::unsaved::Unsaved;
 use crate::{Hangup, Target};
 
-/// A guest's requests wait in its own memory once those under way cost this much.
-const COST_MAX: u64 = 8 << 20;
+/// What all guests' requests under way may cost. Beyond its share of that, a guest's wait in its own memory.
+const COST_MAX: usize = 64 << 20;
 /// A busy guest has to let the thread's other work in.
-const COST_PER_TURN: u64 = 512 << 10;
+const COST_PER_TURN: usize = 512 << 10;
 /// Covers the longest chain, and so allows some 400 small requests at once.
-const COST_PER_REQUEST: u64 = 16 << 10;
+const COST_PER_REQUEST: usize = 16 << 10;
 const CHORE_PERIOD: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// Every socket is served on the node's thread, whichever folder or reservation it belongs to.
+    static BUDGET: Rc<Budget> = Budget::new(COST_MAX);
+}
 
 struct Finished {
     ring: usize,
     head: u16,
-    cost: u64,
+    cost: usize,
     written: Result<u32, Hangup>,
 }
 
@@ -56,7 +61,7 @@ struct Session<E: Exports> {
     next_ring: usize,
     running: FuturesUnordered<LocalBoxFuture<'static, Finished>>,
     /// Of the requests that are running.
-    cost: u64,
+    cost: Account,
     outage: Rc<Outage<IoError>>,
     size: DiskSize,
     chores: Interval,
@@ -86,7 +91,7 @@ pub async fn run<E: Exports>(
         rings: Vec::new(),
         next_ring: 0,
         running: FuturesUnordered::new(),
-        cost: 0,
+        cost: Account::new(BUDGET.with(Rc::clone)),
         outage: Outage::new(PATIENCE, IoError::TimedOut).into(),
         size: DiskSize::default(),
         chores,
@@ -150,11 +155,11 @@ impl<E: Exports> Session<E> {
             self.outage_policy() == OutagePolicy::Wait || self.take_overdue_requests()
         };
         while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx) {
-            self.cost -= finished.cost;
+            self.cost.give_back(finished.cost);
             self.rings[finished.ring].answer(&self.memory.borrow(), finished.head, finished.written?);
         }
         self.rings.iter_mut().for_each(|ring| ring.tell_guest(&self.memory.borrow()));
-        if !drained && self.cost < COST_MAX {
+        if !drained && self.cost.held() < self.cost.allowance() {
             yield_turn(cx);
         }
         Ok(())
@@ -170,18 +175,22 @@ impl<E: Exports> Session<E> {
         })
     }
 
+    fn limit_for_this_turn(&self) -> usize {
+        self.cost.allowance().min(self.cost.held() + COST_PER_TURN)
+    }
+
     /// Returns whether it took all that there were.
     fn take_requests(&mut self) -> bool {
-        let limit = COST_MAX.min(self.cost + COST_PER_TURN);
+        let limit = self.limit_for_this_turn();
         // Or in an outage, one ring's new requests would take the room that another's old ones wait for.
-        while self.cost < limit
+        while self.cost.held() < limit
             && let Some(ring) = self.longest_queued_ring()
         {
             self.take_from(ring);
         }
         let mut empty_in_a_row = 0;
         while empty_in_a_row < self.rings.len() {
-            if self.cost >= limit {
+            if self.cost.held() >= limit {
                 return false;
             }
             let ring = self.next_ring;
@@ -193,7 +202,7 @@ impl<E: Exports> Session<E> {
 
     /// While the disk can't be attached, takes only those that have waited for as long as any may. They fail.
     fn take_overdue_requests(&mut self) -> bool {
-        let limit = COST_MAX.min(self.cost + COST_PER_TURN);
+        let limit = self.limit_for_this_turn();
         let is_overdue = |ring: &Ring| ring.queued_since().is_some_and(|since| since.elapsed() >= PATIENCE);
         if self.rings.iter().any(is_overdue) {
             warn!(
@@ -202,7 +211,7 @@ impl<E: Exports> Session<E> {
             );
         }
         while let Some(ring) = self.rings.iter().position(is_overdue) {
-            if self.cost >= limit {
+            if self.cost.held() >= limit {
                 return false;
             }
             self.take_from(ring);
@@ -223,11 +232,11 @@ impl<E: Exports> Session<E> {
 
     fn start_request(&mut self, ring: usize, Taken { head, chain, queued_since }: Taken) {
         let length = chain.readable.length() + chain.writable.length();
-        let cost = COST_PER_REQUEST + PIECE_SIZE_MAX.min(length);
+        let cost = COST_PER_REQUEST + PIECE_SIZE_MAX.min(length) as usize;
         // A long request's later pieces queue behind its first, and the volume would time each afresh.
         let queued_since = queued_since.or_else(|| (length > PIECE_SIZE_MAX).then(Instant::now));
         let queued_since = queued_since.filter(|_| self.outage_policy() == OutagePolicy::Fail);
-        self.cost += cost;
+        self.cost.take(cost);
         let request = Request {
             chain,
             volume: self.attachment.volume().cloned(),

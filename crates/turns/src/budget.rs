@@ -2,7 +2,7 @@
 //!
 //! A connection may hold an eighth of what the others leave, and never less than a small floor. So
 //! stalled clients take ever smaller shares, and a connection only ever waits for its own requests.
-//! A few at a time may overdraw, to take in the rest of one write that [`crate::gate`] is holding.
+//! A few at a time may overdraw, to take in the rest of one write that a front end is holding back.
 
 use std::cell::Cell;
 use std::rc::Rc;
