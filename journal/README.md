@@ -57,6 +57,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [fewer-bytes](fewer-bytes.md) | staging smaller writes, against writing back later |
 | [slow-requests](slow-requests.md) | how a node breaks a request's time down, and two rows of the comparison that were wrong at first |
 | [memory](memory.md) | two allocators and a slab |
+| [overload](overload.md) | queues that outgrew their timeouts; the memory bound; a host that is short of CPU |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
 | [scale](scale.md) | bottlenecks met on separate machines, and the figures that took one-off tools |
 

@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 LESS, MORE = "<=", ">="
-# What a node may use beyond --cache-size, as docs/runbook.md has it.
-MEMORY_OVERHEAD_MIB = 256
+# What a node may use beyond --cache-size, as docs/bounds.md derives it.
+MEMORY_OVERHEAD_MIB = 512
 
 
 @dataclass(frozen=True)
@@ -94,6 +94,17 @@ def saturated(title, efficiency, rate):
     ]
 
 
+def overload(title):
+    return [
+        Line("share", f"Offered twice its best rate of {title}: share of that rate, %", MORE, Goal(80), short="share%"),
+        Line("best", "the best rate, I/Os a second", MORE, short="best"),
+        Line("longest", "longest wait, ms", LESS, short="max"),
+        Line("not_ok", "statuses that weren't ok", LESS, Goal(0), short="not-ok"),
+        Line("epochs", "new epochs, as for a node marked down", LESS, Goal(0), short="epochs"),
+        Line("p99_growth", "a light load's durable-write p99 10 s after, over that before", LESS, Goal(1.5), short="growth"),
+    ]
+
+
 COST = [
     Line("drive", "Recorded guests, until drained: bytes to drives for each written", LESS, Goal(4.5), short="drive"),
     Line("device", "the same as the drive counts them, with journals and other programs", LESS, short="device"),
@@ -115,6 +126,17 @@ LINES = {
         Line("read_p99_after", "read p99, ms", LESS),
         Line("longest_after", "longest wait, ms", LESS, Goal(2000), short="max"),
         Line("named", "whether the status names the drive", MORE, Goal(1), short="named"),
+        Line("named_after", "after how long, s", LESS),
+    ],
+    "overload": overload("mixed sizes"),
+    "overload-4k": overload("4 KiB"),
+    "starved": [
+        Line("p99_after", "Another host has a twentieth of a core: durable-write p99, ms", LESS, short="p99"),
+        Line("p99_growth", "that over p99 before", LESS, Goal(1.5), short="growth"),
+        Line("p999_after", "p99.9, ms", LESS, short="p99.9"),
+        Line("read_p99_after", "read p99, ms", LESS),
+        Line("longest_after", "longest wait, ms", LESS, Goal(2000), short="max"),
+        Line("named", "whether the status names the host", MORE, Goal(1), short="named"),
         Line("named_after", "after how long, s", LESS),
     ],
     "takeover": takeover("recorded guests"),

@@ -11,6 +11,7 @@ from pathlib import Path
 
 MIB = 1 << 20
 BLKIO = Path("/sys/fs/cgroup/blkio")
+CPU = Path("/sys/fs/cgroup/cpu")
 CLONE_NEWNET = 0x40000000
 
 
@@ -151,18 +152,41 @@ def drive_limiter(pid, folder):
     if not drive or not (BLKIO / "blkio.throttle.write_iops_device").exists():
         raise Failure("slowing a drive takes a real one, and the blkio controller of cgroup v1")
     whole_drive = drive.parent if (drive / "partition").exists() else drive
-    device, group = (whole_drive / "dev").read_text().strip(), BLKIO / f"kelpie-compare-{pid}"
+    device = (whole_drive / "dev").read_text().strip()
+    with control_group(BLKIO, pid) as group:
 
-    def limit(operations):
-        for kind in ("read", "write"):
-            (group / f"blkio.throttle.{kind}_iops_device").write_text(f"{device} {operations}")
+        def limit(operations):
+            for kind in ("read", "write"):
+                (group / f"blkio.throttle.{kind}_iops_device").write_text(f"{device} {operations}")
 
+        try:
+            yield limit
+        finally:
+            limit(0)
+
+
+@contextlib.contextmanager
+def cpu_limiter(pid):
+    """Yields a function that gives one process so many cores' time in each period. It takes root."""
+    if not (CPU / "cpu.cfs_quota_us").exists():
+        raise Failure("limiting CPU takes the cpu controller of cgroup v1")
+    with control_group(CPU, pid) as group:
+
+        def limit(cores, period_us):
+            (group / "cpu.cfs_period_us").write_text(str(period_us))
+            (group / "cpu.cfs_quota_us").write_text(str(round(cores * period_us)))
+
+        yield limit
+
+
+@contextlib.contextmanager
+def control_group(controller, pid):
+    group = controller / f"kelpie-compare-{pid}"
     group.mkdir()
     try:
         (group / "cgroup.procs").write_text(str(pid))
-        yield limit
+        yield group
     finally:
-        limit(0)
         with contextlib.suppress(OSError):
-            (BLKIO / "cgroup.procs").write_text(str(pid))
+            (controller / "cgroup.procs").write_text(str(pid))
         group.rmdir()

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from typing import Callable
 
-from . import faults, rows
+from . import faults, overload, rows
 from .clusters import host_disks
 from .faults import fault_row
 from .trial import DISKS
@@ -71,6 +71,9 @@ EXPERIMENTS = {
     "restart": Experiment(fault_row(faults.restart, 10, 15), KELPIES, "many", True),
     "freeze": Experiment(fault_row(faults.freeze, 30, 30, 1), WITH_FLOOR, "many"),
     "second-failure": Experiment(fault_row(faults.freeze_two, 10, 30, 2), KELPIES, "many"),
+    "overload": Experiment(overload.overload("mixed"), {"kelpie"}, "many"),
+    "overload-4k": Experiment(overload.overload("4k"), {"kelpie"}, "many"),
+    "starved": Experiment(overload.starved, KELPIES, "many"),
     "long": Experiment(rows.long_run, KELPIES | {"floor"}, "host"),
 }
 
@@ -81,7 +84,8 @@ GROUPS = {
     "disk": ["reads", "writes"],
     "goals": ["main", "main:tmpfs", "host:vhost", "host:writeback", "aged", "cost", "slow-drive", "boot",
               "takeover", "takeover:1g", "takeover-busy", "takeover-busy:1g",
-              "disk", "disk:tmpfs", "disk:tmpfs:vhost", "writes:tmpfs:writeback", "neighbour", "memory"],
+              "disk", "disk:tmpfs", "disk:tmpfs:vhost", "writes:tmpfs:writeback", "neighbour", "memory",
+              "overload", "starved"],
     "all": ["goals", *(name for name in EXPERIMENTS if name != "long")],
 }
 # What may follow a row's name, and the field of `Setup` that each sets.
