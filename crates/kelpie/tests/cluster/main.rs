@@ -10,6 +10,7 @@ mod checking;
 mod clients;
 mod damage;
 mod data_path;
+mod drives;
 mod failures;
 mod founders;
 mod gateways;

@@ -31,6 +31,7 @@ pub struct Cluster {
 
 struct Node {
     flags: BTreeMap<&'static str, String>,
+    drives: Vec<String>,
     process: Option<Child>,
     frozen: bool,
 }
@@ -91,7 +92,7 @@ impl Cluster {
         flags.insert("data", self.path(&name).display().to_string());
         flags.insert("run-dir", self.run_dirs.path().join(&name).display().to_string());
         flags.extend([("name", name.clone()), ("host", name)]);
-        self.nodes.push(Node { flags, process: None, frozen: false });
+        self.nodes.push(Node { flags, drives: Vec::new(), process: None, frozen: false });
         self.readdress(node);
         node
     }
@@ -109,6 +110,13 @@ impl Cluster {
 
     pub fn set_flag(&mut self, node: usize, flag: &'static str, value: impl ToString) {
         self.nodes[node].flags.insert(flag, value.to_string());
+    }
+
+    /// Gives a node a `--drive` in the cluster's folder, and returns its path.
+    pub fn plan_drive(&mut self, node: usize, name: &str) -> String {
+        let path = self.path(&format!("n{node}-{name}")).display().to_string();
+        self.nodes[node].drives.push(path.clone());
+        path
     }
 
     pub fn flag(&self, node: usize, flag: &str) -> &str {
@@ -168,6 +176,7 @@ impl Cluster {
         let mut words = self.wrapper.iter().map(String::as_str).chain([KELPIE, "node"]);
         let mut command = Command::new(words.next().unwrap());
         command.args(words).args(flags.iter().map(|(flag, value)| format!("--{flag}={value}"))).args(extra);
+        command.args(self.nodes[node].drives.iter().map(|path| format!("--drive={path}")));
         command.env("DATA", self.data(node)).envs(self.environment.iter().copied());
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.unwrap());
         // Nodes must not outlive a test that is killed, when `drop` can't run.

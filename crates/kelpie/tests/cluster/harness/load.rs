@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::nbd::{Client, Command};
 use super::{Image, SECTOR, assert_same, pattern, until};
@@ -20,6 +20,7 @@ const ROUNDS_OF_PROGRESS: usize = 30;
 struct Shared {
     rounds: AtomicUsize,
     stop: AtomicBool,
+    longest_round_ms: AtomicUsize,
 }
 
 pub struct Load {
@@ -35,7 +36,9 @@ impl Load {
         let thread = thread::spawn(move || {
             let mut random = fastrand::Rng::with_seed(1);
             while !theirs.stop.load(Ordering::Relaxed) {
+                let began = Instant::now();
                 round(&mut client, &mut image, &mut random);
+                theirs.longest_round_ms.fetch_max(began.elapsed().as_millis() as usize, Ordering::Relaxed);
                 theirs.rounds.fetch_add(1, Ordering::Relaxed);
                 thread::sleep(REST);
             }
@@ -59,6 +62,10 @@ impl Load {
     #[track_caller]
     pub fn finish(self) -> Image {
         self.await_progress();
+        eprintln!(
+            "the longest round of writes, a flush and a read took {:?} ms",
+            self.shared.longest_round_ms
+        );
         self.shared.stop.store(true, Ordering::Relaxed);
         self.thread.join().expect("the guest failed")
     }

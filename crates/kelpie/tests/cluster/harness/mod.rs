@@ -4,6 +4,7 @@ mod clock;
 mod cluster;
 mod commands;
 mod data;
+mod device;
 mod load;
 pub mod nbd;
 pub mod network;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 pub use cluster::Cluster;
 pub use commands::{Outcome, number};
 pub use data::{Image, assert_same, compare, pattern};
+pub use device::Device;
 pub use load::Load;
 
 pub const SECTOR: usize = 512;

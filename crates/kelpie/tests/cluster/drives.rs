@@ -1,0 +1,232 @@
+//! Nodes with several drives: folders that are changed by an operator, and real file systems on devices that fail.
+//!
+//! There are three nodes, so nobody can stand in for the one whose drive fails. How long guests wait is tested in
+//! the simulator, and printed here.
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, Device, Image, Load, MIB, number, until};
+
+const VICTIM: usize = 1;
+const SIZE: usize = 96 * MIB;
+
+fn drive(cluster: &Cluster, path: &str) -> Value {
+    let drives = cluster.run("drive list n1");
+    drives.as_array().unwrap().iter().find(|drive| drive["path"] == path).cloned().unwrap_or_default()
+}
+
+#[track_caller]
+fn await_drive(cluster: &Cluster, path: &str, wanted: impl Fn(&Value) -> bool) -> Value {
+    until("a drive to change", || drive(cluster, path), wanted)
+}
+
+fn await_objects(cluster: &Cluster, path: &str) {
+    await_drive(cluster, path, |drive| drive["state"] == "ok" && drive["objects"] != 0);
+}
+
+#[test]
+fn drives_are_added_drained_and_removed_under_load_and_stay_so() {
+    let mut cluster = Cluster::start(3);
+    let image = cluster.fill("vm", SIZE);
+    let load = Load::start(cluster.connect(0, "vm"), image);
+    let (data, first) = (cluster.flag(VICTIM, "data").to_owned(), cluster.plan_drive(VICTIM, "first"));
+    cluster.stop(VICTIM);
+    cluster.revive(&[VICTIM]);
+    await_drive(&cluster, &data, |drive| drive["draining"] == true && drive["objects"] == 0);
+    cluster.run(&format!("drive remove n1 {data}"));
+
+    let second = cluster.path("second").display().to_string();
+    cluster.try_run(&format!("drive add n1 {second}")).exits(1).says("No such file");
+    cluster.try_run("drive add n1 second").exits(2);
+    cluster.try_run(&format!("drive add n1 {}", cluster.flag(2, "data"))).exits(1).says("in use");
+    cluster.try_run(&format!("drive drain n1 {first}")).exits(1).says("no room");
+    cluster.shell("mkdir second");
+    cluster.run(&format!("drive add n1 {second}/"));
+    await_objects(&cluster, &second);
+    cluster.try_run(&format!("drive remove n1 {first}")).exits(1).says("isn't drained");
+    cluster.run(&format!("drive drain n1 {first}"));
+    cluster.run(&format!("drive remove n1 {first}"));
+
+    cluster.kill(&[VICTIM]);
+    cluster.revive(&[VICTIM]);
+    await_objects(&cluster, &second);
+    assert_eq!([&data, &first].map(|path| drive(&cluster, path)["state"].clone()), ["removed"; 2]);
+    assert!(
+        cluster.metrics(VICTIM).contains(&format!(r#"kelpie_drive_state{{drive="{second}",state="ok"}} 1"#))
+    );
+    cluster.assert_heals(&[("vm", &load.finish())]);
+    cluster.await_three_copies_and_no_more();
+}
+
+#[test]
+fn drives_may_be_emptied_rolled_back_or_swapped_between_nodes() {
+    let mut cluster = Cluster::plan(4, &[]);
+    for node in cluster.all() {
+        ["a", "b"].into_iter().for_each(|name| _ = cluster.plan_drive(node, name));
+    }
+    let mut cluster = cluster.launch();
+    let mut image = cluster.fill("vm", SIZE);
+    cluster.kill(&[1]);
+    cluster.shell("cp -a n1-a old");
+    cluster.revive(&[1]);
+    for change in ["rm -r n1-a n2-b && mv old n1-a", "mv n1-b away && mv n2-a n1-b && mv away n2-a"] {
+        let image_then = Load::start(cluster.connect(0, "vm"), image).finish();
+        cluster.await_checkpoints();
+        cluster.await_ok();
+        cluster.cut_power(&[1, 2]);
+        cluster.shell(change);
+        cluster.revive(&[1, 2]);
+        cluster.assert_heals(&[("vm", &image_then)]);
+        image = image_then;
+    }
+    cluster.await_three_copies_and_no_more();
+}
+
+/// A cluster whose victim has one drive on a device that can fail, and one in a plain folder.
+struct Rig {
+    /// Before the cluster, so that it is dropped first.
+    device: Device,
+    cluster: Cluster,
+    /// Where the victim mounts the device.
+    path: String,
+}
+
+impl Rig {
+    /// Also gives what the disk `vm` holds.
+    fn start(repair_after: &str) -> Option<(Self, Image)> {
+        let mut cluster = Cluster::plan(3, &[("repair-after", repair_after)]);
+        if !Device::is_possible(&cluster) {
+            return None;
+        }
+        let (path, plain) = (cluster.plan_drive(VICTIM, "device"), cluster.plan_drive(VICTIM, "plain"));
+        let device = Device::new(&cluster, "device");
+        // A drive's share follows its size, so the plain one must be as small. A restart empties it.
+        let mounts = format!(
+            "{} && mkdir -p {plain} && mount -t tmpfs -o size=200M plain {plain}",
+            device.mount(&path)
+        );
+        let script = format!(
+            r#"{{ [ "$DATA" != {} ] || {{ {mounts}; }}; }} && exec "$@""#,
+            cluster.flag(VICTIM, "data")
+        );
+        cluster.wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"].map(String::from).into();
+        let rig = Self { device, cluster: cluster.launch(), path };
+        let image = rig.cluster.fill("vm", SIZE);
+        await_objects(&rig.cluster, &rig.path);
+        Some((rig, image))
+    }
+
+    /// Runs a shell command among the victim's mounts.
+    fn shell(&self, line: &str) {
+        self.cluster.shell(&format!("nsenter --mount --target {} sh -c '{line}'", self.cluster.pid(VICTIM)));
+    }
+
+    fn await_drive(&self, wanted: impl Fn(&Value) -> bool) -> Value {
+        await_drive(&self.cluster, &self.path, wanted)
+    }
+
+    /// A guest works through `trouble`, and then all is repaired, with the victim never having been down.
+    fn outlasts(&self, image: Image, trouble: impl FnOnce(&Load)) -> Image {
+        let load = Load::start(self.cluster.connect(0, "vm"), image);
+        trouble(&load);
+        let image = load.finish();
+        self.cluster.assert_heals(&[("vm", &image)]);
+        assert!(self.cluster.all().iter().all(|&node| !self.cluster.log(node).contains(r#"down="n1""#)));
+        image
+    }
+
+    fn assert_warns(&self, words: &str) {
+        let warnings = self.cluster.await_ok()["warnings"].to_string();
+        assert!(warnings.contains(&format!("drive {} of n1 is {words}", self.path)), "{warnings}");
+    }
+}
+
+#[test]
+fn a_device_that_dies_is_repaired_and_replaced_while_the_node_serves() {
+    let Some((rig, image)) = Rig::start("1h") else { return };
+    let image = rig.outlasts(image, |_| {
+        rig.device.die();
+        rig.await_drive(|drive| drive["state"] == "failed");
+    });
+    rig.assert_warns("failed");
+
+    let replacement = Device::new(&rig.cluster, "replacement");
+    rig.outlasts(image, |_| {
+        // The node was started before the replacement appeared, so it is mounted from a new namespace's view.
+        let outside = format!("/proc/{}/root", std::process::id());
+        let mount = replacement.mount(&rig.path).replace("loop /", &format!("loop {outside}/"));
+        // This fails unless the node has closed every file there.
+        rig.shell(&format!(
+            "umount {} && {}",
+            rig.path,
+            mount.replace("mount -o", "mount --no-canonicalize -o")
+        ));
+        rig.cluster.run(&format!("drive add n1 {}", rig.path));
+        await_objects(&rig.cluster, &rig.path);
+    });
+    assert!(!rig.cluster.await_ok()["warnings"].to_string().contains("is failed"));
+}
+
+#[test]
+fn a_device_that_hangs_is_repaired_and_used_again_when_it_answers() {
+    let Some((rig, image)) = Rig::start("20s") else { return };
+    let image = rig.outlasts(image, |load| {
+        rig.device.hang();
+        rig.await_drive(|drive| drive["state"] == "stalled");
+        load.await_progress();
+        rig.await_drive(|drive| drive["given_up"] == true);
+    });
+    rig.assert_warns("stalled");
+    rig.outlasts(image, |_| {
+        rig.device.resume();
+        await_objects(&rig.cluster, &rig.path);
+    });
+    rig.cluster.await_three_copies_and_no_more();
+}
+
+#[test]
+fn a_file_system_that_fills_sheds_copies_to_the_other_drive() {
+    let Some((rig, image)) = Rig::start("1h") else { return };
+    rig.outlasts(image, |_| {
+        // Snapshots make overwrites take space.
+        rig.cluster.run("snapshot create vm@before");
+        rig.shell(&format!("mkdir {0}/other && ! cat /dev/zero > {0}/other/filler", rig.path));
+        rig.await_drive(|drive| number(&drive["moved_bytes"]) > 0);
+    });
+}
+
+#[test]
+fn a_device_that_returns_rubbish_gives_no_wrong_answer() {
+    let Some((rig, image)) = Rig::start("20s") else { return };
+    let noise = format!("dd if=/dev/urandom of={} bs=1M count=256 conv=notrunc", rig.device.image.display());
+    rig.outlasts(image, |load| {
+        rig.cluster.shell(&noise);
+        // Or the loop device would read the FUSE file's old pages from the cache.
+        rig.cluster.shell("dd if=device.fuse/disk iflag=nocache count=0");
+        load.await_progress();
+        let found = || rig.cluster.try_run("check --repair");
+        assert_ne!(
+            found().json()["repaired"].as_u64().unwrap()
+                + rig.cluster.metric(VICTIM, "recovery_copied_bytes_total") as u64,
+            0
+        );
+        until("every copy to be good", found, |outcome| outcome.code == Some(0));
+    });
+}
+
+#[test]
+fn a_drive_that_is_not_mounted_is_not_taken_for_an_empty_one() {
+    let Some((mut rig, image)) = Rig::start("1h") else { return };
+    rig.cluster.kill(&[VICTIM]);
+    let script = &mut rig.cluster.wrapper[4];
+    *script = script.replace(&rig.device.mount(&rig.path), "true");
+    rig.cluster.revive(&[VICTIM]);
+    rig.cluster.assert_heals(&[("vm", &image)]);
+    rig.assert_warns("missing (nothing is mounted at");
+    assert_eq!(std::fs::read_dir(&rig.path).unwrap().count(), 0);
+
+    rig.shell(&rig.device.mount(&rig.path));
+    await_objects(&rig.cluster, &rig.path);
+    rig.cluster.assert_heals(&[("vm", &image)]);
+    rig.cluster.await_three_copies_and_no_more();
+}

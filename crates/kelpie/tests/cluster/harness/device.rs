@@ -1,0 +1,91 @@
+//! A device that can die or hang under a real file system: ext4, on a loop device, on a FUSE file, on an NBD server.
+//!
+//! Only the node mounts the ext4, in a mount namespace that vanishes with it.
+
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+
+use super::{Cluster, eventually};
+
+pub struct Device {
+    /// What the server serves.
+    pub image: PathBuf,
+    folder: PathBuf,
+    server: Child,
+    fuse: Child,
+}
+
+/// `at_our_death` is what it is sent if the test is killed, when `drop` can't run.
+fn spawn(command: &mut Command, at_our_death: Signal) -> Child {
+    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(move || Ok(set_parent_process_death_signal(Some(at_our_death))?)) };
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+}
+
+impl Device {
+    /// Says loudly if this machine allows no such device.
+    pub fn is_possible(cluster: &Cluster) -> bool {
+        let make = "mkdir trial && truncate -s 16M trial.img && mkfs.ext4 -q trial.img";
+        let mount = "unshare --mount mount -o loop trial.img trial";
+        let outcome = cluster.try_shell(&format!("[ -w /dev/fuse ] && {make} && {mount}"));
+        if outcome.code != Some(0) {
+            eprintln!("SKIPPED: failing devices need root, /dev/fuse and loop devices. {}", outcome.stderr);
+        }
+        outcome.code == Some(0)
+    }
+
+    /// Drop it before its cluster, since a node that waits for a hung device can't be killed.
+    pub fn new(cluster: &Cluster, name: &str) -> Self {
+        let (image, folder) = (cluster.path(&format!("{name}.img")), cluster.path(&format!("{name}.fuse")));
+        let socket = format!("{}.sock", cluster.flag(0, "run-dir").replace("n0", name));
+        cluster.shell(&format!(
+            "mkdir {name}.fuse && truncate -s 256M {name}.img && mkfs.ext4 -q -b 4096 {name}.img"
+        ));
+        // The image stands for a drive that keeps what it is given, so its own syncs would only take time.
+        let arguments = ["--format=raw", "--cache=unsafe", "--socket", &socket];
+        let server = spawn(Command::new("qemu-nbd").args(arguments).arg(&image), Signal::KILL);
+        eventually("a device's server to listen", || std::fs::metadata(&socket));
+        let arguments = ["--unix", &socket];
+        let fuse = spawn(
+            Command::new("nbdfuse").args(["-C", "1"]).arg(folder.join("disk")).args(arguments),
+            Signal::TERM,
+        );
+        eventually("a device to appear", || folder.join("disk").metadata());
+        Self { image, folder, server, fuse }
+    }
+
+    /// The shell command that mounts it.
+    pub fn mount(&self, at: &str) -> String {
+        format!("mkdir -p {at} && mount -o loop {}/disk {at}", self.folder.display())
+    }
+
+    /// Every operation fails from now on.
+    pub fn die(&self) {
+        self.signal(Signal::KILL);
+    }
+
+    /// No operation ends until [`resume`](Self::resume).
+    pub fn hang(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.server), signal).unwrap();
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        for process in [&mut self.server, &mut self.fuse] {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        let _ = Command::new("umount").arg("--lazy").arg(&self.folder).status();
+    }
+}
