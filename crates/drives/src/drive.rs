@@ -9,6 +9,7 @@ use kelpie_front::{DriveState, DriveStatus};
 use kelpie_store::Store;
 
 use crate::placement::{Fullness, Share};
+use crate::progress::Tracked;
 use crate::registry::{Entry, Mode};
 use crate::scope::Scope;
 
@@ -25,7 +26,7 @@ pub struct Drive {
 /// A drive's store, from when it is opened until it fails or is removed.
 pub struct Volume {
     pub store: Store,
-    pub folder: Rc<dyn Folder>,
+    pub folder: Rc<Tracked<dyn Folder>>,
     pub scope: Rc<Scope>,
     pub share: Cell<Share>,
     pub is_draining: Cell<bool>,
@@ -110,7 +111,7 @@ impl Drive {
 }
 
 impl Volume {
-    pub fn new(store: Store, folder: Rc<dyn Folder>, scope: Rc<Scope>) -> Rc<Self> {
+    pub fn new(store: Store, folder: Rc<Tracked<dyn Folder>>, scope: Rc<Scope>) -> Rc<Self> {
         Rc::new(Self {
             share: Cell::new(Share::of(0, store.usage())),
             store,

@@ -7,13 +7,13 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, FileError, Instant, Runtime, race};
+use kelpie_env::{ALIGNMENT, FileError, Folder, Runtime, Signal, race};
 use kelpie_front::DriveState;
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::timeouts::{
-    LOOK_INTERVAL, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL, STALLED_LOOKS,
+    LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL, STALLED_LOOKS,
 };
 
 const PROBE_FILE: &str = "probe";
@@ -32,8 +32,8 @@ enum ProbeError {
 /// What the probes of one drive have found.
 #[derive(Default)]
 struct Probes {
-    /// When the present one began.
-    since: Cell<Option<Instant>>,
+    is_under_way: Cell<bool>,
+    wanted: Signal,
     /// How many in a row were right and prompt, since the drive last stalled.
     good: Cell<u32>,
 }
@@ -52,14 +52,17 @@ impl Drives {
         loop {
             if drive.state() == DriveState::Ok {
                 let used = volume.used.until(|| volume.is_in_use.get().then_some(()));
-                self.rt.timeout(self.rt.jitter(PROBE_INTERVAL_IDLE), used).await.ok();
+                self.rt
+                    .timeout(self.rt.jitter(PROBE_INTERVAL_IDLE), race(used, probes.wanted.notified()))
+                    .await
+                    .ok();
             }
             let began = self.rt.now();
             volume.is_in_use.set(false);
-            probes.since.set(Some(began));
+            probes.is_under_way.set(true);
             volume.used.notify();
             let outcome = self.probe(volume).await;
-            probes.since.set(None);
+            probes.is_under_way.set(false);
             let is_good = outcome.is_ok() && self.rt.now() - began < STALL;
             probes.good.update(|good| if is_good { good.saturating_add(1) } else { 0 });
             match outcome {
@@ -70,7 +73,10 @@ impl Drives {
                 }
                 Err(error) => self.leave_aside(drive, error.to_string()),
             }
-            self.rt.sleep(PROBE_INTERVAL_BUSY).await;
+            self.rt.sleep(OVERDUE).await;
+            let is_hurried =
+                self.rt.timeout(PROBE_INTERVAL_BUSY - OVERDUE, probes.wanted.notified()).await.is_ok();
+            volume.is_in_use.update(|is_in_use| is_in_use || is_hurried);
         }
     }
 
@@ -96,11 +102,11 @@ impl Drives {
     }
 
     async fn keep_looking(&self, drive: &Drive, volume: &Volume, probes: &Probes) {
-        let (mut stalled_looks, mut last_served) = (0, self.rt.now());
+        let (mut stalled_looks, mut was_awaited, mut last_served) = (0, false, self.rt.now());
         loop {
             let has_work = || {
                 let is_busy = volume.is_in_use.get() || !volume.store.stall().is_zero();
-                is_busy || probes.since.get().is_some() || drive.state() != DriveState::Ok
+                is_busy || probes.is_under_way.get() || drive.state() != DriveState::Ok
             };
             volume.used.until(|| has_work().then_some(())).await;
             if drive.state() == DriveState::Ok {
@@ -108,9 +114,15 @@ impl Drives {
             }
             self.rt.sleep(LOOK_INTERVAL).await;
             self.review_fullness();
-            let probing_for = probes.since.get().map_or(Duration::ZERO, |since| self.rt.now() - since);
-            stalled_looks =
-                if volume.store.stall().max(probing_for) >= STALL { stalled_looks + 1 } else { 0 };
+            let (progress, batch_time) = (volume.folder.progress(), volume.store.stall());
+            let is_awaited = probes.is_under_way.get() || !batch_time.is_zero();
+            stalled_looks = if progress.take() || !is_awaited { 0 } else { stalled_looks + 1 };
+            if !std::mem::replace(&mut was_awaited, is_awaited) {
+                progress.begin_wait();
+            }
+            if batch_time >= OVERDUE && drive.state() == DriveState::Ok {
+                probes.wanted.notify();
+            }
             if stalled_looks >= STALLED_LOOKS {
                 probes.good.set(0);
                 self.leave_aside(drive, HANGS.into());

@@ -13,6 +13,7 @@ mod mirrored;
 mod mover;
 mod opening;
 mod placement;
+mod progress;
 mod registry;
 mod scope;
 mod timeouts;

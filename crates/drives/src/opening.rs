@@ -12,6 +12,7 @@ use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::label::Label;
 use crate::placement::Share;
+use crate::progress::Tracked;
 use crate::registry::Entry;
 use crate::scope::Scope;
 use crate::timeouts::{OPEN_INTERVAL, START_GRACE, START_TIMEOUT};
@@ -64,7 +65,7 @@ impl Drives {
     /// Its store shares the keeper's drive, and so its fate: a halt ends the node. It needs no label, since the
     /// node's identity is beside it.
     pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
-        let folder = self.data_folder.clone();
+        let folder = Tracked::new(self.data_folder.clone());
         let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;
         drive.load(Volume::new(store, folder, Scope::new(&self.rt)));
         Ok(())
@@ -119,6 +120,7 @@ impl Drives {
                 label
             }
         };
+        let folder = Tracked::new(folder);
         let store = Store::open(Rt(scope.clone()), folder.clone(), self.options()).await?;
         let volume = Volume::new(store, folder, scope.clone());
         drive.load(volume.clone());

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-/// A drive that keeps a batch or a probe waiting this long is left aside.
-pub const STALL: Duration = Duration::from_millis(250);
 /// How often a drive that is in use is looked at.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(50);
-/// More than one, because a node that was paused finds a stall that isn't the drive's.
-pub const STALLED_LOOKS: u32 = 2;
+/// A drive that is waited for, and ends nothing for this many looks, is left aside. They are counted and not timed,
+/// so that a node which was paused doesn't blame its drives.
+pub const STALLED_LOOKS: u32 = 6;
+pub const STALL: Duration = LOOK_INTERVAL.saturating_mul(STALLED_LOOKS);
 // The rest of a second is for the gateway, which may pause 200 ms before it sends a refused write again.
-const _: () = assert!(STALL.as_millis() + (1 + STALLED_LOOKS as u128) * LOOK_INTERVAL.as_millis() <= 500);
+const _: () = assert!(STALL.as_millis() + LOOK_INTERVAL.as_millis() <= 500);
 
+/// A batch that has taken this long may be reading rubbish again and again, so it brings the next probe forward.
+pub const OVERDUE: Duration = Duration::from_millis(150);
 pub const PROBE_INTERVAL_BUSY: Duration = Duration::from_secs(1);
 pub const PROBE_INTERVAL_IDLE: Duration = Duration::from_secs(20);
 /// A stalled drive is used again after this many good probes in a row.

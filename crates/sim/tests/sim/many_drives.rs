@@ -406,3 +406,71 @@ fn objects_move_out_of_the_data_directory_and_back() {
         disk.expect_whole(&cluster).await;
     });
 }
+
+/// Megabytes a second written and then read, on three hosts whose drives are all that limits them.
+fn throughput(drives: usize) -> (u64, u64) {
+    const MIB: usize = 1 << 20;
+    Cluster::simulate(0, Layout { drives, cache_size: 64 << 20, ..Layout::of(3) }, async |cluster| {
+        let mut guests = Vec::new();
+        for disk in 0..6 {
+            guests.push(create(&cluster, &format!("disk{disk}"), CacheMode::Writethrough, disk % 3).await);
+        }
+        for index in cluster.nodes() {
+            cluster.machine(index).drives()[1..].iter().for_each(|drive| drive.set_bandwidth(20_000_000));
+        }
+        let (rt, pieces) = (cluster.rt(), 16 * drives);
+        let timed = async |is_write: bool| {
+            let began = rt.now();
+            // Sixteen at a time on each disk, each in another slot.
+            let lane = async |(guest, lane): (&Guest, usize)| {
+                for offset in (0..pieces / 16).map(|piece| ((lane * 16 + piece) * MIB) as u64) {
+                    match is_write {
+                        true => guest.write(offset, block(1).repeat(MIB / BLOCK)).await.unwrap(),
+                        false => drop(guest.read(offset, MIB).await.unwrap()),
+                    }
+                }
+            };
+            join_all(guests.iter().flat_map(|guest| (0..16).map(move |lane| (guest, lane))).map(lane)).await;
+            while cluster.any_server().await.call(async |node| node.metrics().await.dirty_bytes).await
+                > Some(8 << 20)
+            {
+                cluster.sleep(Duration::from_millis(10)).await;
+            }
+            (guests.len() * pieces * MIB) as u64 / (rt.now() - began).as_micros() as u64
+        };
+        let written = timed(true).await;
+        cluster.sleep(secs(20)).await;
+        let read = timed(false).await;
+        let moved: u64 = drives_of_all(&cluster).await.iter().map(|drive| drive.moved_bytes).sum();
+        println!("{drives} drives: {written} MB/s written, {read} MB/s read, {moved} bytes moved");
+        (written, read)
+    })
+}
+
+async fn drives_of_all(cluster: &Cluster) -> Vec<DriveStatus> {
+    join_all(cluster.nodes().map(|index| drives(cluster, index))).await.concat()
+}
+
+/// A drive that is only busy must not be taken for one that hangs.
+#[test]
+fn throughput_grows_with_drives() {
+    let (one, eight) = (throughput(1), throughput(8));
+    assert!(eight.0 >= 4 * one.0 && eight.1 >= 4 * one.1, "{one:?} became {eight:?}");
+}
+
+#[test]
+fn a_slow_drive_is_named_and_not_felt() {
+    Cluster::simulate(0, Layout { cache_size: 1 << 20, ..layout(6) }, async |cluster| {
+        let disk = Disk::filled(&cluster).await;
+        device(&cluster, VICTIM).set_operation_rate(50);
+        let longest = disk.under_load(&cluster, cluster.sleep(secs(20))).await;
+        println!("the longest read and write took {longest:?}");
+        assert!(longest < secs(1), "a guest waited {longest:?}");
+        let warnings = cluster.server(0).status().await.unwrap().warnings;
+        assert!(
+            matches!(&warnings[..], [only] if only.contains("drive /drives/2 of n1 is slow")),
+            "{warnings:?}"
+        );
+        disk.expect_whole(&cluster).await;
+    });
+}
