@@ -13,7 +13,8 @@ use kelpie_front::DriveState;
 use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::timeouts::{
-    LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL, STALLED_LOOKS,
+    BATCH_MAX, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL,
+    STALLED_LOOKS,
 };
 
 const PROBE_FILE: &str = "probe";
@@ -116,7 +117,8 @@ impl Drives {
             self.review_fullness();
             let (progress, batch_time) = (volume.folder.progress(), volume.store.stall());
             let is_awaited = probes.is_under_way.get() || !batch_time.is_zero();
-            stalled_looks = if progress.take() || !is_awaited { 0 } else { stalled_looks + 1 };
+            let is_moving = progress.take() && batch_time < BATCH_MAX;
+            stalled_looks = if is_moving || !is_awaited { 0 } else { stalled_looks + 1 };
             if !std::mem::replace(&mut was_awaited, is_awaited) {
                 progress.begin_wait();
             }

@@ -13,6 +13,8 @@ const _: () = assert!(STALL.as_millis() + LOOK_INTERVAL.as_millis() <= 500);
 
 /// A batch that has taken this long may be reading rubbish again and again, so it brings the next probe forward.
 pub const OVERDUE: Duration = Duration::from_millis(150);
+/// However the drive answers its probes. It is less than has a whole node marked down for a batch.
+pub const BATCH_MAX: Duration = Duration::from_secs(3);
 pub const PROBE_INTERVAL_BUSY: Duration = Duration::from_secs(1);
 pub const PROBE_INTERVAL_IDLE: Duration = Duration::from_secs(20);
 /// A stalled drive is used again after this many good probes in a row.

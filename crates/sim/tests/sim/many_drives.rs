@@ -474,3 +474,25 @@ fn a_slow_drive_is_named_and_not_felt() {
         disk.expect_whole(&cluster).await;
     });
 }
+
+/// Its store can't commit without them, though the drive answers every probe.
+#[test]
+fn block_maps_on_bad_sectors_do_not_take_the_node_down() {
+    Cluster::simulate(0, Layout { drives: 3, ..with_maps_on_drives(5) }, async |cluster| {
+        let disk = Disk::filled(&cluster).await;
+        let device = device(&cluster, VICTIM);
+        let leaves = leaves(&device, 1);
+        assert!(!leaves.is_empty());
+        leaves.into_iter().for_each(|offset| device.break_sector("store-data-0", offset));
+        let watch = async {
+            for _ in 0..45 {
+                let status = cluster.server(0).status().await.unwrap();
+                assert_eq!(status.nodes[VICTIM].state, NodeState::Up, "{status:?}");
+                cluster.sleep(secs(1)).await;
+            }
+        };
+        let longest = disk.under_load(&cluster, watch).await;
+        assert!(longest < secs(1), "a guest waited {longest:?}");
+        disk.expect_whole(&cluster).await;
+    });
+}

@@ -89,3 +89,8 @@ fn reserved_disks_meet_restarts_replacements_migrations_losses_and_intruders() {
     }
     panic!("too few restarts, replacements, switches, losses or refusals met a VM: {seen:?}");
 }
+
+#[test]
+fn seeds_give_nodes_several_drives_and_lose_some() {
+    assert!((0..100).any(|seed| run_seed(seed).work.drive_faults >= 3));
+}
