@@ -33,6 +33,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | One node | |
 |---|---|
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
+| [many-drives](many-drives.md) | a store for each drive, against a node for each; telling a busy drive from a hung one |
 | [bounds](bounds.md) | cancelling calls, charging trims, and limits in the simulator |
 | [stopped-logs](stopped-logs.md) | a log that can't be replayed stops one disk |
 | [checking](checking.md) | reading each copy once, and a scrubber with a deadline |

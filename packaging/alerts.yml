@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Copies on {{ $labels.instance }} fail their checksums. Check its drive."
+      - alert: KelpieDriveOutOfUse
+        expr: kelpie_drive_state{state=~"stalled|failed|missing"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.drive }} of {{ $labels.instance }} is {{ $labels.state }}. See kelpie drive list."
       - alert: KelpieScrubOverdue
         expr: kelpie_scrub_round_seconds > kelpie_scrub_period_seconds
         for: 1h

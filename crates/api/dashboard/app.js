@@ -90,6 +90,7 @@ function drawDetail() {
   const node = status.nodes.find(({ name }) => name === pointedAt);
   const figures = node?.reporting
     ? [`${bytes(node.used_bytes)} used`, `${bytes(node.free_bytes)} free`, count(node.objects, "object"),
+      count(node.drives.filter(({ state }) => state === "ok").length, "working drive"),
       count(node.logs, "log"), `${count(node.attached_disks, "disk")} attached`]
     : [];
   byId("detail").textContent = node

@@ -93,11 +93,8 @@ struct Rig {
 
 impl Rig {
     /// Also gives what the disk `vm` holds.
-    fn start(repair_after: &str) -> Option<(Self, Image)> {
+    fn start(repair_after: &str) -> (Self, Image) {
         let mut cluster = Cluster::plan(3, &[("repair-after", repair_after)]);
-        if !Device::is_possible(&cluster) {
-            return None;
-        }
         let (path, plain) = (cluster.plan_drive(VICTIM, "device"), cluster.plan_drive(VICTIM, "plain"));
         let device = Device::new(&cluster, "device");
         // A drive's share follows its size, so the plain one must be as small. A restart empties it.
@@ -113,7 +110,7 @@ impl Rig {
         let rig = Self { device, cluster: cluster.launch(), path };
         let image = rig.cluster.fill("vm", SIZE);
         await_objects(&rig.cluster, &rig.path);
-        Some((rig, image))
+        (rig, image)
     }
 
     /// Runs a shell command among the victim's mounts.
@@ -142,8 +139,9 @@ impl Rig {
 }
 
 #[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
 fn a_device_that_dies_is_repaired_and_replaced_while_the_node_serves() {
-    let Some((rig, image)) = Rig::start("1h") else { return };
+    let (rig, image) = Rig::start("1h");
     let image = rig.outlasts(image, |_| {
         rig.device.die();
         rig.await_drive(|drive| drive["state"] == "failed");
@@ -168,8 +166,9 @@ fn a_device_that_dies_is_repaired_and_replaced_while_the_node_serves() {
 }
 
 #[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
 fn a_device_that_hangs_is_repaired_and_used_again_when_it_answers() {
-    let Some((rig, image)) = Rig::start("20s") else { return };
+    let (rig, image) = Rig::start("20s");
     let image = rig.outlasts(image, |load| {
         rig.device.hang();
         rig.await_drive(|drive| drive["state"] == "stalled");
@@ -185,8 +184,9 @@ fn a_device_that_hangs_is_repaired_and_used_again_when_it_answers() {
 }
 
 #[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
 fn a_file_system_that_fills_sheds_copies_to_the_other_drive() {
-    let Some((rig, image)) = Rig::start("1h") else { return };
+    let (rig, image) = Rig::start("1h");
     rig.outlasts(image, |_| {
         // Snapshots make overwrites take space.
         rig.cluster.run("snapshot create vm@before");
@@ -196,8 +196,9 @@ fn a_file_system_that_fills_sheds_copies_to_the_other_drive() {
 }
 
 #[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
 fn a_device_that_returns_rubbish_gives_no_wrong_answer() {
-    let Some((rig, image)) = Rig::start("20s") else { return };
+    let (rig, image) = Rig::start("20s");
     let noise = format!("dd if=/dev/urandom of={} bs=1M count=256 conv=notrunc", rig.device.image.display());
     rig.outlasts(image, |load| {
         rig.cluster.shell(&noise);
@@ -215,8 +216,9 @@ fn a_device_that_returns_rubbish_gives_no_wrong_answer() {
 }
 
 #[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
 fn a_drive_that_is_not_mounted_is_not_taken_for_an_empty_one() {
-    let Some((mut rig, image)) = Rig::start("1h") else { return };
+    let (mut rig, image) = Rig::start("1h");
     rig.cluster.kill(&[VICTIM]);
     let script = &mut rig.cluster.wrapper[4];
     *script = script.replace(&rig.device.mount(&rig.path), "true");

@@ -26,17 +26,6 @@ fn spawn(command: &mut Command, at_our_death: Signal) -> Child {
 }
 
 impl Device {
-    /// Says loudly if this machine allows no such device.
-    pub fn is_possible(cluster: &Cluster) -> bool {
-        let make = "mkdir trial && truncate -s 16M trial.img && mkfs.ext4 -q trial.img";
-        let mount = "unshare --mount mount -o loop trial.img trial";
-        let outcome = cluster.try_shell(&format!("[ -w /dev/fuse ] && {make} && {mount}"));
-        if outcome.code != Some(0) {
-            eprintln!("SKIPPED: failing devices need root, /dev/fuse and loop devices. {}", outcome.stderr);
-        }
-        outcome.code == Some(0)
-    }
-
     /// Drop it before its cluster, since a node that waits for a hung device can't be killed.
     pub fn new(cluster: &Cluster, name: &str) -> Self {
         let (image, folder) = (cluster.path(&format!("{name}.img")), cluster.path(&format!("{name}.fuse")));
