@@ -87,6 +87,8 @@ impl Drives {
         let written = async {
             let file = volume.folder.open(PROBE_FILE).await?;
             let began = self.rt.now();
+            // Each step may queue behind other reads.
+            volume.folder.progress().begin_wait();
             file.write_synced(0, vec![page.clone()]).await?;
             // Any drive has its bad moments, so one of those moves the figure only a little.
             let took = self.rt.now() - began;
