@@ -175,7 +175,7 @@ impl Lateness {
         }
     }
 
-    fn last_stored(&self, node: NodeId) -> Instant {
+    pub fn last_stored(&self, node: NodeId) -> Instant {
         self.last_stored.borrow().get(&node).copied().unwrap_or_default()
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{Pacer, YieldBudget, race};
+use kelpie_env::{Instant, Pacer, YieldBudget, race};
 use kelpie_epoch::{Nodes, View};
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, NodeId, Partition};
@@ -25,7 +25,7 @@ const MESSAGES_PER_NODE: usize = 8;
 pub(super) const SILENCE: Duration = Duration::from_millis(250);
 /// Otherwise it gets this long. It may only be busy, and a stand-in's patch makes work for recovery.
 const SILENCE_AT_LEISURE: Duration = Duration::from_secs(3);
-/// A holder that merges nothing for this long is passed over too. Each round that falls short doubles it.
+/// A holder that stores nothing for this long is passed over too. Each round that falls short doubles it.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(16);
 /// One that is merging other messages gets this long for each.
@@ -315,9 +315,13 @@ impl Round<'_> {
             let mut room = Some(room);
             loop {
                 rt.sleep(LOOK_INTERVAL.max((rt.now() - began) / 16)).await;
-                let waited = rt.now() - began.max(lateness.last_merged(node));
                 let patience = if terms.is_urgent() { self.patience } else { leisurely };
-                let is_slow = lateness.is_excessive(waited, patience.max(lateness.overdue_after()));
+                let has_waited = |since: Instant, limit: Duration| {
+                    lateness.is_excessive(rt.now() - began.max(since), limit.max(lateness.overdue_after()))
+                };
+                // One that stores staged writes meanwhile is well, and this message may be long and its link full.
+                let is_slow = has_waited(lateness.last_stored(node), patience)
+                    || has_waited(lateness.last_merged(node), leisurely);
                 if is_slow || self.objects.is_silent(node, terms) {
                     return Err(Failure::Unanswered);
                 }
