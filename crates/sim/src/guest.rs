@@ -56,6 +56,10 @@ impl Guest {
         self.request(async move |handle| handle.zero(offset, length, false).await).await
     }
 
+    pub async fn is_throttled(&self) -> bool {
+        self.request(async |handle| handle.is_throttled()).await
+    }
+
     pub async fn flush(&self) -> Result<(), IoError> {
         self.request(async |handle| handle.flush().await).await
     }

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, Error, GuestSocket, IoError, Listeners, OutagePolicy,
-    Protocol, Refusal, ReservationCommand,
+    CacheMode, ClusterCommand, Control, DiskCommand, Error, GuestSocket, IoError, Limits, Listeners,
+    OutagePolicy, Protocol, Refusal, ReservationCommand,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -217,6 +217,25 @@ fn a_snapshot_is_taken_once_a_node_that_died_with_cached_writes_is_back() {
 }
 
 /// The source is cut off at each moment of the command in turn.
+/// A front end takes a long queue for an outage unless it knows that.
+#[test]
+fn a_migrations_destination_knows_that_its_reads_wait_for_the_limits() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        let limits = Limits { iops: Some(10), bytes_per_second: None, burst_seconds: 0 };
+        execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+        reserve(&cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await.unwrap();
+        let destination = cluster.server(1).open(&export).await.unwrap();
+        assert!(!destination.is_throttled().await);
+        let reads = futures::future::join_all((0..50).map(|_| read_number(&destination, 0)));
+        let meanwhile = async {
+            cluster.sleep(secs(2)).await;
+            destination.is_throttled().await
+        };
+        assert_eq!(futures::join!(reads, meanwhile), (vec![1; 50], true));
+    });
+}
+
 #[test]
 fn a_migration_that_has_begun_owes_nothing_to_its_source() {
     let mut migrations = 0;

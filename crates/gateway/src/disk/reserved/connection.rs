@@ -138,7 +138,7 @@ impl Volume for Connection {
     }
 
     fn is_throttled(&self) -> bool {
-        self.router.local().is_some_and(|local| local.is_throttled())
+        self.router.is_throttled()
     }
 
     fn outage(&self) -> OutagePolicy {

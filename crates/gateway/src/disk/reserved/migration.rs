@@ -35,11 +35,18 @@ pub(crate) struct ForwardedRead {
     length: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ForwardedReply {
+    parts: Vec<Bytes>,
+    /// The disk's limits are holding other requests back, so the sender's queue is no outage.
+    is_throttled: bool,
+}
+
 impl Call for ForwardedRead {
     const KIND: Kind = Kind::ForwardedRead;
     const HANDLING: Handling = Handling::Cancellable;
     /// `None` sends the caller to look for the writer again, and to learn there if its export has ended.
-    type Reply = Option<Vec<Bytes>>;
+    type Reply = Option<ForwardedReply>;
 
     fn lane(&self) -> Lane {
         Lane::Guest
@@ -73,7 +80,9 @@ impl Router {
             let request =
                 ForwardedRead { disk: self.disk.id, pass: self.pass, offset: start, length: cut - start };
             let reply = self.disk.gateway.peers.call_while_alive(writer, request, PATIENCE, WRITER_SILENCE);
-            parts.extend(reply.await.ok()??);
+            let reply = reply.await.ok()??;
+            self.is_writer_throttled.set(reply.is_throttled);
+            parts.extend(reply.parts);
             if cut == end {
                 return Some(parts).filter(|parts| parts.iter().map(Bytes::len).sum::<usize>() == length);
             }
@@ -113,7 +122,11 @@ impl Gateway {
         disk.connection(|own| own.find(&head).is_some())
     }
 
-    pub(crate) async fn read_for(self: Rc<Self>, _: NodeId, request: ForwardedRead) -> Option<Vec<Bytes>> {
+    pub(crate) async fn read_for(
+        self: Rc<Self>,
+        _: NodeId,
+        request: ForwardedRead,
+    ) -> Option<ForwardedReply> {
         let ForwardedRead { disk, pass, offset, length } = request;
         let router = self.counterpart(disk, pass)?;
         let local = router.local()?;
@@ -125,7 +138,7 @@ impl Gateway {
         };
         let parts = self.rt().timeout(PATIENCE, read).await.ok()?.ok()?;
         // Only now is this node known to have been the writer since the request came.
-        self.counterpart(disk, pass).map(|_| parts)
+        self.counterpart(disk, pass).map(|_| ForwardedReply { parts, is_throttled: local.is_throttled() })
     }
 
     pub(crate) async fn hand_over(self: Rc<Self>, to: NodeId, request: HandOver) {

@@ -46,6 +46,8 @@ pub(crate) struct Router {
     attachment: RefCell<Option<Rc<Attachment>>>,
     /// The other node, while that is thought to be the writer.
     writer: Cell<Option<NodeId>>,
+    /// What that node said with its latest answer.
+    pub(super) is_writer_throttled: Cell<bool>,
     /// What every request fails with from now on.
     ended: Cell<Option<IoError>>,
 
@@ -110,6 +112,7 @@ impl Router {
             direct: RefCell::default(),
             attachment: RefCell::default(),
             writer: Cell::new(None),
+            is_writer_throttled: Cell::new(false),
             ended: Cell::new(None),
             arrivals: Cell::new(0),
             queue: RefCell::default(),
@@ -132,6 +135,11 @@ impl Router {
         self.under_way.update(|count| count + 1);
         let attachment = self.attachment.borrow().clone().expect("it is set with `direct`");
         Some(Local { router: self, direct, attachment })
+    }
+
+    pub(super) fn is_throttled(&self) -> bool {
+        let at_writer = || self.writer.get().is_some() && self.is_writer_throttled.get();
+        self.local().map_or_else(at_writer, |local| local.is_throttled())
     }
 
     pub(super) fn next_number(&self) -> u64 {
@@ -162,6 +170,7 @@ impl Router {
 
     pub(super) async fn forget_writer(&self) {
         self.writer.set(None);
+        self.is_writer_throttled.set(false);
         self.disk.gateway.rt().sleep(RETRY / 4).await;
     }
 
