@@ -33,6 +33,17 @@ before its first slow answer. Logs with little in flight are exempt, so that a s
 
 **Only thought about:** a window for each keeper, which would have needed a queue that can be withdrawn from; and a budget for hedges, which a surge could use up just before a host froze.
 
+## Twice the best rate
+
+`scripts/compare --rows overload:tmpfs,overload-4k:tmpfs --disk-mib 48`, at a commit just before a51e372. Neither run had an error, a new epoch, or a status that wasn't `ok`.
+
+| For a minute | Best rate, a second | Share of it | Longest wait, ms | A light load's p99 10 s after, over that before |
+|---|--:|--:|--:|--:|
+| Mixed sizes | 11,554 | 88% | 1,388 | 1.11 |
+| 4 KiB | 45,123 | 89% | 435 | 0.58 |
+
+The best rate is the highest of closed loops at depths 4, 16 and 128. In the simulator, with full links, eight seeds kept 88 to 99% of the rate at depth 2.
+
 ## Health
 
 [It left `ok`](late-holders.md#what-went-wrong-on-the-way) under saturation. We guessed that busy holders were taken for late. That was one cause of four:
@@ -40,7 +51,7 @@ before its first slow answer. Logs with little in flight are exempt, so that a s
 - A staged copy that write-back had just emptied counted as a patch for a moment. This was all of the 5 above.
 - A keeper with a full queue gave the same refusal as one with a full drive, and the status said "out of space".
 - The scrubber's spot check gave write-back 6 s to reach a home.
-- Write-back gave a holder 2 s for each message, however many it had merged meanwhile.
+- Write-back gave a holder 2 s for each message, however many it had merged meanwhile. Our first remedy still failed on three seeds of eight, where one long message took that by itself.
 
 "Slower at depth 16 than at 4" didn't recur: 30,100 against 21,100 a second at 4 KiB, and 8,000 against 5,700 in mixed sizes, before any of this.
 
