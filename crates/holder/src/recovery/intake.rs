@@ -19,6 +19,7 @@ use crate::Holder;
 use crate::messages::{Compare, Compared, Comparison, Condition, Export, Fetch, Match, Offer};
 
 const FETCHES_AT_ONCE: u64 = 8;
+const QUICK_FILL_RATE: u64 = 200 << 20;
 /// A node starts with one fetch at a time, and adds another after this many chunks. Fetches that all began
 /// at once would go unpaced, and would time only each other.
 const CHUNKS_PER_STEP: u64 = 6;
@@ -40,6 +41,8 @@ pub(crate) struct Intake {
     /// A guest that is waiting doesn't queue behind paced fetches.
     urgent_turns: Semaphore,
     sick_source_turns: Semaphore,
+    /// As many again for a node that fills quickly, whose limit would otherwise be the round trips.
+    fill_permits: Semaphore,
     inflow: Pacer,
     gauge: RefCell<Gauge>,
     ceiling: RefCell<Ceiling>,
@@ -69,6 +72,7 @@ impl Intake {
             turns: Semaphore::new(1),
             urgent_turns: Semaphore::new(FETCHES_AT_ONCE as usize),
             sick_source_turns: Semaphore::new(1),
+            fill_permits: Semaphore::new(FETCHES_AT_ONCE as usize),
             inflow: Pacer::new(rt.clone(), BURST),
             gauge: RefCell::default(),
             ceiling: RefCell::default(),
@@ -222,7 +226,10 @@ impl Holder {
             Match::Absent | Match::Behind | Match::Damaged => {}
         }
         let turns = if fetch.urgent { &self.intake.urgent_turns } else { &self.intake.turns };
-        (claim, turns.acquire().await.ok())
+        match self.fill_rate().is_some_and(|rate| rate >= QUICK_FILL_RATE) {
+            true => (claim, race(turns.acquire(), self.intake.fill_permits.acquire()).await.ok()),
+            false => (claim, turns.acquire().await.ok()),
+        }
     }
 
     async fn complete(&self, fetch: &Fetch) {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::{CacheMode, Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -47,7 +47,6 @@ fn p99(waits: &Waits) -> Duration {
 }
 
 async fn copied_by(cluster: &Cluster, node: usize) -> u64 {
-    use kelpie_front::Control;
     let Some(server) = cluster.try_server(node) else { return 0 };
     server.call(async |node| node.metrics().await.recovery_bytes_copied).await.unwrap()
 }
@@ -98,12 +97,14 @@ fn a_new_host_on_a_slow_link_leaves_room_for_guests() {
     assert!(rate >= GIGABIT / 3 && slowdown <= 2.0, "{rate} bytes a second, and {slowdown} times the p99");
 }
 
-/// Empties n1, and brings it back on a link that needs many minutes for its share. Returns once it is a member.
+/// Empties n1, and brings it back on a link that needs many minutes for its share. Returns once it has begun to fill.
 async fn empty_a_slow_host(cluster: &Cluster) {
     cluster.destroy(1);
     cluster.machine(1).set_bandwidth(Some(200 << 10));
     cluster.start(1);
+    let deadline = cluster.rt().now() + RECOVERY;
     while copied_by(cluster, 1).await == 0 {
+        assert!(cluster.rt().now() < deadline, "it never began to fill");
         cluster.sleep(Duration::from_millis(100)).await;
     }
 }
@@ -148,6 +149,27 @@ fn a_new_host_that_fills_slowly_needs_no_stand_ins_and_holds_up_no_repair() {
         let status = cluster.server(0).status().await.unwrap();
         let repaired = status.recovery.bytes_copied - status.nodes[newcomer].bytes_copied;
         assert!(repaired > lost / 2, "{repaired} of {lost}");
+        expect_slots(&guest, 400, 1).await;
+    });
+}
+
+#[test]
+fn the_whole_cluster_gives_a_dead_drives_data_its_third_copy() {
+    Cluster::simulate(1, Layout { drives: 2, ..Layout::of(8) }, async |cluster| {
+        let guest = fill(&cluster, 400, 64).await;
+        let held = cluster.until_healthy(RECOVERY).await.nodes[1].used_bytes;
+        cluster.sleep(secs(30)).await;
+        cluster.machine(1).set_bandwidth(Some(200 << 10));
+        cluster.machine(1).mounted("/drives/0").unwrap().die();
+        let deadline = cluster.rt().now() + RECOVERY;
+        while copied_by(&cluster, 1).await == 0 {
+            guest.write(0, block(1)).await.unwrap();
+            cluster.sleep(QUIET).await;
+            assert!(cluster.rt().now() < deadline, "the drive was never missed");
+        }
+        cluster.sleep(secs(10)).await;
+        assert!(copied_by(&cluster, 1).await < held / 8);
+        (2..4).for_each(|node| cluster.destroy(node));
         expect_slots(&guest, 400, 1).await;
     });
 }
