@@ -42,6 +42,15 @@ async fn fill(env: Env) {
         store.merge(vec![change(write)], Space::Normal).await.unwrap();
         store.remove(object(2));
     }
+    // The log ends with what a start must verify: an overwrite of a snapshot's block, and a staged write.
+    let mut overwrite = change((3, 6, 2));
+    overwrite.blocks.iter_mut().for_each(|block| block.floor = Position(5));
+    store.merge(vec![overwrite], Space::Normal).await.unwrap();
+    let staged = ObjectId { birth: Position::FIRST_STAGED, ..object(4) };
+    let content = Content::Data(BlockData::new(staged, 0, vec![7; BLOCK_SIZE].into()));
+    let blocks = vec![Block { index: 0, position: staged.birth, floor: Position::ZERO, content }];
+    let change = Change { object: staged, coverage: Coverage::up_to(staged.birth), blocks };
+    store.merge(vec![change], Space::Normal).await.unwrap();
 }
 
 async fn examine(env: Env, forged: bool) {

@@ -142,18 +142,34 @@ impl<'a> Batch<'a> {
 
     /// The wanted leaves of some maps. A damaged copy's is whole, to tell whether it stays damaged.
     pub async fn load(&mut self, wanted: impl Iterator<Item = (ObjectId, impl Wanted)>) -> Vec<Option<Map>> {
+        self.load_parts(wanted.map(|(object, wanted)| (object, wanted, None))).await
+    }
+
+    /// Where an index is given, the entries for that alone may come instead of their leaf.
+    async fn load_parts(
+        &mut self,
+        wanted: impl Iterator<Item = (ObjectId, impl Wanted, Option<u16>)>,
+    ) -> Vec<Option<Map>> {
         let (shared, mut maps, mut missing) = (self.shared, Vec::new(), Vec::new());
-        for (object, wanted) in wanted {
+        for (object, wanted, only) in wanted {
             let is_damaged = shared.index.borrow().damaged.contains(&object);
             let wanted = move |leaf: &_| is_damaged || wanted(leaf);
             let map = shared.cached_map(object, &wanted);
             if map.is_none() && shared.index.borrow().root(object).is_some() {
-                missing.push((maps.len(), object, wanted));
+                missing.push((maps.len(), object, wanted, only.filter(|_| !is_damaged)));
             }
             maps.push(map);
             self.breath.spend(2_000).await;
         }
-        let loads = missing.iter().map(|(_, object, wanted)| shared.map_for_writer(*object, wanted));
+        let loads = missing.iter().map(async |(_, object, wanted, only)| {
+            if let Some(index) = *only
+                && let Some(map) = shared.entries_uncached(*object, index).await
+            {
+                return Some(map);
+            }
+            // Boxed, so that the usual miss's future doesn't carry it.
+            Box::pin(shared.map_for_writer(*object, wanted)).await
+        });
         missing.iter().zip(join_all(loads).await).for_each(|(&(at, ..), map)| maps[at] = map);
         maps
     }
@@ -162,9 +178,10 @@ impl<'a> Batch<'a> {
     pub async fn merge(&mut self, merges: &mut [Merge], sources: Sources) {
         let (mut united, mut placing) = (self.unite(merges).await, Placing::default());
         for window in united.chunks_mut(MERGE_WINDOW) {
-            let wanted =
-                window.iter().map(|(object, (_, blocks))| (*object, map::any_of(blocks, |it| it.index)));
-            let maps = self.load(wanted).await;
+            let wanted = window.iter().map(|(object, (_, blocks))| {
+                (*object, map::any_of(blocks, |it| it.index), (blocks.len() == 1).then(|| blocks[0].index))
+            });
+            let maps = self.load_parts(wanted).await;
             self.copy_short_promotions(window, &maps, &sources).await;
             for ((object, (coverage, blocks)), map) in window.iter_mut().zip(maps) {
                 let (old, blocks) = (self.shared.index.borrow().info(*object), std::mem::take(blocks));

@@ -1,7 +1,7 @@
 //! The cache of leaves. The writer keeps them up to date, and they are never the only source of anything, so
 //! any can be evicted.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use kelpie_env::Signal;
@@ -15,6 +15,10 @@ use crate::root::{self, Root};
 
 /// What a cached leaf costs besides its entries.
 const OVERHEAD: usize = 256;
+/// What a full leaf weighs, at most.
+const LEAF_WEIGHT: u64 = 16 << 10;
+/// A full cache takes a leaf at one in this many misses for a single block. A hot leaf is soon taken.
+const MISSES_PER_ADMISSION: u32 = 8;
 
 /// A copy, and the first index of one of its leaves.
 pub type Key = (ObjectId, u16);
@@ -32,12 +36,18 @@ pub struct Leaves {
     cache: RefCell<Cache<Key, Entries, Bytesize, FxBuildHasher>>,
     loading: RefCell<Set<Key>>,
     loaded: Signal,
+    misses: Cell<u32>,
 }
 
 impl Leaves {
     pub fn new(bytes: u64) -> Self {
         let cache = Cache::with(bytes, Bytesize, FxBuildHasher, DefaultLifecycle::default());
-        Self { cache: RefCell::new(cache), loading: RefCell::default(), loaded: Signal::default() }
+        Self {
+            cache: RefCell::new(cache),
+            loading: RefCell::default(),
+            loaded: Signal::default(),
+            misses: Cell::default(),
+        }
     }
 
     pub fn resize(&self, bytes: u64) {
@@ -49,6 +59,13 @@ impl Leaves {
 
     pub fn get(&self, key: Key) -> Option<Entries> {
         self.cache.borrow().get(&key).cloned()
+    }
+
+    /// Whether a leaf that was just missed for one block is worth decoding whole, and evicting another.
+    pub fn admits(&self) -> bool {
+        let cache = self.cache.borrow();
+        self.misses.update(|misses| (misses + 1) % MISSES_PER_ADMISSION);
+        cache.weight() + LEAF_WEIGHT <= cache.capacity() || self.misses.get() == 0
     }
 
     pub fn insert(&self, key: Key, entries: Entries) {

@@ -104,7 +104,8 @@ impl Cleaning {
         let newest = || map.leaves().flat_map(entry::newest);
         let span: usize = map.0.iter().map(|(indices, _)| indices.len()).sum();
         let (blocks, breaks) = (newest().count() + new, root::count_breaks(newest()) + 2 * cuts);
-        if is_worth_moving(blocks, breaks, span) {
+        // One index tells nothing, and the object will be considered when it is flushed.
+        if span > 1 && is_worth_moving(blocks, breaks, span) {
             self.nominate(object, (breaks.min(span) * BLOCKS_PER_OBJECT / span) as u16);
         }
     }

@@ -171,13 +171,23 @@ impl Encoder {
 }
 
 /// Decodes one list of edits, adds those within `indices` to `out`, and returns what follows the list.
-pub fn decode_list<'a>(mut bytes: &'a [u8], indices: &Range<u16>, out: &mut Vec<Entry>) -> Option<&'a [u8]> {
+///
+/// If it `is_last`, it stops after those, and what it returns is of no use.
+pub fn decode_list<'a>(
+    mut bytes: &'a [u8],
+    indices: &Range<u16>,
+    is_last: bool,
+    out: &mut Vec<Entry>,
+) -> Option<&'a [u8]> {
     let count = varint::take(&mut bytes)?;
     out.reserve(indices.len().min(count as usize));
     let (mut index, mut position, mut floor, mut last_page) = (0u16, 0, 0, 0);
     for _ in 0..count {
         let tag = varint::take(&mut bytes)? as u16;
         index = index.checked_add(tag >> 2)?;
+        if is_last && index >= indices.end {
+            break;
+        }
         position = varint::take_difference(position, &mut bytes)?;
         floor = varint::take_difference(floor, &mut bytes)?;
         let kind = KINDS[usize::from(tag & 3)];
@@ -200,7 +210,7 @@ pub fn decode_list<'a>(mut bytes: &'a [u8], indices: &Range<u16>, out: &mut Vec<
 pub fn decode(mut bytes: &[u8], indices: &Range<u16>) -> Option<Vec<Entry>> {
     let mut edits = Vec::new();
     while !bytes.is_empty() {
-        bytes = decode_list(bytes, indices, &mut edits)?;
+        bytes = decode_list(bytes, indices, false, &mut edits)?;
     }
     edits.sort_by_key(|edit| edit.index);
     Some(edits)

@@ -55,6 +55,6 @@ pub fn decode(bytes: &[u8], stamp: u32, indices: &Range<u16>) -> Option<Vec<Entr
         return None;
     }
     let mut entries = Vec::new();
-    entry::decode_list(list, indices, &mut entries)?;
+    entry::decode_list(list, indices, true, &mut entries)?;
     Some(entries)
 }

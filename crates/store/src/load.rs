@@ -18,7 +18,7 @@ use crate::breath::Breath;
 use crate::entry::{self, Entry};
 use crate::map::{Map, Wanted};
 use crate::pages::Unreadable;
-use crate::root::Leaf;
+use crate::root::{Leaf, Root};
 use crate::shared::Shared;
 use crate::{leaf, map};
 
@@ -100,6 +100,22 @@ impl Shared {
                 breath.spend(5_000 * leaves.len()).await;
             }
         }
+    }
+
+    /// The entries for one index, from a leaf that the cache lacks and doesn't want. Most of a large store's misses
+    /// are never repeated. `None` leaves everything else, trouble included, to [`map`](Self::map).
+    pub async fn entries_uncached(&self, object: ObjectId, index: u16) -> Option<Map> {
+        if self.leaves.admits() {
+            return None;
+        }
+        let leaf_in = |root: Root| root.listings().find(|listing| listing.indices.contains(&index))?.leaf();
+        let (leaf, indices) = (leaf_in(self.index.borrow().root(object)?)?, index..index + 1);
+        // Its page may be reused meanwhile, but then it is no longer the root's.
+        let mut entries = self.read_mirror(&Leaf { indices: indices.clone(), ..leaf.clone() }, 0).await?;
+        let roots = self.index.borrow();
+        let root = roots.root(object).filter(|&root| leaf_in(root).as_ref() == Some(&leaf))?;
+        entry::apply(&mut entries, &entry::decode(root.edits, &indices)?);
+        Some(Map(std::iter::once((indices, entries.into())).collect()))
     }
 
     /// Like [`map`](Self::map), but it waits for the drive. `None` means that there is no copy, or that it is

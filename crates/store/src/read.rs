@@ -59,6 +59,11 @@ impl Store {
                 None => {
                     // The leaf and the likely pages are read together, so that there is usually one wait.
                     let found = async {
+                        if first + 1 == last
+                            && let Some(map) = self.shared.entries_uncached(object, first).await
+                        {
+                            return look_up(&self.info(object).ok_or(ReadError::Unknown)?, &map);
+                        }
                         self.copy(object, &wanted).await.and_then(|(info, map)| look_up(&info, &map))
                     };
                     Box::pin(join(found, self.prefetch(object, blocks))).await
