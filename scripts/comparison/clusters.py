@@ -60,9 +60,6 @@ class Cluster:
     def counters(self):
         return machine.counters(self.all_pids(), self.folder)
 
-    def spill(self):
-        """Sends to the drive what a system holds in its write buffers, which at full size would be a tiny share."""
-
     def settle(self):
         """Waits for repair and write-back, so that no row pays for the one before."""
 
@@ -187,8 +184,7 @@ class Ceph(Cluster):
 
     def start(self, data_mib, has_scaled_caches):
         # Everything must fit on five OSDs once one is out.
-        # Compacting RocksDB takes room of its own.
-        osd_mib = int(3.5 * data_mib / (NODES - 1)) + (2560 if has_scaled_caches else 1536)
+        osd_mib = int(3.5 * data_mib / (NODES - 1)) + 1536
         if shutil.disk_usage(self.folder.parent).free < (NODES * osd_mib + 1024) * MIB:
             raise Failure(f"Ceph needs {NODES * osd_mib // 1024 + 1} GiB: give a smaller --span-mib or --disk-mib")
         env = dict(os.environ, CEPH_OSD_MIB=str(osd_mib), CEPH_PORT=str(self.options.base_port + 3 * NODES))
@@ -248,9 +244,6 @@ class Ceph(Cluster):
 
     def blames_drive(self, index):
         return f"osd.{index}" in self.command("health", "detail")
-
-    def spill(self):
-        self.command("tell", "osd.*", "compact")
 
     def settle(self):
         wait_until(lambda: self.health() == (True, 0), "Ceph to settle")

@@ -152,8 +152,6 @@ class Trial:
                     raise self.complaint("report")
 
             await_step(ready, (2 + 2 * age) * SLACK_SECONDS)
-            if age:
-                self.cluster.spill()
             self.counted_when_ready = self.drain()
             go.touch()
             if mark is not None:
