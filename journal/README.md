@@ -52,6 +52,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |
 | [small-writes](small-writes.md) | wake-ups, syncs, polling, and a busy neighbour |
 | [read-path](read-path.md) | shared messages, boot storms, and slow holders |
+| [inode-outlines](inode-outlines.md) | reading a block beside its inode page; reads and takeovers with thousands of snapshots |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
 | [late-holders](late-holders.md) | staging and write-back round a frozen host or a slow drive; surges |

@@ -58,7 +58,7 @@ Pages stay encoded in memory. With 4 MiB for inodes, which is an eighth of the d
 | 7 disks of 100 GB | 1.9 | 1.0 |
 | 28 disks | | 1.6 |
 
-Slots that random writes have left half filled need 128 bytes of bitmap whatever we do, so 67 such disks don't fit, and most of their cold reads are two.
+Slots that random writes have left half filled need 128 bytes of bitmap whatever we do, so 67 such disks don't fit, and most of their cold reads are two. [Those are now made together](inode-outlines.md).
 Reads with 1,000 snapshots ran at 1.03 of those with none, and 0.96 before: on a 512 MiB disk at depth 1, the gateway never was the cost.
 
 ## What it costs

@@ -49,10 +49,10 @@ pub(crate) struct Cache {
 
 impl Cache {
     pub fn new(size: u64, block_bytes_max: u64) -> Self {
-        let blocks = (size / 4 * 3).min(block_bytes_max);
+        let blocks = (size / 8 * 5).min(block_bytes_max);
         Self {
             blocks: RefCell::new(Bounded::with(blocks, Scales, FxBuildHasher, DefaultLifecycle::default())),
-            inodes: InodeCache::new(size / 4),
+            inodes: InodeCache::new(size / 8 * 3),
             slab: Slab::new(blocks),
             admission: Admission::new(blocks as usize / BLOCK_SIZE),
             fetches: Fetches::default(),

@@ -64,7 +64,7 @@ impl Gathered {
         }
     }
 
-    fn place(&mut self, object: ObjectId, index: u16) -> &mut Option<Bytes> {
+    pub fn place(&mut self, object: ObjectId, index: u16) -> &mut Option<Bytes> {
         &mut self.blocks[(object.slot.block(index) - self.first) as usize]
     }
 
@@ -138,7 +138,14 @@ impl Gateway {
         }
         let mut misses: SmallVec<[Miss; 1]> = SmallVec::new();
         for (slot, indices) in slot_runs(gathered.range()) {
-            for layer in &image.inode().layers_of(self, slot).await.map_err(|_| ReadError::Unavailable)? {
+            let layers = match image.inode().layers_of(&self.cache.inodes, slot).await {
+                Ok(cached) => cached,
+                // Boxed, so that the usual read's future doesn't carry it.
+                Err(_) => Box::pin(self.load_layers(image.inode(), slot, indices.clone(), gathered))
+                    .await
+                    .map_err(|_| ReadError::Unavailable)?,
+            };
+            for layer in &layers {
                 let (object, vintage) = (layer.object, image.vintage(layer));
                 let mapped = indices.clone().filter(|&index| layer.blocks.contains(index));
                 let blocks = gathered.fill_from_cache(&self.cache, object, vintage, mapped);

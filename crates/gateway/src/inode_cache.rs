@@ -1,6 +1,8 @@
 //! Inode pages and directories, shared by every disk on the node.
 //!
 //! Directories have a cache of their own. They are tiny beside the pages, so they stay, and a miss costs one read.
+//! Pages come in two sizes. A host's small ones all fit. Its large ones, whose slots are in scattered pieces, may
+//! not, so they can't push small ones out, and each has an [outline](Page::outline) among those.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -17,9 +19,24 @@ use crate::Gateway;
 const ENTRY_OVERHEAD: usize = 160;
 /// A read is slow without them, so even the smallest cache has this much.
 const SIZE_MIN: u64 = 4 << 20;
+/// A page of full slots takes 2 KB, and one of bitmaps 18.
+const SMALL_PAGE_MAX: usize = 3 << 10;
+const OUTLINES_PER_YIELD: usize = 4;
+
+#[derive(Clone)]
+enum Small {
+    Page(Page),
+    Outline(Page),
+}
 
 #[derive(Clone)]
 struct Scales;
+
+impl Weighter<ObjectId, Small> for Scales {
+    fn weight(&self, id: &ObjectId, (Small::Page(page) | Small::Outline(page)): &Small) -> u64 {
+        self.weight(id, page)
+    }
+}
 
 impl Weighter<ObjectId, Page> for Scales {
     fn weight(&self, _: &ObjectId, page: &Page) -> u64 {
@@ -43,7 +60,10 @@ pub(crate) struct InodeCache {
     /// These are for audits, which load a disk's checkpoint again and again.
     snapshot_lists: RefCell<Bounded<ObjectId, Rc<Vec<Snapshot>>, Scales, FxBuildHasher>>,
     directories: RefCell<Bounded<ObjectId, Rc<Directory>, Scales, FxBuildHasher>>,
-    pages: RefCell<Bounded<ObjectId, Page, Scales, FxBuildHasher>>,
+    small: RefCell<Bounded<ObjectId, Small, Scales, FxBuildHasher>>,
+    /// It has whatever `small` leaves of `page_bytes`.
+    large: RefCell<Bounded<ObjectId, Page, Scales, FxBuildHasher>>,
+    page_bytes: u64,
 }
 
 fn bounded<T>(size: u64) -> RefCell<Bounded<ObjectId, T, Scales, FxBuildHasher>>
@@ -56,29 +76,88 @@ where
 impl InodeCache {
     pub fn new(size: u64) -> Self {
         let size = size.max(SIZE_MIN);
-        let (directories, lists) = (size / 16, size / 16);
+        let (directories, lists) = (size / 24, size / 24);
+        let page_bytes = size - directories - lists;
         Self {
             snapshot_lists: bounded(lists),
             directories: bounded(directories),
-            pages: bounded(size - directories - lists),
+            small: bounded(page_bytes / 4 * 3),
+            large: bounded(page_bytes),
+            page_bytes,
         }
     }
 
-    pub fn keep(&self, folded: &Folded) {
-        let (mut directories, mut pages) = (self.directories.borrow_mut(), self.pages.borrow_mut());
-        folded.directories.iter().for_each(|(&id, directory)| directories.insert(id, directory.clone()));
-        folded.pages.iter().for_each(|(&id, page)| pages.insert(id, page.clone()));
+    pub async fn keep(&self, folded: &Folded) {
+        for (&id, directory) in folded.directories.iter() {
+            self.directories.borrow_mut().insert(id, directory.clone());
+        }
+        let mut outlines = 0;
+        for (&id, page) in folded.pages.iter() {
+            self.keep_page(id, page);
+            outlines += usize::from(page.weight() > SMALL_PAGE_MAX);
+            if outlines == OUTLINES_PER_YIELD {
+                outlines = 0;
+                kelpie_env::yield_now().await;
+            }
+        }
+    }
+
+    fn keep_page(&self, id: ObjectId, page: &Page) {
+        let (mut small, mut large) = (self.small.borrow_mut(), self.large.borrow_mut());
+        if page.weight() <= SMALL_PAGE_MAX {
+            small.insert(id, Small::Page(page.clone()));
+        } else {
+            if !small.contains_key(&id) {
+                small.insert(id, Small::Outline(page.outline()));
+            }
+            large.insert(id, page.clone());
+        }
+        let room = self.page_bytes.saturating_sub(small.weight());
+        if room != large.capacity() {
+            large.set_capacity(room);
+        }
+    }
+
+    fn cached_page(&self, id: ObjectId) -> Option<Page> {
+        match self.small.borrow().get(&id) {
+            Some(Small::Page(page)) => Some(page.clone()),
+            Some(Small::Outline(_)) | None => self.large.borrow().get(&id).cloned(),
+        }
+    }
+
+    /// What is cached, with outlines in place of pages. Whatever it says is only a guess.
+    pub fn outlines(&self) -> impl Pages {
+        Outlines(self)
     }
 
     pub fn remove(&self, id: ObjectId) {
         self.directories.borrow_mut().remove(&id);
-        self.pages.borrow_mut().remove(&id);
+        self.small.borrow_mut().remove(&id);
+        self.large.borrow_mut().remove(&id);
     }
 
     pub fn weight(&self) -> u64 {
         self.directories.borrow().weight()
-            + self.pages.borrow().weight()
+            + self.small.borrow().weight()
+            + self.large.borrow().weight()
             + self.snapshot_lists.borrow().weight()
+    }
+}
+
+struct Outlines<'a>(&'a InodeCache);
+
+impl Pages for Outlines<'_> {
+    async fn read_directory(&self, id: ObjectId, length: u16) -> Result<Rc<Directory>, Unreadable> {
+        self.0.read_directory(id, length).await
+    }
+
+    async fn page(&self, page: &Child) -> Result<Page, Unreadable> {
+        let found = self.0.small.borrow().peek(&page.id).cloned();
+        found.map(|(Small::Page(page) | Small::Outline(page))| page).ok_or(Unreadable(page.id))
+    }
+
+    async fn snapshots(&self, list: ObjectId) -> Result<Rc<Vec<Snapshot>>, Unreadable> {
+        self.0.snapshots(list).await
     }
 }
 
@@ -89,7 +168,7 @@ impl Pages for InodeCache {
     }
 
     async fn page(&self, page: &Child) -> Result<Page, Unreadable> {
-        self.pages.borrow().get(&page.id).cloned().ok_or(Unreadable(page.id))
+        self.cached_page(page.id).ok_or(Unreadable(page.id))
     }
 
     async fn snapshots(&self, list: ObjectId) -> Result<Rc<Vec<Snapshot>>, Unreadable> {
@@ -128,15 +207,14 @@ impl Pages for Gateway {
     }
 
     async fn page(&self, page: &Child) -> Result<Page, Unreadable> {
-        let pages = &self.cache.inodes.pages;
-        if let Some(cached) = pages.borrow().get(&page.id) {
-            return Ok(cached.clone());
+        if let Some(cached) = self.cache.inodes.cached_page(page.id) {
+            return Ok(cached);
         }
         let loaded: Page = Box::pin(self.read_inode(page.id, page.length)).await?;
         if loaded.number() != page.id.slot {
             return Err(Unreadable(page.id));
         }
-        pages.borrow_mut().insert(page.id, loaded.clone());
+        self.cache.inodes.keep_page(page.id, &loaded);
         Ok(loaded)
     }
 

@@ -16,6 +16,7 @@ mod inode_cache;
 mod messages;
 mod meter;
 mod order;
+mod read_ahead;
 mod remote;
 mod shared_fetches;
 mod slab;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kelpie_types::{BLOCKS_PER_OBJECT, Slot};
+use kelpie_types::{BLOCKS_PER_OBJECT, BlockMask, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::layer::{self, Layer, Layers};
@@ -100,6 +100,14 @@ impl Page {
     /// All its layers, in slot order.
     pub fn layers(&self) -> impl Iterator<Item = Layer> {
         self.entries().flat_map(|(slot, bytes)| decoded(slot, bytes))
+    }
+
+    /// A guess at this page in 15 bytes a slot: each slot's largest layer, as if it had all the blocks.
+    pub fn outline(&self) -> Self {
+        Self::empty(self.number).with(self.entries().map(|(slot, bytes)| {
+            let largest = decoded(slot, bytes).into_iter().max_by_key(|layer| layer.blocks.len());
+            (slot, largest.into_iter().map(|layer| Layer { blocks: BlockMask::full(), ..layer }).collect())
+        }))
     }
 
     /// The slots that have layers, a bit for each.
@@ -200,7 +208,7 @@ impl Builder {
 
 #[cfg(test)]
 mod tests {
-    use kelpie_types::{BlockMask, DiskId, ObjectId, Position, codec};
+    use kelpie_types::{DiskId, ObjectId, Position, codec};
 
     use super::*;
 

@@ -259,7 +259,7 @@ impl Session {
         // After a salvage, holders may have other objects that were born at these positions.
         let per_list = (!self.must_leap()).then_some(self.rt.bounds().snapshots_per_object);
         folded.store_snapshots(&base.meta, through, per_list);
-        gateway.cache.inodes.keep(&folded);
+        gateway.cache.inodes.keep(&folded).await;
         // The drives' reserves are for checkpoints that give back more than they take.
         let frees = !folded.retired.is_empty()
             || steps.iter().any(|step| {
