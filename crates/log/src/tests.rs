@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::{Address, Local, Message, Service};
 use kelpie_epoch::{Epoch, Member, State, View};
-use kelpie_fake::{Drive, Machine, Process, World};
+use kelpie_fake::{Machine, Process, World};
 use kelpie_peers::{Membership, Peers};
 use kelpie_types::{Incarnation, Life, LogId, NodeId};
 use kelpie_wal::Wal;
@@ -190,11 +190,11 @@ fn a_pointer_is_dropped_only_once_no_former_peer_is_left_behind_and_never_by_a_h
     assert!(leavers.iter().all(|&id| !keeps_pointer(id)));
 }
 
-/// For a second, one log floods its keepers while another makes lone small appends. Gives the ninth decile of
-/// their waits, and the bytes of the flood.
-fn small_appends_beside_bulk(prepare: impl Fn(&Drive)) -> (Duration, u64) {
+/// For a second, one log floods drives of 256 MiB/s while another makes lone appends of these lengths in turn.
+/// Gives the ninth decile of their waits, and the bytes of the flood.
+fn appends_beside_bulk(lengths: &'static [usize]) -> (Duration, u64) {
     let (rig, quiet) = Rig::new(0);
-    rig.nodes.iter().for_each(|node| prepare(&node.machine.drive()));
+    rig.nodes.iter().for_each(|node| node.machine.drive().set_bandwidth(256 << 20));
     let (logs, other) = (rig.nodes[0].logs.clone(), LogId(LOG.0 + 1));
     let (mut waits, bulk_bytes) = rig.on(0, async move {
         logs.create(other, Bytes::new()).await.unwrap();
@@ -214,7 +214,7 @@ fn small_appends_beside_bulk(prepare: impl Fn(&Drive)) -> (Duration, u64) {
             let (before, end) = (busy.committed(), rt.now() + Duration::from_secs(1));
             while rt.now() < end {
                 let began = rt.now();
-                quiet.commit(quiet.append(payload(4096))).await.unwrap();
+                quiet.commit(quiet.append(payload(lengths[waits.len() % lengths.len()]))).await.unwrap();
                 waits.push(rt.now() - began);
                 rt.sleep(Duration::from_millis(5)).await;
             }
@@ -230,17 +230,15 @@ fn small_appends_beside_bulk(prepare: impl Fn(&Drive)) -> (Duration, u64) {
 /// On a drive of 256 MiB/s, a frame of 4 MiB takes 16 ms.
 #[test]
 fn a_small_append_waits_behind_only_a_little_of_another_logs_bulk() {
-    let (ninth_decile, bulk_bytes) = small_appends_beside_bulk(|drive| drive.set_bandwidth(256 << 20));
+    let (ninth_decile, bulk_bytes) = appends_beside_bulk(&[4096]);
     assert!(ninth_decile < Duration::from_millis(8), "{ninth_decile:?}");
     assert!(bulk_bytes > 170 << 20, "the busy log got only {bulk_bytes} bytes through");
 }
 
 #[test]
-fn bulk_is_not_held_back_where_syncs_are_slow_whatever_their_size() {
-    let latency = Duration::from_micros(200)..=Duration::from_millis(10);
-    let (_, bulk_bytes) = small_appends_beside_bulk(|drive| drive.set_latency(latency.clone()));
-    // A fixed limit lets 40 MiB through.
-    assert!(bulk_bytes > 55 << 20, "the busy log got only {bulk_bytes} bytes through");
+fn a_large_append_does_not_queue_behind_another_logs_bulk() {
+    let (ninth_decile, _) = appends_beside_bulk(&[4096, 64 << 10]);
+    assert!(ninth_decile < Duration::from_millis(10), "{ninth_decile:?}");
 }
 
 #[test]

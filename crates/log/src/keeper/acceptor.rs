@@ -125,13 +125,10 @@ impl Keeper {
     }
 
     pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Vec<Result<(), Refusal>> {
-        let permit = self.bulk_limit.admit(&append).await;
+        let _permit = self.bulk_limit.admit(&append, self.peers.rt()).await;
         let replies: Vec<_> = append.logs.into_iter().map(|log| self.accept(from, log)).collect();
         if replies.iter().any(Result::is_ok) {
             self.wal.sync().await;
-            if let Some(permit) = permit {
-                permit.note_synced();
-            }
         }
         replies
     }

@@ -57,7 +57,7 @@ impl Keeper {
             incarnation,
             damage_id,
             wal,
-            bulk_limit: BulkLimit::new(peers.rt().clone()),
+            bulk_limit: BulkLimit::default(),
             to_examine: RefCell::new(logs.keys().copied().collect()),
             logs: RefCell::new(logs),
             examined_epoch: Cell::new(0),
