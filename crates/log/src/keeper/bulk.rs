@@ -47,9 +47,8 @@ impl BulkLimit {
             shares.iter().for_each(|&(log, _)| self.note_small_append(log, now));
             return None;
         }
-        let is_in_the_way_of = |(small, at): (LogId, Instant)| {
-            now - at < MEMORY && shares.iter().any(|&(log, _)| log != small)
-        };
+        let is_in_the_way_of =
+            |(small, at): (LogId, Instant)| now - at < MEMORY && shares.iter().any(|&(log, _)| log != small);
         if self.small_appends.get().into_iter().flatten().any(is_in_the_way_of) {
             let fits = |(log, bytes): &(LogId, usize)| {
                 self.admitted.borrow().get(log).is_none_or(|ahead| ahead + bytes <= BYTES_PER_LOG)
