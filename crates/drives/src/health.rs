@@ -18,7 +18,7 @@ use crate::timeouts::{
 };
 
 const PROBE_FILE: &str = "probe";
-const HANGS: &str = "it doesn't answer in time";
+pub const HANGS: &str = "it doesn't answer in time";
 
 #[derive(Debug, thiserror::Error)]
 enum ProbeError {

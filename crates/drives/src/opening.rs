@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use kelpie_env::{FileError, Folder, Rt, race};
 use kelpie_front::DriveState;
 use kelpie_store::{OpenError, Options, Store};
@@ -10,6 +11,7 @@ use kelpie_types::ClusterId;
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
+use crate::health::HANGS;
 use crate::label::Label;
 use crate::placement::Share;
 use crate::progress::Tracked;
@@ -86,7 +88,8 @@ impl Drives {
         loop {
             let scope = Scope::new(&self.rt);
             let halted = async { Err(Unusable::Halted(scope.halted().await)) };
-            let Err(error) = race(halted, self.serve(&drive, &scope, claimed.take())).await;
+            let watchdog = self.give_up_if_slow_to_open(&drive).then(|()| std::future::pending());
+            let Err(error) = race(race(halted, watchdog), self.serve(&drive, &scope, claimed.take())).await;
             let has_served = matches!(drive.state(), DriveState::Ok | DriveState::Stalled);
             let cause = Some(error.to_string());
             if cause != drive.cause() {
@@ -98,6 +101,16 @@ impl Drives {
                 self.changed.until(|| (!self.has_usable_drive()).then_some(())).await;
             }
             self.rt.sleep(OPEN_INTERVAL).await;
+        }
+    }
+
+    /// The opening goes on, and the drive is served if it ever ends.
+    async fn give_up_if_slow_to_open(&self, drive: &Drive) {
+        self.changed.until(|| self.cluster.get()).await;
+        self.rt.sleep(START_TIMEOUT).await;
+        if drive.state() == DriveState::Opening {
+            self.set_state(drive, DriveState::Missing, Some(HANGS.into()));
+            self.give_up(drive);
         }
     }
 

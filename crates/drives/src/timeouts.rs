@@ -26,7 +26,7 @@ pub const FULL_MEMORY: Duration = Duration::from_secs(5);
 pub const OPEN_INTERVAL: Duration = Duration::from_secs(5);
 /// Once one drive is loaded, a start waits as long again for the others, and at least this.
 pub const START_GRACE: Duration = Duration::from_secs(2);
-/// How long a start waits for the first.
+/// How long a start waits for the first, and health for any.
 pub const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long `drive add` waits to see whether the folder will do.
 pub const ADD_TIMEOUT: Duration = Duration::from_secs(10);

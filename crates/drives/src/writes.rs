@@ -16,6 +16,8 @@ pub struct Transfer<'a> {
     drives: &'a Drives,
     object: ObjectId,
     target: Option<(Rc<Volume>, kelpie_store::Transfer)>,
+    /// What that copy covered then. A fetch may skip no more, whatever the node's other copies have.
+    pub coverage: Coverage,
 }
 
 impl Transfer<'_> {
@@ -52,9 +54,12 @@ impl Drives {
     }
 
     pub fn transfer(&self, object: ObjectId) -> Transfer<'_> {
-        let volume = self.best(object).map(|(volume, _)| volume).or_else(|| self.place_new(object));
+        let (volume, coverage) = match self.best(object) {
+            Some((volume, copy)) => (Some(volume), copy.coverage),
+            None => (self.place_new(object), Coverage::default()),
+        };
         let target = volume.map(|volume| (volume.clone(), volume.store.transfer(object)));
-        Transfer { drives: self, object, target }
+        Transfer { drives: self, object, target, coverage }
     }
 
     async fn write(

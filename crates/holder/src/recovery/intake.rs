@@ -251,7 +251,7 @@ impl Holder {
     async fn pull(&self, fetch: &Fetch) -> Option<()> {
         let Fetch { object, source, urgent, .. } = *fetch;
         let transfer = self.store.transfer(object);
-        let except = self.store.info(object).map(|copy| copy.coverage).unwrap_or_default();
+        let except = transfer.coverage.clone();
         let (mut from, mut promised, mut blocks) = ((0, Position::ZERO), None::<Coverage>, Vec::new());
         let store = |coverage, blocks| self.intake.time_storing(transfer.merge(coverage, blocks));
         loop {

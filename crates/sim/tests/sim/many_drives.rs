@@ -496,3 +496,20 @@ fn block_maps_on_bad_sectors_do_not_take_the_node_down() {
         disk.expect_whole(&cluster).await;
     });
 }
+
+#[test]
+fn a_drive_that_hangs_at_start_holds_up_neither_its_node_nor_health() {
+    Cluster::simulate(0, layout(3), async |cluster| {
+        let disk = Disk::filled(&cluster).await;
+        cluster.machine(VICTIM).kill();
+        device(&cluster, VICTIM).freeze();
+        cluster.start(VICTIM);
+        cluster.sleep(secs(3)).await;
+        assert!(cluster.try_server(VICTIM).is_some(), "it hasn't joined");
+        disk.expect_whole(&cluster).await;
+        assert_eq!(drive(&cluster, PATH).await.state, DriveState::Missing);
+        device(&cluster, VICTIM).mend();
+        until(&cluster, PATH, |drive| drive.state == DriveState::Ok).await;
+        disk.expect_whole(&cluster).await;
+    });
+}
