@@ -42,7 +42,8 @@ A call ends after a second, with the answers that it has. So no timeout depends 
 | A node's | nothing but the inode pages of a region's snapshots | 4 regions of 65,536 slots |
 | Calls | for each disk, its homes; and one for each second of reading | 600 for a quick check of a disk, where there were 75,000 |
 
-The node whose API is used works on four regions, and deals the rest out at random.
+The node whose API is used works on four regions, and deals the rest out at random. With 4,000 clones of a 64 MiB image, on six nodes of a very busy machine, a check read 192 MiB in 11 s,
+and a quick one took as long. Four disks in five were dealt out. Nothing larger has been run: the table above is arithmetic.
 
 ## Changing nothing
 

@@ -31,6 +31,7 @@ each figure is the median of eleven pairs of one second. The second column has `
 | 128 KiB of the hot slots | 1.40 | 0.68 |
 
 The old store's half speed is gone, since a read needs one leaf however many there are. The two low figures are for slots whose maps are 180 times as large as the other disk's, which still fit in the tiny cache.
+So they compare a read that loads a leaf with one that doesn't. In a profile, decoding leaves took 8% of the nodes' time, and walking the root's long list of leaves about 12%. Neither has been mended, and the goal of 0.9 is missed there.
 
 ## Takeovers
 
