@@ -17,8 +17,9 @@ near its head, sent again, and hedged to all five keepers. The simulator showed 
 |---|--:|--:|--:|--:|
 | Before | 5,744 | on 3 hosts | 266 | 71 of 78 |
 | With the first version of the rules | 9,019 | none | 10 | 5 of 52 |
+| At 7124c37, for a minute | 9,545 | none | 4 | 0 of 96 |
 
-The second run also had the new store and `--drop-excess`, so the gain in rate isn't all from the rules.
+The later runs also had the new store and `--drop-excess`, so the gain in rate isn't all from the rules.
 
 Hedging took three tries. The figure is the simulator's rate at depth 128 over that at depth 2, on full links:
 
@@ -42,7 +43,8 @@ before its first slow answer. Logs with little in flight are exempt, so that a s
 | Mixed sizes | 11,554 | 88% | 1,388 | 1.11 |
 | 4 KiB | 45,123 | 89% | 435 | 0.58 |
 
-The best rate is the highest of closed loops at depths 4, 16 and 128. In the simulator, with full links, eight seeds kept 88 to 99% of the rate at depth 2.
+The best rate is the highest of closed loops at depths 4, 16 and 128. In the simulator, with full links, eight seeds kept 88 to 99% of the rate at depth 2. That test took 6 GB, so its links and drives
+were then halved. With half the disks too, it passed without `peers/backlog.rs`, so they stayed.
 
 ## Health
 
@@ -64,7 +66,7 @@ A counting allocator, never committed, showed that only about 370 MiB was ever l
 in use, while the 4 KiB writes took mimalloc from about 25 MiB live to 185. Memory went back only after a minute unused. It wasn't arenas for each thread, since glibc has one.
 
 **Chosen:** a soft limit. Beyond the cache plus 160 MiB, both heaps give back all that is free after each 32 MiB of growth. Smaller nodes never pay for that.
-The same load then peaked at 496, with the changes below too. Its 4 KiB writes ran at 33,100 a second, against 32,400.
+The six hosts then peaked at 457 and the harsher load at 496, with the changes below too. Its 4 KiB writes ran at 33,100 a second, against 32,400.
 
 Adding the bounds up showed that the stated figure had never followed from them. The lanes alone allowed over 700 MiB, each vhost-user guest had 8 MiB of its own, and nothing but their number limited a holder's replies.
 Those are now bounded for the whole node. The sum is [512 MiB](../docs/bounds.md#memory), and the runbook says so, though no run came near it. Three of its lines are allowances, and not enforced.

@@ -15,7 +15,7 @@ use crate::rig::*;
 const NODES: usize = 6;
 const DISKS_PER_NODE: usize = 4;
 /// Enough to keep the cluster busy, and as many as a guest's queue holds.
-const SHALLOW: u64 = 2;
+const SHALLOW: u64 = 4;
 const DEEP: u64 = 128;
 /// Every eighth write is large enough to be staged.
 const SIZES: [usize; 8] = [1, 6, 6, 6, 2, 6, 6, 16];
@@ -68,15 +68,15 @@ async fn expect_no_collapse(cluster: Rc<Cluster>, restrict: impl Fn(usize)) {
 
 #[test]
 fn full_links_cost_only_time() {
-    Cluster::simulate(0, Layout { cache_size: 64 << 20, ..Layout::of(NODES) }, async |cluster| {
-        expect_no_collapse(cluster.clone(), |node| cluster.machine(node).set_bandwidth(Some(16 << 20))).await;
+    Cluster::simulate(0, Layout { cache_size: 32 << 20, ..Layout::of(NODES) }, async |cluster| {
+        expect_no_collapse(cluster.clone(), |node| cluster.machine(node).set_bandwidth(Some(8 << 20))).await;
     });
 }
 
 #[test]
 fn busy_drives_cost_only_time() {
-    Cluster::simulate(0, Layout { cache_size: 64 << 20, ..Layout::of(NODES) }, async |cluster| {
-        expect_no_collapse(cluster.clone(), |node| cluster.machine(node).drive().set_bandwidth(24 << 20))
+    Cluster::simulate(0, Layout { cache_size: 32 << 20, ..Layout::of(NODES) }, async |cluster| {
+        expect_no_collapse(cluster.clone(), |node| cluster.machine(node).drive().set_bandwidth(12 << 20))
             .await;
     });
 }
