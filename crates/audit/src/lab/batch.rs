@@ -40,6 +40,9 @@ pub struct Options {
     /// The size of the cluster, in scenarios that don't fix it.
     #[arg(long, default_value_t = MEMBERS as u8, value_parser = clap::value_parser!(u8).range(5..=MEMBERS as i64))]
     pub hosts: u8,
+    /// How many --drive folders every other node has. With 0, all keep their objects in --data.
+    #[arg(long, default_value_t = 3)]
+    pub drives: usize,
     /// Trials at once [default: one for every three cores]
     #[arg(long)]
     parallel: Option<usize>,

@@ -1,6 +1,6 @@
 //! The node processes of one trial.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -23,14 +23,16 @@ pub const MEMBERS: usize = 7;
 /// With spares, which join later.
 pub const MACHINES: usize = MEMBERS + 2;
 
+/// Short, so that the scrubber meets overwrites and faults.
+const SCRUB_PERIOD: &str = "30s";
 const STOP_TIMEOUT: Duration = Duration::from_secs(40);
 
 pub struct Cluster<'a> {
     pub trial: &'a Trial,
     pub drives: Vec<Drive>,
     processes: Vec<Option<Child>>,
-    /// Older releases have no such flag, and are run to show that a scenario can fail.
-    has_run_dir: bool,
+    /// Older releases lack some flags, and are run to show that a scenario can fail.
+    help: String,
 }
 
 pub fn name(node: usize) -> String {
@@ -50,11 +52,12 @@ impl<'a> Cluster<'a> {
         let file = File::options().write(true).create_new(true).mode(0o600).open(trial.secret_file());
         file.and_then(|mut file| file.write_all(&secret.stdout)).map_err(at(&trial.secret_file()))?;
         let in_memory = trial.options.data.is_none() || trial.scenario.fills_drives();
-        let drives = (0..MACHINES).map(|node| Drive::new(trial.drives().join(name(node)), in_memory));
+        let drives = (0..MACHINES)
+            .map(|node| Drive::new(trial.drives().join(name(node)), trial.stores(node), in_memory));
         let processes = (0..MACHINES).map(|_| None).collect();
         let help = Command::new(binary).args(["node", "--help"]).output().map_err(at(binary))?;
-        let has_run_dir = String::from_utf8_lossy(&help.stdout).contains("--run-dir");
-        let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes, has_run_dir };
+        let help = String::from_utf8_lossy(&help.stdout).into_owned();
+        let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes, help };
         cluster.spawn(0, &["--bootstrap"])?;
         (1..trial.hosts()).try_for_each(|node| cluster.start(node))?;
         Ok(cluster)
@@ -97,10 +100,12 @@ impl<'a> Cluster<'a> {
             .args(["--cache-size", &options.cache_size, "--repair-after", &options.repair_after])
             .arg("--data")
             .arg(self.drives[node].data())
+            .args(self.drives[node].stores().into_iter().flat_map(|store| ["--drive".into(), store]))
             .arg("--secret-file")
             .arg(self.trial.secret_file())
             .args(vhost)
-            .args(self.has_run_dir.then(|| ["--run-dir".into(), run_dir(node)]).into_iter().flatten())
+            .args(self.if_known("--run-dir", run_dir(node)))
+            .args(self.if_known("--scrub-period", SCRUB_PERIOD))
             .args(extra)
             .envs(self.trial.mode.environment().iter().copied())
             .stdin(Stdio::null())
@@ -112,6 +117,10 @@ impl<'a> Cluster<'a> {
         self.processes[node] =
             Some(child.map_err(|source| Error::Spawn { program: "nsenter".into(), source })?);
         Ok(())
+    }
+
+    fn if_known(&self, flag: &str, value: impl Into<OsString>) -> Vec<OsString> {
+        if self.help.contains(flag) { vec![flag.into(), value.into()] } else { Vec::new() }
     }
 
     pub fn signal(&self, nodes: &[usize], signal: Signal) {

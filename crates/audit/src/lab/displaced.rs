@@ -126,7 +126,7 @@ impl Nemesis<'_> {
         let late = if self.rng.bool() { self.victims(2, dead.clone()) } else { Vec::new() };
         self.fault(FaultKind::Older, &dead, |this| {
             this.crash(&dead)?;
-            losers.iter().try_for_each(|node| this.cluster.drives[*node].restore(true))?;
+            losers.iter().try_for_each(|node| this.restore(*node, true))?;
             this.start(&this.others(&late))?;
             this.hold(0..=8000)?;
             this.start(&late)

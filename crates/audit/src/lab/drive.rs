@@ -1,4 +1,4 @@
-//! A node's drive, and the harm that can come to it.
+//! A node's folders, and the harm that can come to them.
 
 use std::fs::{self, File};
 use std::io;
@@ -17,11 +17,13 @@ const ROOMY: u64 = 16 << 30;
 
 pub struct Drive {
     root: PathBuf,
+    /// How many `--drive` folders it has. They share its space.
+    stores: usize,
 }
 
 impl Drive {
     /// Only a drive in memory can be filled.
-    pub fn new(root: PathBuf, in_memory: bool) -> Result<Drive> {
+    pub fn new(root: PathBuf, stores: usize, in_memory: bool) -> Result<Drive> {
         fs::create_dir_all(&root).map_err(at(&root))?;
         if in_memory {
             tool(
@@ -31,41 +33,58 @@ impl Drive {
                 "",
             )?;
         }
-        let drive = Drive { root };
+        let drive = Drive { root, stores };
         drive.empty()?;
         Ok(drive)
     }
 
+    /// For `--data`.
     pub fn data(&self) -> PathBuf {
+        if self.stores == 0 { self.whole() } else { self.whole().join("log") }
+    }
+
+    /// For `--drive`.
+    pub fn stores(&self) -> Vec<PathBuf> {
+        (0..self.stores).map(|store| self.whole().join(format!("drive{store}"))).collect()
+    }
+
+    fn whole(&self) -> PathBuf {
         self.root.join("data")
     }
 
+    fn folders(&self) -> Vec<PathBuf> {
+        [vec![self.data()], self.stores()].concat()
+    }
+
+    /// All of the node's folders or, half the time, one. Then the rest give no hint that anything was lost.
+    pub fn some_folders(&self, rng: &mut Rng) -> Vec<PathBuf> {
+        if rng.bool() { self.folders() } else { Vec::from_iter(rng.choice(self.folders())) }
+    }
+
     pub fn empty(&self) -> Result<()> {
-        let data = self.data();
-        if data.exists() {
-            fs::remove_dir_all(&data).map_err(at(&data))?;
-        }
-        fs::create_dir(&data).map_err(at(&data))
+        self.folders().iter().try_for_each(|folder| empty(folder))
     }
 
     /// The node must be paused, so that this is what a crash would have left.
     pub fn back_up(&self) -> Result<()> {
-        copy(&self.data(), &self.root.join("backup"))
+        copy(&self.whole(), &self.root.join("backup"))
     }
 
     /// In place, files keep their inodes, as when a VM or a filesystem is rolled back. That is harder to notice.
-    pub fn restore(&self, in_place: bool) -> Result<()> {
-        let (data, backup) = (self.data(), self.root.join("backup"));
-        if in_place {
-            for file in files(&data) {
-                if !backup.join(file.strip_prefix(&data).expect("it was found there")).exists() {
-                    fs::remove_file(&file).map_err(at(&file))?;
+    pub fn restore(&self, folders: &[PathBuf], in_place: bool) -> Result<()> {
+        let backup = |path: &Path| {
+            self.root.join("backup").join(path.strip_prefix(self.whole()).expect("it is this node's"))
+        };
+        for folder in folders {
+            if in_place {
+                for file in files(folder).iter().filter(|file| !backup(file).exists()) {
+                    fs::remove_file(file).map_err(at(file))?;
                 }
+                copy(&backup(folder), folder)?;
+            } else {
+                replace(&backup(folder), folder)?;
             }
-        } else {
-            self.empty()?;
         }
-        copy(&backup, &data)?;
         self.forget_backup()
     }
 
@@ -100,7 +119,7 @@ impl Drive {
     /// Flips bits in about half of the files, more in the larger ones. Returns how many.
     pub fn flip_bits(&self, rng: &mut Rng) -> usize {
         let mut flipped = 0;
-        for path in files(&self.data()) {
+        for path in files(&self.whole()) {
             // A running node may delete or shorten a file under us; that one just escapes.
             let Ok(file) = File::options().read(true).write(true).open(&path) else { continue };
             let length = file.metadata().map_or(0, |metadata| metadata.len());
@@ -123,6 +142,18 @@ fn flip_one(file: &File, length: u64, rng: &mut Rng) -> Option<()> {
         file.read_exact_at(&mut byte, offset).ok().filter(|()| byte != [0])?;
         file.write_all_at(&[byte[0] ^ (1 << rng.u8(..8))], offset).ok()
     })
+}
+
+pub fn empty(folder: &Path) -> Result<()> {
+    if folder.exists() {
+        fs::remove_dir_all(folder).map_err(at(folder))?;
+    }
+    fs::create_dir_all(folder).map_err(at(folder))
+}
+
+pub fn replace(from: &Path, to: &Path) -> Result<()> {
+    empty(to)?;
+    copy(from, to)
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {

@@ -22,7 +22,7 @@ impl Nemesis<'_> {
         self.hold(3000..=15_000)?;
         self.fault(FaultKind::Older, &all, |this| {
             this.crash(&all)?;
-            older.iter().try_for_each(|node| this.cluster.drives[*node].restore(true))?;
+            older.iter().try_for_each(|node| this.restore(*node, true))?;
             this.start(&this.others(late))?;
             this.hold(30_000..=35_000)?;
             this.start(late)

@@ -14,6 +14,7 @@ mod network;
 mod orders;
 mod reserved;
 mod scenario;
+mod servicing;
 pub mod trial;
 
 use std::io::Write;

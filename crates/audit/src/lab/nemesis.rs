@@ -1,15 +1,16 @@
 //! The means of doing harm, the record of it, and the budget that keeps it within the promises.
 //!
 //! The budget: between two truthful `health: ok`s, at most two nodes have their data lost, rolled back
-//! or damaged. A node that is silent counts for nothing, however long, and nor does a reboot.
+//! or damaged, on one drive or on all. A node that is silent counts for nothing, however long, and nor does a reboot.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 
 use super::cluster::{self, Cluster, MACHINES};
-use super::network;
+use super::{drive, network};
 use crate::error::Result;
 use crate::history::{Event, Fault, FaultKind, IncidentKind, Micros, SECOND};
 use crate::kelpie::Endpoint;
@@ -154,6 +155,29 @@ impl<'a> Nemesis<'a> {
     pub fn reboot(&mut self, nodes: &[usize]) -> Result<()> {
         self.recorder.journal.log(Event::Tally("reboots".into(), nodes.len() as u64));
         self.cluster.reboot(nodes)
+    }
+
+    /// Empties one or all of a dead node's folders. Rot may be in any, so a rotten node loses all.
+    pub fn empty(&mut self, node: usize) -> Result<()> {
+        if self.rotten.contains(&node) {
+            return self.cluster.drives[node].empty();
+        }
+        self.some_folders(node).iter().try_for_each(|folder| drive::empty(folder))
+    }
+
+    /// Rolls back one or all of a dead node's folders.
+    pub fn restore(&mut self, node: usize, in_place: bool) -> Result<()> {
+        let folders = self.some_folders(node);
+        self.cluster.drives[node].restore(&folders, in_place)
+    }
+
+    fn some_folders(&mut self, node: usize) -> Vec<PathBuf> {
+        let drive = &self.cluster.drives[node];
+        let folders = drive.some_folders(&mut self.rng);
+        if folders.len() <= drive.stores().len() {
+            self.recorder.tally("losses of one folder of several");
+        }
+        folders
     }
 
     pub fn set_members(&mut self, members: Vec<usize>) {

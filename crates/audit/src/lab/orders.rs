@@ -208,7 +208,7 @@ impl Nemesis<'_> {
     }
 
     /// Repeats a command until it is done, which it must be once the cluster has had time to recover.
-    fn insist(&mut self, line: &str) -> Result<()> {
+    pub(super) fn insist(&mut self, line: &str) -> Result<()> {
         let recorder = self.recorder.clone();
         let deadline = recorder.journal.now() + recorder.load.settle * SECOND;
         loop {

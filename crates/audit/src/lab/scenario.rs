@@ -38,6 +38,8 @@ pub enum Scenario {
     Moving,
     /// A holder freezes, so that writes are staged on a stand-in, and then the other two are destroyed
     StandIns,
+    /// Every holder of an object has a drive drained and wiped, and then two have one pulled out or swapped
+    Drives,
     /// All but two gateways are paused for longer than a request may stall
     Eclipse,
     /// A partition heals during repair, and comes back, twice
@@ -122,7 +124,7 @@ impl Scenario {
             Scenario::Desertion => Mode::Floods,
             Scenario::Latecomers => Mode::Crowd,
             Scenario::Moving | Scenario::Keepers => Mode::Residents,
-            Scenario::StandIns => Mode::Bulk,
+            Scenario::StandIns | Scenario::Drives => Mode::Bulk,
             Scenario::Restart => Mode::Snapshots,
             Scenario::Outage | Scenario::Reservations | Scenario::Stragglers => Mode::Reserved,
             _ => Mode::Plain,
@@ -136,6 +138,7 @@ impl Scenario {
             Scenario::Stragglers => &["fault Withhold"],
             Scenario::Moving => &["faults on cue"],
             Scenario::StandIns => &["kelpie_hedged_stagings_total"],
+            Scenario::Drives => &["drives drained", "drives lost"],
             Scenario::Limp => &["kelpie_hedged_appends_total", "kelpie_hedged_reads_total"],
             Scenario::Detour => &["kelpie_relayed_calls_total"],
             Scenario::Desertion => &["desertions in a stall", "desertions at other times"],
@@ -154,7 +157,7 @@ impl Scenario {
     pub fn harms_data(self) -> bool {
         use Scenario::*;
         matches!(self, Older | Join | Rot | Holders | Keepers | Empty | Relapse | Moving | StandIns)
-            || matches!(self, Latecomers | Casualties | FailedStarts | ThreeHosts | FourHosts)
+            || matches!(self, Latecomers | Casualties | FailedStarts | ThreeHosts | FourHosts | Drives)
     }
 }
 
@@ -182,6 +185,7 @@ impl Nemesis<'_> {
             Scenario::Stragglers => self.stragglers(),
             Scenario::Moving => self.moving(),
             Scenario::StandIns => self.stand_ins(),
+            Scenario::Drives => self.change_drives(),
             Scenario::Eclipse => self.eclipse(),
             Scenario::Tide => self.tide(),
             Scenario::Detour => self.detour(),
@@ -320,7 +324,7 @@ impl Nemesis<'_> {
         let all = [victims, bystanders].concat();
         self.fault(FaultKind::Empty, &all, |this| {
             this.crash(&all)?;
-            victims.iter().try_for_each(|node| this.cluster.drives[*node].empty())?;
+            victims.iter().try_for_each(|node| this.empty(*node))?;
             this.start(&this.others(victims))?;
             this.hold(down_ms)?;
             this.start(victims)
@@ -355,7 +359,10 @@ impl Nemesis<'_> {
         let all = [&victims[..], &bystanders].concat();
         self.fault(FaultKind::Older, &all, |this| {
             this.crash(&all)?;
-            victims.iter().try_for_each(|node| this.cluster.drives[*node].restore(this.rng.bool()))?;
+            for &node in &victims {
+                let in_place = this.rng.bool();
+                this.restore(node, in_place)?;
+            }
             this.start(&all)
         })
     }

@@ -40,6 +40,12 @@ impl Trial {
         }
     }
 
+    /// Every other node has several drives, so that each trial has both kinds.
+    pub fn stores(&self, node: usize) -> usize {
+        let several = self.scenario == Scenario::Drives || (self.seed + node as u64).is_multiple_of(2);
+        if several { self.options.drives } else { 0 }
+    }
+
     pub fn secret_file(&self) -> PathBuf {
         self.folder.join("secret")
     }

@@ -28,7 +28,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use crate::history::{Event, Front, Id, IncidentKind, Journal, NEVER, SECOND};
-use crate::kelpie::{Endpoint, Kelpie};
+use crate::kelpie::{Endpoint, Kelpie, Outcome};
 use crate::sector::{MIB, Pattern};
 use cue::Cues;
 pub use cue::Moment;
@@ -135,13 +135,14 @@ impl Recorder {
             self.kelpie.run(node, "check --repair", timeout);
             self.await_health(|| ());
         }
-        let outcome = self.kelpie.run(node, "check", timeout);
-        if outcome.exit == Some(0) {
-            self.journal.log(Event::Verified);
-        } else {
-            let detail = format!("exit {:?}: {} {}", outcome.exit, outcome.stdout, outcome.stderr);
-            self.journal.incident(IncidentKind::CheckFailed, detail);
+        for line in ["check --quick", "check"] {
+            let Outcome { exit, stdout, stderr } = self.kelpie.run(node, line, timeout);
+            if exit != Some(0) {
+                let detail = format!("`{line}` exited {exit:?}: {stdout} {stderr}");
+                return self.journal.incident(IncidentKind::CheckFailed, detail);
+            }
         }
+        self.journal.log(Event::Verified);
     }
 
     /// Those that keep their disks busy.
