@@ -34,6 +34,15 @@ with a host frozen half-way, from one build, interleaved. CPU is the gateway's, 
 
 The first runs were at a load average of 57 to 80 on 32 cores, and the second at 24 to 44, so the waits show only who breaks first. In its first run the loser fell 30 s behind.
 
+Among ten nodes the machine was too busy to show whether the main number has moved. At a load average of about 85, in two interleaved pairs, p99 after the fault was 141 and 892 ms with a
+connection for each lane, and 1,091 and 125 ms with the workers. I/Os per CPU-second were 2,105 and 2,338, against 1,956 and 2,118. That may be a real loss, or the larger batches
+of the runs that waited longer for a core. It needs a quiet machine.
+
+## What it came to
+
+With all of 300 nodes on one machine as gateways (`scripts/crowd --nodes 300 --disks 600 --rate 200 --light`), a node had 611 sockets to peers, and at most 638, and opened none under load.
+That is two for each peer and about a dozen more. Going from 168 sockets to 610 took 4 MiB, and no CPU that showed. 600 nodes couldn't be started on that machine, which was busy.
+
 ## What it costs
 
 - A lost packet on a shared connection holds up all its lanes until it is sent again.

@@ -2,7 +2,7 @@
 //!
 //! One host has guests. The figures are for the whole cluster, less what it spends with those guests idle, and
 //! `--no-capture` shows them. They overstate a large cluster's totals: any node that holds an object also does
-//! paced work, such as audits and its store's commits, which the guests of all hosts would share.
+//! paced work, such as audits and timing its drive, which the guests of all hosts would share.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -76,7 +76,8 @@ fn costs_of_an_io(nodes: usize, load: &Load) -> Costs {
             };
             join_all(guests.iter().map(run)).await.into_iter().sum::<u64>() as f64
         };
-        cluster.sleep(2 * QUIET).await;
+        // New nodes have their files to prepare.
+        cluster.sleep(secs(40)).await;
         let (idle, ()) = spent_during(&cluster, cluster.sleep(IDLE)).await;
         run_for(load.warm_up).await;
         let (mut costs, ios) = spent_during(&cluster, run_for(load.period)).await;
@@ -136,9 +137,50 @@ fn a_busy_hosts_ios_cost_little_more_among_600_hosts_than_among_10() {
     let [small, medium, large] = [10, 100, 600].map(|nodes| costs_of_an_io(nodes, &load));
     let calls =
         |costs| calls(costs, &["append", "confirm", "read", "stage", "merge", "brief", "free", "ping"]);
-    assert!(calls(&small) <= 2.4);
+    assert!(calls(&small) <= 2.4 && small["syncs"] <= 3.0);
     for costs in [&medium, &large] {
         assert!(calls(costs) <= 1.2 * calls(&small) && costs["bytes"] <= 1.2 * small["bytes"]);
-        assert!(costs["messages"] <= 1.3 * small["messages"] && costs["syncs"] <= 2.0 * small["syncs"]);
+        assert!(costs["messages"] <= 1.3 * small["messages"] && costs["syncs"] <= 6.5);
     }
+}
+
+#[test]
+fn a_round_goes_on_without_a_frozen_holder_and_a_snapshot_does_not_wait_for_one() {
+    const SLOTS: u64 = 12;
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let is_dirty =
+            async || cluster.server(0).call(async |node| node.metrics().await).await.unwrap().dirty_bytes > 0;
+        let mut number = 0;
+        let mut write_until_left_for_a_round = async || {
+            for _ in 0..8 {
+                number += 1;
+                write_slots(&guest, SLOTS, number).await;
+                cluster.sleep(QUIET).await;
+                if is_dirty().await {
+                    return number;
+                }
+            }
+            panic!("every small write had a checkpoint of its own");
+        };
+        assert!(write_until_left_for_a_round().await > 3, "lone writes are written back at once");
+        let began = cluster.rt().now();
+        snapshot(&cluster, "disk", "now").await;
+        cluster.sleep(secs(1)).await;
+        assert!(!is_dirty().await && cluster.rt().now() - began < secs(2));
+
+        let last = write_until_left_for_a_round().await;
+        // So that it is still up in the epoch, and is sent its part, whenever the round comes.
+        cluster.halt_agreement(true);
+        let frozen = cluster.server(1).process;
+        frozen.pause();
+        cluster.sleep(secs(75)).await;
+        assert!(!is_dirty().await);
+        frozen.resume();
+        cluster.halt_agreement(false);
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        drop(guest);
+        expect_slots(&cluster.server(2).open("disk").await.unwrap(), SLOTS, last).await;
+    });
 }
