@@ -16,7 +16,8 @@ pub const OVERDUE: Duration = Duration::from_millis(150);
 /// However the drive answers its probes. It is less than has a whole node marked down for a batch.
 pub const BATCH_MAX: Duration = Duration::from_secs(3);
 pub const PROBE_INTERVAL_BUSY: Duration = Duration::from_secs(1);
-pub const PROBE_INTERVAL_IDLE: Duration = Duration::from_secs(20);
+/// Health must show a dead drive within a few seconds, even one that nothing uses.
+pub const PROBE_INTERVAL_IDLE: Duration = Duration::from_secs(3);
 /// A stalled drive is used again after this many good probes in a row.
 pub const PROBES_TO_RETURN: u32 = 3;
 /// A drive that has refused a write for want of room is taken for full this long.

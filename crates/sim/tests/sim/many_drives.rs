@@ -189,7 +189,9 @@ fn an_idle_drive_that_dies_is_noticed_and_only_its_data_is_copied() {
         let disk = Disk::filled(&cluster).await;
         let (objects, before) = (drive(&cluster, PATH).await.objects, bytes_copied(&cluster).await);
         device(&cluster, VICTIM).die();
+        let died_at = cluster.rt().now();
         until(&cluster, PATH, |drive| drive.state == DriveState::Failed).await;
+        assert!(cluster.rt().now() - died_at < secs(6), "health may lag by only a few seconds");
         assert_eq!(cluster.server(0).status().await.unwrap().health, Health::Degraded);
         assert_eq!(bytes_copied(&cluster).await - before, objects * (BLOCKS * BLOCK) as u64);
         disk.expect_whole(&cluster).await;

@@ -159,7 +159,7 @@ fn command(cluster: &Rc<Cluster>, index: usize, path: &str, action: DriveAction)
     });
 }
 
-/// Health can't know of a dead drive until its node has tried it, which an idle one seldom does.
+/// Health can't know of a dead drive until its node has tried it, which an idle one does every few seconds.
 pub(super) async fn until_noticed(cluster: &Cluster, dead: &[Drive]) {
     let deadline = cluster.rt().now() + RECOVERY;
     while dead.iter().any(Drive::is_open) {
