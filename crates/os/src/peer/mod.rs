@@ -64,15 +64,15 @@ impl Channel {
     /// The ALPN name, which tells the server the wire version and the channel.
     fn protocol_name(self) -> &'static [u8] {
         match self {
-            Self::Shared => b"kelpie/6/shared",
-            Self::Dedicated(Lane::Control) => b"kelpie/6/control",
-            Self::Dedicated(Lane::Guest) => b"kelpie/6/guest",
-            Self::Dedicated(Lane::GuestBulk) => b"kelpie/6/guest-bulk",
-            Self::Dedicated(Lane::Read) => b"kelpie/6/read",
-            Self::Dedicated(Lane::HolderBulk) => b"kelpie/6/holder-bulk",
-            Self::Dedicated(Lane::Bulk) => b"kelpie/6/bulk",
-            Self::Dedicated(Lane::Repair) => b"kelpie/6/repair",
-            Self::Dedicated(Lane::Probe) => b"kelpie/6/probe",
+            Self::Shared => b"kelpie/7/shared",
+            Self::Dedicated(Lane::Control) => b"kelpie/7/control",
+            Self::Dedicated(Lane::Guest) => b"kelpie/7/guest",
+            Self::Dedicated(Lane::GuestBulk) => b"kelpie/7/guest-bulk",
+            Self::Dedicated(Lane::Read) => b"kelpie/7/read",
+            Self::Dedicated(Lane::HolderBulk) => b"kelpie/7/holder-bulk",
+            Self::Dedicated(Lane::Bulk) => b"kelpie/7/bulk",
+            Self::Dedicated(Lane::Repair) => b"kelpie/7/repair",
+            Self::Dedicated(Lane::Probe) => b"kelpie/7/probe",
         }
     }
 }
