@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use crate::ReadError;
 use crate::breath::Breath;
 use crate::entry::{self, Entry};
-use crate::map::{Map, Wanted};
+use crate::map::{Entries, Map, Wanted};
 use crate::pages::Unreadable;
 use crate::root::{Leaf, Root};
 use crate::shared::Shared;
@@ -50,6 +50,11 @@ type Fetched = Vec<((u32, u16), Vec<Entry>)>;
 enum Assembly {
     Whole(Option<Map>),
     Missing(Vec<Leaf>),
+}
+
+/// Only a forged checksum lets disorder in. Look-ups would then miss entries, and reads try again for ever.
+fn in_order(entries: Vec<Entry>) -> Option<Entries> {
+    entries.is_sorted_by(|one, next| one.key() < next.key()).then(|| Rc::new(entries))
 }
 
 impl Shared {
@@ -115,7 +120,7 @@ impl Shared {
         let roots = self.index.borrow();
         let root = roots.root(object).filter(|&root| leaf_in(root).as_ref() == Some(&leaf))?;
         entry::apply(&mut entries, &entry::decode(root.edits, &indices)?);
-        Some(Map(std::iter::once((indices, entries.into())).collect()))
+        Some(Map(std::iter::once((indices, in_order(entries)?)).collect()))
     }
 
     /// Like [`map`](Self::map), but it waits for the drive. `None` means that there is no copy, or that it is
@@ -176,7 +181,7 @@ impl Shared {
         })
     }
 
-    /// `None` if the root is malformed.
+    /// `None` if the root or a leaf is malformed.
     fn try_assemble(
         &self,
         object: ObjectId,
@@ -216,7 +221,7 @@ impl Shared {
             let mut stored = place.map(|place| std::mem::take(&mut fetched[place].1)).unwrap_or_default();
             let before = |end: u16| edits.partition_point(|edit| edit.index < end);
             entry::apply(&mut stored, &edits[before(indices.start)..before(indices.end)]);
-            *entries = Rc::new(stored);
+            *entries = in_order(stored)?;
             // A staged copy's map is read once, to empty it.
             if loader != Loader::Scrubber && !object.is_staged() {
                 self.leaves.insert((object, indices.start), entries.clone());

@@ -86,8 +86,7 @@ impl Store {
         Ok(Verified {
             bytes_read: (pages * BLOCK_SIZE) as u64,
             has_unmarked_damage: news.iter().any(|entry| entry.kind == Kind::Suspect),
-            // A forged leaf may be out of order, and must not keep the scrubber going round it.
-            next: left.first().map(Entry::key).filter(|&key| key > from).or(next_leaf).map(VerifyCursor),
+            next: left.first().map(Entry::key).or(next_leaf).map(VerifyCursor),
         })
     }
 
