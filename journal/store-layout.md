@@ -1,70 +1,113 @@
 # The local store's layout
 
-**The problem.** A host has 5 million objects and 5 billion blocks, 100 bytes of memory for each object, and
-10 s to restart. Write-back brings batches of scattered 4 KiB blocks, and an I/O costs more CPU than a block does.
+**The problem.** A host has 5 million objects and 5 billion blocks, 200 MB of memory for each TB, and 10 s to restart. The first store (up to fdcaa80) wrote every block to a fresh page, and cached whole block maps:
+those of about 800 objects. A cold read waited for the drive nearly three times, and random writes left a disk in pieces for good.
 
-## What was built
+All figures are from `crates/store/examples/measure`, on a lone store, unless they say otherwise. They are single runs, on a 32-core VM whose load was mostly 20 to 60, at times far more, and whose drive was shared.
+So counts are exact, CPU times may be off by half, and speeds mean little. CPU is user + system, on all threads. "Reads" and "writes" are operations.
 
-- **Data** goes to pages of one sparse file (a new one every 4 TiB), never over anything live.
-- **A log, kept twice,** has one state record for each copy, then deltas. A batch costs two fsyncs: data, then the
-  first mirror. The second is synced every 64 pages, or when idle. Small maps live in the state record; large ones
-  are written twice to data pages, when their deltas outgrow 32 KiB each or 6 MiB in all.
-- **No checkpoint file.** A pass restates every copy at the log's end, in id order and a few in each batch.
-- **No allocation bitmap:** it alone would be 125 bytes an object. Holes are forgotten and their addresses never
-  used again, so the file system is the real allocator. Memory holds only *spare* pages, freed but not yet punched.
-  Writes take the longest spare runs, and fresh pages while the spare ones are fewer than the live ones.
+## The race
 
-Only thought about: a cleaner that moves live blocks (needs a reverse map, and more writes), a page for every
-map (40 GB for 5 million one-block objects, with mirrors), and an embedded B-tree.
+af1971c has three layouts behind `--layout`, and 53479eb removes the losers. They share [paged maps](../docs/store.md), the allocator and a cleaner, and differ in where an overwrite goes:
 
-## Figures
+- **Out of place:** always to a fresh page, as before.
+- **In place,** unless a snapshot keeps the old block. Then to a fresh page.
+- **Copy away:** always in place, after moving a block that a snapshot keeps.
 
-From `crates/store/examples/measure`, on a 32-core VM that other builds kept at a load of 16 to 29, so the times
-are noisy. CPU is user + system on all threads, and includes making up the blocks. Mostly single runs.
+Each store was filled to 85%, and overwritten by uniformly random 4 KiB blocks. A snapshot was taken for every 3% of its size, and three were kept. Memory was 64 KiB, and 200 MB for each TB; the first store kept its own cache.
 
-**5 million one-block objects,** made in random order. They were on tmpfs, since the disk was shared, so a restart
-doesn't include waiting for a drive to read the log's two mirrors (130 to 220 MB each).
+**30,000 MiB, on ext4.** The winner was overwritten three times, and the others twice, for want of time. `measure DIR --drive 30000 --layout L age --snapshots 3 --times N`
 
-| | |
-|---|---|
-| Peak resident memory: filling, with a full cache / opening | 91 / 80 bytes an object |
-| Opening after an exit with no shutdown | 6.9 and 7.5 s |
-| The same, after a pass | 6.2 s |
-| The same, with a delta for every copy as well | 9.2 and 10.8 s |
+| | First store | Out of place | **Copy away** |
+|---|--:|--:|--:|
+| Reads for each block of a sequential read: fresh | 0.006 | 0.008 | 0.008 |
+| aged | 0.908 | 0.921 | **0.009** |
+| MiB/s: fresh, and aged | 1,673, 249 | 1,521, 371 | 2,398, 1,446 |
+| Waits for a cold 4 KiB read, aged: mean, and most | 2.74, 3 | 1.94, 2 | **1.00, 1** |
+| Its CPU, µs | 108 | 26 | 28 |
+| Each block overwritten: writes, and reads | 0.92, 2.80 | 1.81, 1.80 | 1.05, 2.61 |
+| bytes written for each | 1.20 | 1.95 | 2.65 |
+| CPU with the snapshots' deletion, µs | 100 | 63 | 66 |
+| Space over live data | 1.05 | 1.11 | 1.01 |
 
-The last is a miss, with 10 million records. A pass now starts when a third more than the live records has built up,
-plus 16 MiB, so such a log is no longer left lying; but a crash late in a pass can still find a longer one.
-Applying records in log order took 15.5 s for the 5 million, mostly in cache misses; sorting them in batches first
-took 6.7 s. Saving one of two look-ups for each delta gained nothing. Overlapping the misses within a leaf, with
-larger batches, took the long log from 11.9 to 9.2 s.
+The winner's fresh figure was taken before the drive got busy. Minutes after its aged one, a fresh store with the same operations read at 1,521 MiB/s. The first store ran at a load of about 100.
 
-**Each block merged or read,** four merges at a time, Zipf 0.99, on ext4 with io_uring unless stated:
+**2 GiB, on tmpfs,** overwritten three times. The first store's cache held all its maps. Each cell has the reads for each block of a sequential read, the waits of a cold read, and the bytes written for each.
 
-| | CPU, µs | Writes | Reads | Fsyncs |
-|---|---|---|---|---|
-| 4 MiB merges (1.26 GB/s) | 1.1 + 0.4 | 0.004 | 0 | 0.0005 |
-| 1 MiB reads of those (1.8 GB/s) | 0.5 + 0.2 | 0 | 0.004 | 0 |
-| Batches of 500 over 2 GiB, first 6 GB | 2.8 + 0.9 | 0.037 | 0 | 0.0014 |
-| The same, once fragmented (after 18 GB) | 2.9 + 0.9 | 0.16 | 0 | 0.0014 |
-| Batches of 32, fragmented, on tmpfs | 4.7 + 3.5 | 0.20 | 0 | 0.017 |
-| Batches of 500 over 8 GiB: maps twice the cache | 18 + 5.5 | 0.011 (not yet fragmented) | 0.66 | 0.0015 |
-| 1 MiB reads after all those overwrites of 2 GiB | 3.1 + 5.1 | 0 | 0.93 | 0 |
+| | First store | Out of place | In place | **Copy away** |
+|---|--:|--:|--:|--:|
+| No snapshots | 0.97; 1.00; 1.03 | 0.96; 1.96; 1.53 | 0.008; 1.00; 1.15 | 0.008; 1.00; 1.15 |
+| Snapshots | 0.94; 1.00; 1.05 | 0.90; 1.91; 1.83 | 0.90; 1.89; 1.83 | 0.009; 1.00; 2.44 |
+| Snapshots, and 70% of the bytes staged, 32 KiB to 1 MiB | 0.65; 1.00; 1.04 | 0.45; 1.74; 1.43 | 0.45; 1.73; 1.43 | 0.032; 1.01; 1.73 |
 
-I had guessed that taking the longest runs would keep writes long. It gave 0.22 writes a block and was still rising:
-a few cold blocks survive in every batch, and cut it up. Ordering a batch by the age of the blocks it replaces gave 0.16.
-A cache miss cost 25 µs a block with postcard decoding the maps, and 15 to 21 with a loop written for it.
+**Choice.** Copy away, the only one that stays in order under snapshots. It pays with a read and a second write for the first change after each snapshot. This load is its worst, since nearly every write is such a change.
+Merges are no longer atomic, which needed [an argument of its own](../docs/store.md#writes). Only thought about: checksums beside the data, where a torn sector harms blocks that no log holds, and a library's B-tree.
+
+## What the winner still cut up
+
+Staged writes stayed where they were staged, and first writes went anywhere. eb36ffc copies short promotions into place once a leaf has eight breaks for each MiB, and gives the cleaner three moves for each block that is put out of order.
+Both share a rate of 16 MiB/s, so that a disk which is saturated with 32 KiB writes doesn't write everything twice. This benchmark writes ten times as fast as a drive's guests do, so some rows lift it. The cells are as above, on 1 or 2 GiB.
+
+| | Before | After, with no rate | After, at 16 MiB/s |
+|---|--:|--:|--:|
+| Only 32 KiB staged writes, at any block; 85% full, snapshots | 0.29; 1.68; 1.41 | 0.041; 1.11; 3.27 | 0.28; 1.65; 1.57 |
+| The same, 10% full, no snapshots, after 25 s of rest | | | 0.061; 1.14 |
+| The mix of sizes above | 0.032; 1.01; 1.73 | 0.032; 1.00; 1.72 | |
+| Filled by random 4 KiB writes to 85%, then aged | 0.64; 1.66; 3.27 | 0.50; 1.62; 2.95 | |
+| The same, 7% full, no snapshots, after 25 s of rest | | | 0.082; 1.14 |
+
+The two rows with a rest are 400 and 290 MiB, and the cleaner hadn't finished. They took 1.22 and 1.32 times their live data at that moment, since a busy store may keep 64 MiB spare.
+
+**Still missed:** a store that is 85% full and in pieces all over. Its spare pages are scraps, and without a map from pages to objects the cleaner can't join them. Punching them and growing the file would only hide the pieces inside the file system.
+
+**Fullness.** The mix of sizes took 1.16 times its live data on a drive half full, and 1.07 at 90%. A block cost 0.54 and 0.57 writes, and 1.04 reads in both.
+
+**On ext4,** at 27bd904 and 3,000 MiB, that mix left 0.027 reads a block after two overwrites. They ran at 1,206 MiB/s, against 1,786 and 2,073 fresh. That is 0.6, where the goal is 0.8, so pieces of 150 KiB do cost something on this drive.
+
+## Five million full objects
+
+`measure DIR generate 5000000` writes the log as it is just before a pass, which is its longest but for the pass itself: a root for each object, and three overwrites of each. `serve` starts the real store on it, on tmpfs.
+
+| | Serves after | Peak memory |
+|---|--:|--:|
+| af1971c, with the system's allocator | 42.8 s | 3.6 GB |
+| With the node's allocator; states not held back, a copy's deltas applied as one, and the log read ahead | 20.5 s | 5.6 GB |
+| 3439e83: edits have a sixth less memory, the image's roots differ in size as real ones do, and two smaller savings | 14.1 and 14.5 s | 3.2 GB |
+| A real node of three on that image, until a guest had written and read through it, at a load of 60 | 25 and 28 s, of which 13 s were user CPU | 3.2 GB |
+| One twelfth of it, as on one of twelve drives | 0.7 to 1.4 s | 0.28 GB |
+| 27bd904, three more runs at a load of 35 | 13.6 to 17.7 s | 3.2 GB |
+
+**So 10 s is missed here.** What is left is spread thin: clearing fresh memory takes 16%, and nothing else over 9%. All of a node's stores start on one thread.
+
+I had guessed that the node's allocator would only help. But every generated root had the same size, so all outgrew their size class together, and the room that they left was never used again.
+
+## CPU at the largest size
+
+Microseconds for each random 4 KiB block, on generated images, at 3439e83:
+
+| | Read | Write |
+|---|--:|--:|
+| 1 GiB, with the usual 64 MiB, which caches every leaf | 3.1 | 8.5 |
+| 1 GiB, with memory in proportion | 12.9 | 24.6 |
+| 20 TB | 24.1 | 37.5 |
+
+**The goal of 1.25 is missed** by the store alone: it is 1.9 and 1.5 with memory in proportion. The rest of an I/O's path costs the same at any size, so a cluster's ratio is lower, but that wasn't measured.
+Finding an object's row, which misses the processor's caches at every level, was about an eighth of the time at 20 TB, and decoding leaves a twentieth.
+
+Since 27bd904 a full cache takes only one in eight of the leaves that are missed for one block, and the others are decoded only as far as that block. In two interleaved pairs of runs, user CPU fell from 4.3 and 6.2 µs to 2.9 and 3.1
+for a read at 1 GiB, and from 7.7 and 8.9 to 6.6 and 7.9 at 1.7 TB. For a write it went from 10.2 and 9.8 to 10.5 and 7.3, and from 13.2 and 15.3 to 10.5 and 13.1.
+
+## The crash proof
+
+Reading the overwrite path again found two gaps, both where a file system that copies on write refuses an overwrite. The batch's other overwrites were never synced, though a repeat of the merge was answered.
+And for an instant a peer could see the copy's new coverage without its damage. `SkipStoreSync` had also stopped covering two of the five syncs before an answer. 645afc7 mends all three.
+
+I suspected that a writer which inherits a staged write would take one holder's torn block for the block's loss. It doesn't, since holders leave damaged blocks out of that reply, but no test had covered it. One does now.
+
+The fuzzer `store_files` hung twice, on leaves with a forged checksum and entries out of order. Such a leaf now counts as ruined (e00152d), and 120,858 more inputs found nothing.
 
 ## What is weak
 
-- Under steady random overwrites the store takes twice its live size, if the drive has room. Giving that back starts
-  4 s after the last write, but needs a punch for every scrap: about 60 MB/s on ext4, and under 10 s for 2 GiB on tmpfs.
-- The cache holds the maps of about 4 GiB of data. Beyond that, a miss costs two reads and decoding a whole map.
-- Randomly overwritten data is no longer sequential, and nothing puts it back in order.
-- Most polls of the writer are short, but on this busy machine some took over 1 ms: 1 to 103 in each 1.5 million
-  overwrites, and 1,796 while making 5 million objects, the longest 14 ms. How much was preemption wasn't measured.
-  Opening a large store sorts for longer, and work on one map is not split up, however many snapshots it has.
-- If both mirrors lose the same log page, the store goes back to the commit before it. If both lose a map, that copy is
-  forgotten. Either way the pages that only the lost metadata named stay taken until the folder is emptied.
-  Getting them back (only thought about) means reading every other map to see what is still named, and telling the rest from holes.
-- Each copy used to carry the position of its last Retain, in its row, its records and its partition's digest. Nothing acted on it,
-  so it went, with the record that logged it. A row is 40 bytes; the memory figures above are from when it was 48.
+- If both mirrors lose the same log page, the store goes back to the commit before it. Blocks that were overwritten since then fail their checksums, but only a read or the scrubber finds that out.
+- If both lose a leaf, that copy is forgotten, and the pages that only the leaf named stay taken until the drive is emptied.
+- A cold write reads its leaf first, and has a write operation to itself.
