@@ -24,7 +24,21 @@ A scratch build timed each step. These are means on one of the slower machines, 
 | A large one | 101 | 40 |
 
 [That limit](where-logs-live.md#small-appends-beside-bulk) was tuned on a simulated drive whose syncs cost only their bytes. Here they cost 15 ms whatever their size, mostly in waiting for a core: they were as slow on tmpfs.
-1.25 MiB in that time is about a keeper's mean load. It was the fairness throttle's mistake over again. The limit now grows by what the drive could have written in the time that its syncs lose.
+1.25 MiB in that time is about a keeper's mean load. It was the fairness throttle's mistake over again.
+
+## Three limits
+
+With no limit at all, a small append on a simulated drive waits five times as long beside a flood, so two others were built. The machines grew slower through the hour, so compare only within a column.
+Each figure is the middle host's p99 in ms, in the second 15 s of a run with no fault.
+
+| A keeper's limit on bulk | First set of runs | Second | Third |
+|---|--:|--:|--:|
+| 1.25 MiB for all logs | 11 of 12 hosts were over 5 s behind | | |
+| That, and what the drive could have written in the time that its syncs lose (ecb2af4) | 3,228; 3,914, and some were over 5 s behind | 5,353 | |
+| **1.25 MiB for each log** (7fc597e) | | | 2,139 |
+| None | 1,644 | 2,082 | 1,587 |
+
+The second looked principled, and lost. It probably underestimated the drive, since it saw only whole appends; we didn't check. The third needs no estimate, and keeps the small append's wait.
 
 ## What didn't help
 
@@ -36,7 +50,12 @@ A scratch build timed each step. These are means on one of the slower machines, 
 | That, and a window of at least 16 MiB for staged writes | 1,180 |
 | That, and a window of 1 MiB | about 1,900 |
 
-Staging from 8 or 16 KiB cut the bytes sent by a tenth, and fell behind as before.
-All these were switches in a scratch build.
+Staging from 8 or 16 KiB, with the fixed limit, cut the bytes sent by a tenth and fell behind as before. Those were switches in a scratch build.
+
+Two things helped a little, and weren't kept. With the node's thread in the real-time class the middle host's p99 was 1,091 ms against 2,423, in one pair; a lower `nice` gave no steady gain, and a node shouldn't take that over guests unasked.
+Whole-program optimisation gave 5% more I/Os for each CPU-second, for a build of six minutes.
 
 **Wrong guesses.** We blamed the node's thread, then the drive, then the network's queues, then BBR. The keeper's limit was found only by timing every step, which we should have done first.
+
+**Where it stands.** The goal is missed: [the figures](../docs/performance.md#on-a-dozen-small-machines). What is left is spread thin, over the tunnel, waking threads and copying.
+The next things to try are to send a surge once and have holders pass it on, and to spare a `writethrough` flush its round.

@@ -37,7 +37,7 @@ has 4%. At 32 KiB waking is 30%, since each staged write is three calls to holde
 ## Sharing a thread
 
 In place of the throttle, long work is cut into steps of about 150 µs, and only one step runs each time the sockets are looked at (`env/steps.rs`). That slows nobody while the thread has time to spare.
-It isn't enough for a quiet disk beside a saturating one, whose p99 went from 2.7 to 10.3 ms in the race. The goal is twice.
+It isn't enough for a quiet disk beside a saturating one, whose p99 went from 2.7 to 10.3 ms in the race, where the goal is twice. The saturating one loses 5%, where it lost 45.
 
 A thread that wakes on a busy core waits out the other task's time slice, so the node asks for short ones. Beside busy loops, 500 µs took about a third off the p99, and 100 µs did worse.
 Delaying the allocator's return of memory to the kernel gained nothing.

@@ -77,7 +77,7 @@ On simulated drives of 256 MiB/s, one log floods its keepers with records of 128
 | **two messages** | 7.4 | 186 |
 | one | 6.0 | 178 |
 
-The flood loses 18%, and only while a neighbour is writing.
+The flood loses 18%, and only while a neighbour is writing. At first the limit was for all logs together, which [choked real keepers](separate-machines.md#where-an-appends-time-went).
 
 ## Bytes to the drive
 
