@@ -82,7 +82,10 @@ and rack-mates have nothing to send. On real processes it was 19 MB/s a host bef
 | The same at 1 Gbit/s | 71 | 1.6, 1.9 |
 
 Those last under a second at 10 Gbit/s, processor time is free, and a simulated link takes turns between connections, which a switch doesn't. On the overloaded machine, real nodes filled at 130 to 501 MB/s with guests' p99 at most 1.75 times the healthy one,
-and at 398 to 475 with no pacing. The target's holder thread used 0.75 s for each GB. **700 MB/s hasn't been shown on real processes.**
+and at 398 to 475 with no pacing. The target's holder thread used 0.75 s for each GB.
+
+On an otherwise idle 8-core VM that ran all the nodes, at bf75f25, `scripts/balance fill --mib 3072 --seconds 600` averaged 286 MB/s over 603 s of refills: 96 for the first, while the pace rose, and 421 at best. Guests' p99 stayed
+at 4 to 6 ms. **So 700 MB/s is missed on real processes;** whether the pace or the cores held it back wasn't separated. There `lose --mib 2048` gave 41 MB/s a host, with a p99 of 13.9 ms against 8.2.
 
 **A third copy first.** An emptied host's share also goes to stand-ins, so up to twice its data is copied. In the simulator, with the host on a link that would need three minutes, ten nodes had three copies of everything about a second after it began to fill.
 

@@ -1,6 +1,6 @@
 # What the comparisons taught us about comparing
 
-[docs/performance.md](../docs/performance.md) has the latest. These are the others, all with `scripts/compare` on 32-core AMD VMs, a different one each time.
+[smooth-load.md](smooth-load.md) has the last on that load. These are the others, all with `scripts/compare` on 32-core AMD VMs, a different one each time.
 Figures are medians of three runs, with the worst in brackets.
 
 | Commit | Its VM | Freeze: p99.9 before, ms | p99.9 after | 4 KiB mix, a second | Mixed sizes | Sequential write, MiB/s | One disk, a second |

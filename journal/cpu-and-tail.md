@@ -1,7 +1,7 @@
 # Following the bottleneck after the baseline
 
 The first version that did the whole job is tagged `baseline` (a3c1076). Nothing was tuned before it. These steps were each looked at
-once, on a busy machine, so they say where the time went and not how much each gained; [docs/performance.md](../docs/performance.md)
+once, on a busy machine, so they say where the time went and not how much each gained; [smooth-load.md](smooth-load.md)
 compares the sum with the baseline.
 
 1. **The allocator.** Under the 4 KiB mix, glibc's `malloc` and `free` were about 17% of all samples, mostly for a buffer for each block

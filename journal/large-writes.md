@@ -14,7 +14,7 @@ writes stopped at 240 MiB/s with the drive flat out and the cores mostly idle.
    in 1 MiB writes would have four times the objects.
 
 **Measured,** one 4 s run each, on six nodes sharing a machine that was also compiling. The quiet figures are in
-[docs/performance.md](../docs/performance.md).
+[smooth-load.md](smooth-load.md).
 
 | Staged from | 1 MiB sequential, MiB/s | Its I/Os per CPU-second | Saturated mixed sizes, I/Os a second |
 |---|---|---|---|

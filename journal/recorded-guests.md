@@ -110,4 +110,4 @@ With a load average over 100 and no raised priority, f926cf4 fell 56 s behind an
 what the smooth one hid, and the tail is bad before any fault.
 
 Ceph with quick failure detection has run only at an eighth of the rate, to see that the row works. Its longest wait after the freeze was 4.6 s,
-against over 20 s with its defaults in [earlier runs](../docs/performance.md).
+against over 20 s with its defaults in [earlier runs](smooth-load.md).

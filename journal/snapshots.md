@@ -32,7 +32,7 @@ copies against any committed checkpoint, which catches whatever a crash or an ab
 refusal: a lowered floor was lost when its block was replaced, and recovery skipped a block whose floor had been lowered.
 
 **Costs.** A block overwritten under many snapshots makes its object's map long. A half-written slot costs 128 bytes of mask
-in the inode. The times and sizes measured are in [docs/performance.md](../docs/performance.md).
+in the inode. The times and sizes measured are in [smooth-load.md](smooth-load.md).
 
 **Found later, by the outside audit.** A `writeback` gateway was cut off for 9 s, another node took a snapshot meanwhile, and the
 guest got errors when the link came back. The snapshot lacked writes that had been answered, so they had to stay lost, so the

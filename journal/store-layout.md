@@ -76,6 +76,7 @@ The two rows with a rest are 400 and 290 MiB, and the cleaner hadn't finished. T
 | A real node of three on that image, until a guest had written and read through it, at a load of 60 | 25 and 28 s, of which 13 s were user CPU | 3.2 GB |
 | One twelfth of it, as on one of twelve drives | 0.7 to 1.4 s | 0.28 GB |
 | 27bd904, three more runs at a load of 35 | 13.6 to 17.7 s | 3.2 GB |
+| The same on an otherwise idle 8-core VM, at 76214ad | 20.1 to 23.8 s | 3.2 GB |
 
 **So 10 s is missed here.** What is left is spread thin: clearing fresh memory takes 16%, and nothing else over 9%. All of a node's stores start on one thread.
 
