@@ -11,6 +11,8 @@ use crate::{Lane, MESSAGE_SIZE_MAX};
 pub const MESSAGE_OVERHEAD: usize = 256;
 /// Roughly what a running request's task costs.
 pub const REQUEST_OVERHEAD: usize = 2 << 10;
+/// Appends aren't scaled down, and one must fit beside the relayed reads that may be waiting for it.
+const GUEST_WORK_MIN: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bounds {
@@ -79,7 +81,8 @@ impl Bounds {
 
     /// The bytes of running requests, from all peers, at which a lane's connections stop being read.
     pub fn work_bytes(&self, lane: Lane) -> usize {
-        lane.work_limit() / self.on(lane).lane_divisor
+        let scaled = lane.work_limit() / self.on(lane).lane_divisor;
+        if lane == Lane::Guest { scaled.max(GUEST_WORK_MIN) } else { scaled }
     }
 
     pub fn requests_per_peer(&self, lane: Lane) -> usize {
