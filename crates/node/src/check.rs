@@ -23,6 +23,8 @@ const RANGES_MAX: usize = 16;
 const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 /// Repair is given up after this many pauses in a row with no progress.
 const REPAIR_STALLS_MAX: u32 = 8;
+/// Without repair, copies that recovery may be about to complete are waited for this long.
+const CATCH_UP_STALLS_MAX: u32 = 3;
 /// A node works on this many regions at once. It deals out any more that its API is asked for.
 pub(crate) const REGIONS_AT_ONCE: usize = 4;
 /// Three holders with guests may take this long to read a full region.
@@ -109,15 +111,18 @@ impl Node {
         report.objects = named.len() as u64;
         let has_clones = meta.snapshots.iter().any(|snapshot| !snapshot.holds.is_empty());
         let (mut faulty, lost_blocks) = self.find_faulty(request, named, has_clones, &mut report).await?;
-        let found = faulty.len();
         if options.repair {
-            faulty = self.repair(request, faulty, &mut report).await?;
+            let found = faulty.len();
+            faulty = self.recheck(request, faulty, &mut report, REPAIR_STALLS_MAX).await?;
+            report.repaired = (found - faulty.len()) as u64;
+        } else if faulty.values().all(may_be_catching_up) {
+            // The check's own write-back may have gone round a late holder, whose stand-in is passing it on.
+            faulty = self.recheck(request, faulty, &mut report, CATCH_UP_STALLS_MAX).await?;
         }
         // The page is well by now, but nothing that it or the others name has been looked at.
         if !is_whole && faulty.is_empty() {
             return Err(Error::Unavailable);
         }
-        report.repaired = (found - faulty.len()) as u64;
         let outrun = if meta.salvaged.is_some() { self.outrun(disk, region).await? } else { Vec::new() };
         for object in &outrun {
             faulty.remove(object);
@@ -191,20 +196,23 @@ impl Node {
         Ok(remains.into_iter().map(|(object, remains)| (object, remains.lost)).collect())
     }
 
-    /// Prompts recovery for as long as that helps, and returns what is still faulty.
-    async fn repair(
+    /// Looks again for as long as that helps, prompting recovery if it may repair. Returns what is still faulty.
+    async fn recheck(
         &self,
         request: &CheckRegion,
         mut faulty: Faulty,
         report: &mut CheckReport,
+        stalls_max: u32,
     ) -> Result<Faulty, Error> {
         // Each round is a run of its own, so that what has been repaired is read.
         let again = CheckRegion { options: CheckOptions { run: None, ..request.options }, ..request.clone() };
         let mut stalls = 0;
-        while !faulty.is_empty() && stalls < REPAIR_STALLS_MAX {
-            let prompts =
-                stream::iter(faulty.keys()).map(|&object| self.gateway.objects().prompt_recovery(object));
-            prompts.buffer_unordered(OBJECTS_AT_ONCE).count().await;
+        while !faulty.is_empty() && stalls < stalls_max {
+            if request.options.repair {
+                let prompts =
+                    stream::iter(faulty.keys()).map(|&object| self.gateway.objects().prompt_recovery(object));
+                prompts.buffer_unordered(OBJECTS_AT_ONCE).count().await;
+            }
             self.rt().sleep(REPAIR_PAUSE).await;
             let before = faulty.len();
             let named = faulty.into_iter().map(|(object, inspection)| (object, inspection.version)).collect();
@@ -213,6 +221,10 @@ impl Node {
         }
         Ok(faulty)
     }
+}
+
+fn may_be_catching_up(inspection: &Inspection) -> bool {
+    inspection.faults.iter().all(|(_, fault)| matches!(fault, Fault::Behind | Fault::Absent))
 }
 
 fn count_fault(report: &mut CheckReport, inspection: &Inspection) {

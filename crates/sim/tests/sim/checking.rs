@@ -181,3 +181,23 @@ fn beside_a_guest_a_check_is_quicker_with_more_drives() {
     });
     assert!(twelve < one / 5, "{twelve:?} against {one:?}");
 }
+
+#[test]
+fn a_check_does_not_fail_because_its_own_write_back_went_round_a_holder() {
+    for pause_ms in [300, 450, 600] {
+        Cluster::simulate(0, Layout::of(6), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let (holders, _) = locate(&cluster, "disk").await;
+            let late =
+                cluster.machine(holders.into_iter().find(|&holder| holder != 0).unwrap()).process().unwrap();
+            guest.write(0, block(1)).await.unwrap();
+            late.pause();
+            let resume = async {
+                cluster.sleep(Duration::from_millis(pause_ms)).await;
+                late.resume();
+            };
+            let (report, ()) = join(check_all(&cluster, CheckOptions::PLAIN), resume).await;
+            assert_eq!((report.degraded, report.lost, report.repaired), (0, 0, 0), "{:?}", report.findings);
+        });
+    }
+}
