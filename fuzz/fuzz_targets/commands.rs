@@ -140,8 +140,10 @@ impl Guest {
             Step::Open(name) => drop(node.describe(&name).await),
             Step::Locate(offset) => drop(node.locate(NAMES[disk], offset.get()).await),
             Step::Rates(rate) => {
-                node.administer(ClusterCommand::RecoveryRate { rate: Some(rate.get()) }).await?;
-                node.administer(ClusterCommand::ScrubRate { rate: Some(rate.get()) }).await?;
+                let rate = Some(rate.get());
+                for command in [ClusterCommand::RecoveryRate { rate }, ClusterCommand::ScrubRate { rate }] {
+                    node.administer(command, node.metrics().await.epoch).await?;
+                }
             }
             _ => {}
         }

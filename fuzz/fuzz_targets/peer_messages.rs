@@ -62,7 +62,7 @@ libfuzzer_sys::fuzz_target!(|messages: Vec<Message>| {
         splices.iter().for_each(|splice| splice.apply(&mut body));
         let reply =
             cluster.run(cluster.nodes[*node].handle([&[kind], &envelope[1..], &body].concat().into()));
-        assert!(reply.len() <= MESSAGE_SIZE_MAX);
+        assert!(reply.size() <= MESSAGE_SIZE_MAX);
         // These store bytes that only their writer understands, and it trusts what it reads back.
         if [Kind::Brief, Kind::Append, Kind::Merge].iter().any(|&storing| storing as u8 == kind) {
             break;
