@@ -227,7 +227,8 @@ impl Nemesis {
         }
         if let Some(reason) = self.cluster.member(index).exit_reason() {
             tracing::info!("n{index} had exited: {reason}");
-            let is_ruined = reason.contains("empty the folder") || reason.contains("`drives-b` is damaged");
+            let is_ruined =
+                reason.contains("identity are damaged") || reason.contains("`drives-b` is damaged");
             if self.budget.is_rotten(index) && is_ruined {
                 self.empty_folder(index);
             } else {
