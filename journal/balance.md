@@ -88,5 +88,6 @@ On an otherwise idle 8-core VM that ran all the nodes, at bf75f25, `scripts/bala
 at 4 to 6 ms. **So 700 MB/s is missed on real processes;** whether the pace or the cores held it back wasn't separated. There `lose --mib 2048` gave 41 MB/s a host, with a p99 of 13.9 ms against 8.2.
 
 **A third copy first.** An emptied host's share also goes to stand-ins, so up to twice its data is copied. In the simulator, with the host on a link that would need three minutes, ten nodes had three copies of everything about a second after it began to fill.
+On seven real nodes, a test keeps the emptied host from fetching even one object, destroys the other two holders of one, and reads the disk back. With stand-ins switched off, that read fails.
 
 **Wrong guess.** At first that took over 10 s, and we blamed a look at the choked host before each fetch. The cause was that a source had one pacer, and charged it at each target's own rate, so one slow target held up all its others. Filling targets now have a pacer of their own.

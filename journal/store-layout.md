@@ -43,6 +43,34 @@ The winner's fresh figure was taken before the drive got busy. Minutes after its
 **Choice.** Copy away, the only one that stays in order under snapshots. It pays with a read and a second write for the first change after each snapshot. This load is its worst, since nearly every write is such a change.
 Merges are no longer atomic, which needed [an argument of its own](../docs/store.md#writes). Only thought about: checksums beside the data, where a torn sector harms blocks that no log holds, and a library's B-tree.
 
+## The race on a cluster
+
+Three real nodes served one 2 GiB disk over NBD, with `--cache-size 64M`. Store memory was 64 KiB and 200 MB for each TB, and the first store's cache was cut to the 512 KiB that this comes to.
+The older commits have no switch for that or for the layout, so they were patched. `kelpie bench` filled the disk, and then overwrote it twice with uniformly random 4 KiB writes at depth 64. A snapshot was taken
+for every 3% of its size, and three were kept. Random reads were at depth 64 too, and sequential ones were 1 MiB at depth 8. Every read was verified, and `kelpie check` passed after each run.
+
+The nodes shared an ext4 on a loop device in memory, which was less than half full. Operations and bytes are that device's, so they include all three copies, the disk's log, the scrubber and ext4's journal.
+CPU is that of the three nodes. Each layout was aged once, and each cell for a read is the mean of two passes.
+
+| | First store, fdcaa80 | Out of place, af1971c | In place, af1971c | Copy away, af1971c | **Copy away, 3d350e9** |
+|---|--:|--:|--:|--:|--:|
+| The machine's load | 31 to 62 | 70 to 82 | 40 to 53 | 58 to 84 | 44 to 69 |
+| Drive reads for a cold 4 KiB read, aged | 3.53 | 2.13 | 2.12 | 2.04 | 2.04 |
+| Its CPU, µs | 208 | 70 | 56 | 65 | 60 |
+| Drive reads for each MiB of a sequential read: fresh, and aged | 1.8, 187 | 2.6, 227 | 2.2, 225 | 2.8, 3.3 | 2.2, **3.8** |
+| CPU for each MiB, ms | 0.8, 3.1 | 1.0, 3.1 | 0.8, 2.9 | 0.8, 1.0 | 1.1, 1.0 |
+| MiB/s | 1,354, 445 | 420, 424 | 1,842, 495 | 743, 1,133 | 752, 1,016 |
+| Each 4 KiB write while ageing: drive writes, and reads | 0.69, 1.77 | 4.75, 4.63 | 4.72, 4.43 | 3.64, 6.14 | 3.65, 6.30 |
+| bytes written for each | 6.5 | 8.5 | 8.5 | 10.8 | 11.0 |
+| CPU with the snapshots', µs | 186 | 252 | 225 | 228 | 234 |
+| A store's space over the disk's size, 5 s after ageing | 2.10 | 1.27 | 1.27 | 1.13 | 1.12 |
+
+The three snapshots account for about 0.09 of the last row. The speeds follow the machine's load, which is how an aged disk came to beat a fresh one, so go by the two rows above them.
+A cold read's two operations are its leaf and its block. A device can't tell whether they went together, so waits were counted only in the lone store.
+
+**The choice stands:** only copying away keeps a disk in order. **But small writes pay more for it than the lone race suggested.** The first store gathered many into each operation, and now each holder makes one for each block.
+So a write costs the drives 10 operations where it cost 2.5, with 1.7 times the bytes and a quarter more CPU. Without snapshots it is 6 operations and about 7 bytes for each, on the 10 GiB disk [below](#on-a-cluster).
+
 ## What the winner still cut up
 
 Staged writes stayed where they were staged, and first writes went anywhere. eb36ffc copies short promotions into place once a leaf has eight breaks for each MiB, and gives the cleaner three moves for each block that is put out of order.
@@ -92,11 +120,26 @@ Microseconds for each random 4 KiB block, on generated images, at 3439e83:
 | 1 GiB, with memory in proportion | 12.9 | 24.6 |
 | 20 TB | 24.1 | 37.5 |
 
-**The goal of 1.25 is missed** by the store alone: it is 1.9 and 1.5 with memory in proportion. The rest of an I/O's path costs the same at any size, so a cluster's ratio is lower, but that wasn't measured.
+**The goal of 1.25 is missed** by the store alone: it is 1.9 and 1.5 with memory in proportion.
 Finding an object's row, which misses the processor's caches at every level, was about an eighth of the time at 20 TB, and decoding leaves a twentieth.
 
 Since 27bd904 a full cache takes only one in eight of the leaves that are missed for one block, and the others are decoded only as far as that block. In two interleaved pairs of runs, user CPU fell from 4.3 and 6.2 µs to 2.9 and 3.1
 for a read at 1 GiB, and from 7.7 and 8.9 to 6.6 and 7.9 at 1.7 TB. For a write it went from 10.2 and 9.8 to 10.5 and 7.3, and from 13.2 and 15.3 to 10.5 and 13.1.
+
+### On a cluster
+
+Clusters of three nodes at 3d350e9 ran side by side, each with one full disk, on loop devices as in the race. They took turns at 100,000 random 4 KiB reads or writes at depth 64, four times for each, with no snapshots.
+"In proportion" is `KELPIE_STORE_MEMORY=64K KELPIE_BLOCK_CACHE=64K`. A cell has the mean µs of CPU on all three nodes, write-back included, in each of two runs. The machine's load was 47 to 86.
+
+| | Read | Its drive reads | Write | Its drive reads |
+|---|--:|--:|--:|--:|
+| 1 GiB, with the usual caches | 37, 44 | 1.0 | 132, 120 | 0.03 |
+| 1 GiB, in proportion (second run only) | 56 | 2.0 | 140 | 0.8 |
+| 10 GiB, in proportion | 55, 61 | 2.0 | 175, 168 | 2.5 |
+| **10 GiB over the first row** | **1.49, 1.39** | | **1.32, 1.40** | |
+
+**So a cluster misses 1.25 too,** though the first store had 2.0 to 2.4 at 18 GiB. For a read most of the difference comes with the smaller caches, which make it fetch its leaf. 10 GiB is what there was memory for,
+and the lone store's figures say that 20 TB would cost more.
 
 ## The crash proof
 
