@@ -211,9 +211,9 @@ impl Node {
         let mut complained = start;
         while self.ledger().number == 0 {
             let Survey { member, rejecting, silent, waiting, .. } = self.survey().await;
-            // The join addresses may be out of date, or behind a broken link.
+            // The join addresses may be out of date, behind a broken link, or emptied like this node.
             let member = match member {
-                None if !silent.is_empty() => self.caller_that_lists_me().await,
+                None if !silent.is_empty() || waiting > 0 => self.caller_that_lists_me().await,
                 member => member,
             };
             let waited = self.now() - start;

@@ -141,3 +141,16 @@ fn an_emptied_member_whose_join_addresses_are_dead_joins_through_a_node_that_cal
     cluster.start(4);
     cluster.settle(secs(30));
 }
+
+#[test]
+fn emptied_members_that_know_only_each_other_join_through_a_node_that_calls_them() {
+    let mut cluster = Cluster::formed(1, 5);
+    let join = vec![cluster.machine(3).address(), cluster.machine(4).address()];
+    for index in [3, 4] {
+        cluster.machine(index).kill();
+        cluster.machine(index).drive().wipe();
+        cluster.hosts[index].config.join = join.clone();
+        cluster.start(index);
+    }
+    cluster.settle(secs(30));
+}
