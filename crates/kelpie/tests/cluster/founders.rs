@@ -6,8 +6,8 @@ fn foundings(cluster: &Cluster) -> usize {
     cluster.log(0).matches("founded a cluster").count()
 }
 
-fn assert_nobody_is_told_to_empty_a_folder(cluster: &Cluster) {
-    cluster.all().into_iter().for_each(|node| assert!(!cluster.log(node).contains("empty the folder")));
+fn assert_nobody_has_refused_its_folder(cluster: &Cluster) {
+    cluster.all().into_iter().for_each(|node| assert!(!cluster.log(node).contains("belongs to cluster")));
 }
 
 #[test]
@@ -25,7 +25,7 @@ fn an_emptied_founder_that_starts_first_ends_up_in_the_real_cluster() {
     cluster.assert_heals(&[("vm", &image)]);
     assert_eq!(cluster.via(0, "member list").as_array().unwrap().len(), 6);
     cluster.assert_holds(0, "vm", &image);
-    assert_nobody_is_told_to_empty_a_folder(&cluster);
+    assert_nobody_has_refused_its_folder(&cluster);
 }
 
 #[test]

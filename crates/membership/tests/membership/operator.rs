@@ -15,7 +15,10 @@ fn a_request_returns_with_its_epoch_even_if_the_first_voter_is_frozen() {
         // A node that has yet to hear of the last change is superseded by it, and a client then asks again.
         let is_behind = cluster.view(index).number < cluster.newest().number;
         let outcome = match change() {
-            Err(RequestError::Superseded) if is_behind => change(),
+            Err(RequestError::Superseded) if is_behind => {
+                assert_ne!(cluster.newest().settings.recovery_rate, Some(index as u64), "it was carried out");
+                change()
+            }
             outcome => outcome,
         };
         assert_eq!(outcome, Ok(()));
