@@ -147,7 +147,12 @@ until `desertion` the audit couldn't see a dead client's writes land late. The p
 
 ## The round with reservations
 
-Scripted trials found no wrong answer in 41 million requests. Probes by hand, a review of the code and the simulator found these, all in code that was hours old and had passed its own tests.
+| `586fda7` | Passed | Requests | Faults | Longest stall | Violations |
+|---|--:|--:|---|--:|--:|
+| One machine: every scenario, and seven of them twice more for 150 s | 54 of 54 trials | 14,279,157 | 372 | 26.1 s | 0 |
+| Seven machines, with both I/O engines and reserved disks | 2 of 2 clusters | 1,220,693 | 12 power cuts, 6 of them of all seven; 3 kills of all; 3 partitions | 13.7 s | 0 |
+
+Scripted trials found no wrong answer in 41 million requests. Probes by hand, a review of the code and the simulator found these, all in code that was hours old and had passed its own tests. The three that were still in `586fda7` are fixed in `b9ebfa2`.
 
 | Found by | Fault |
 |---|---|
@@ -166,3 +171,26 @@ The namesake took three fixes. After the second, the test failed because the new
 wait skipped the very second in which the fault lay, as the next audit showed. The wait is gone, and the new process now opens no export until the epoch has its address.
 
 The models can't see three of these. The log's has no epochs, and never destroys a log.
+
+## The round with many drives
+
+The [results](../docs/promises.md#the-latest-round) are of `b74a4c4` and `4a11faa`. Before those, 55 trials of earlier commits passed, with 9,487,398 requests and 294 faults.
+The audit's disks are so small that a store would keep its maps in memory. So two of the four clusters whose power was cut, and every trial of those two commits but the pass of every scenario, ran with `KELPIE_STORE_MEMORY=256K KELPIE_BLOCK_CACHE=256K`.
+
+**Four trials failed,** on 32 cores that `scripts/test` was using too. None broke a rule about data, and no rule was changed.
+
+| Commit | Trial | Rule | What happened | The machine then |
+|---|---|---|---|---|
+| `b74a4c4` | `moving`, 900101 | `Takeover` | A snapshot didn't open within 10 s. | Not measured. Every command took 1 to 7 s, for 20 s. It began about 3 minutes into the workspace's tests. |
+| `4a11faa` | `moving`, 900201 | `Takeover` | A disk didn't open within 10 s. | About 200 runnable threads, and CPU pressure of 50 to 80%. It began about 3 minutes into the next run of those tests. |
+| `4a11faa` | `moving`, 900204 | `Exclusive` | A disk was taken from a gateway that had a client, which was then fenced. | Under 1% idle, with the simulator's seeds on top and over 100 runnable threads. |
+| `4a11faa` | `empty`, 900204 | `Exclusive` | The same. | The same two minutes. |
+
+The first two looked like Kelpie's own doing, since both came about 8 s after a rollback in the same scenario. So `moving` was run ten times on machines that did nothing else, with those two seeds among them, and passed each time.
+A seed doesn't fix the timing, so that is evidence and not proof. In the last two, health returned only when the machine was free again.
+
+**Two emptied nodes stayed out.** Five nodes each had `--join n0,n1`. Those two were emptied and started without `--bootstrap`, and each waited for the other, though members were calling them.
+After a power cut, every disk then waited for them. The scenarios can't find this, since they give every node every address. The probe passes from `0e1a5e1`.
+
+Other probes found what the documents say. `check` read each copy once though two clones shared it, and `--quick` read nothing. Flipped bits on two hosts failed a check, and `--repair` mended them.
+With the drives of three hosts emptied, `status` named the harmed disks, and an export failed rather than give zeros.
