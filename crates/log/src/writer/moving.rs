@@ -85,15 +85,24 @@ impl Shared {
         Ok(if finished? { Outcome::Moved } else { Outcome::Stuck })
     }
 
-    /// Step 1.
+    /// Step 1. An install protects a newcomer only from rosters up to the one that it names. If a later one
+    /// has come to stand meanwhile, this writer's own pointer to it may have retired the newcomer again.
     async fn recruit(&self) -> Recruits {
+        loop {
+            let stamp = self.state.borrow().roster.stamp;
+            let recruits = self.recruit_under(stamp).await;
+            if self.state.borrow().roster.stamp == stamp {
+                return recruits;
+            }
+        }
+    }
+
+    async fn recruit_under(&self, stamp: Stamp) -> Recruits {
         let view = self.logs.peers().view();
         let Placement { nodes: wanted, follows } =
             Placement::of(self.log, self.state.borrow().to_follow, &view);
-        let (stamp, [sitting, gone]) = {
-            let state = self.state.borrow();
-            (state.roster.stamp, [false, true].map(|gone| state.members.seats(|member| member.gone == gone)))
-        };
+        let [sitting, gone] =
+            [false, true].map(|gone| self.state.borrow().members.seats(|member| member.gone == gone));
         let seat_among = |seats: &[Seat], node| seats.iter().copied().find(|seat| seat.node == node);
         // For each node, its seat if any, and whether that is the best to be had from it.
         let offers = wanted.iter().map(async |&node| match seat_among(&sitting, node) {

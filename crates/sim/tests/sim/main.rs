@@ -18,6 +18,7 @@ mod links;
 mod losses;
 mod many_drives;
 mod message_loss;
+mod newcomers;
 mod overload;
 mod patches;
 mod power_cuts;
