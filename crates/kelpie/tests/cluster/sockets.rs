@@ -234,3 +234,85 @@ fn a_process_gets_a_later_reservation_through_its_vhost_socket_only_after_a_plai
         assert_eq!(greet_vhost(&path).is_some(), was_released, "after `{end}`; it had left: {has_left}");
     }
 }
+
+/// With `hidepid`, a process is hidden from one that has fewer capabilities and isn't in the mount's group.
+const HIDING_PROCESSES: [&str; 6] = [
+    "unshare",
+    "--mount",
+    "sh",
+    "-c",
+    "mount -t proc -o hidepid=2,gid=4242 proc /proc && exec setpriv --bounding-set -sys_ptrace \"$@\"",
+    "-",
+];
+const IN_A_CONTAINER: [&str; 5] = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"];
+
+fn restart_through(cluster: &mut Cluster, wrapper: &[&str]) {
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", cluster.pid(0))).unwrap();
+    cluster.kill(&[0]);
+    // In a container the node is its wrapper's child, and dies a moment later. Its first thread may go before the others.
+    for child in children.split_whitespace() {
+        let status = || fs::read_to_string(format!("/proc/{child}/status")).unwrap_or_default();
+        let is_dead =
+            |it: &String| it.is_empty() || (it.contains("(zombie)") && it.contains("Threads:\t1\n"));
+        until("the node to die", status, is_dead);
+    }
+    cluster.wrapper = wrapper.iter().map(ToString::to_string).collect();
+    cluster.revive(&[0]);
+    cluster.await_ok();
+}
+
+/// This process plays a VM that is replaced. Its node runs through `before` until then, and later through `after`.
+fn replace_a_process_that_is_hard_to_see(before: &[&str], after: &[&str]) {
+    let (mut cluster, top) = start();
+    if cluster.try_shell("test $(id -u) = 0 && unshare --pid --fork --mount-proc true").code != Some(0) {
+        return eprintln!("SKIPPED: hiding processes takes root");
+    }
+    let [nbd, vhost, fresh] = ["nbd", "vhost", "fresh"].map(|name| top.path().join("sockets").join(name));
+    let attach_other = |cluster: &Cluster, path: &Path| {
+        cluster.attach("other", 0, &format!("--force --vhost {}", path.display()));
+    };
+    attach(&cluster, &nbd, "");
+    attach_other(&cluster, &vhost);
+    for _ in 0..2 {
+        restart_through(&mut cluster, before);
+        Client::connect_unix(&nbd, "").expect("the same VM may connect again").write(0, &[1; BLOCK]).unwrap();
+        greet_vhost(&vhost).expect("the same VM may connect again");
+    }
+
+    let export = attach(&cluster, &nbd, "--force");
+    attach_other(&cluster, &vhost);
+    for has_restarted in [false, true] {
+        if has_restarted {
+            restart_through(&mut cluster, after);
+        }
+        assert!(Client::connect_unix(&nbd, "").is_err(), "it got its successor's disk: {has_restarted}");
+        assert!(greet_vhost(&vhost).is_none(), "it got its successor's device: {has_restarted}");
+        assert_eq!(Client::connect_unix(&nbd, &export).unwrap().read(0, BLOCK).unwrap(), [1; BLOCK]);
+    }
+
+    // Where processes have ids, another is no suspect. Elsewhere the log's advice works.
+    if [before, after].contains(&&IN_A_CONTAINER[..]) {
+        assert!(cluster.log(0).contains("attach the disk at a new path"));
+        attach_other(&cluster, &fresh);
+        greet_vhost(&fresh).expect("a new path serves anybody");
+    } else {
+        cluster.shell(&format!("qemu-io -f raw -c 'read -P 1 0 4k' 'nbd+unix://?socket={}'", nbd.display()));
+    }
+}
+
+#[test]
+fn a_replaced_process_that_proc_hides_gets_no_later_reservation() {
+    replace_a_process_that_is_hard_to_see(&HIDING_PROCESSES, &HIDING_PROCESSES);
+}
+
+#[test]
+fn a_replaced_process_outside_the_nodes_container_gets_no_later_reservation() {
+    replace_a_process_that_is_hard_to_see(&IN_A_CONTAINER, &IN_A_CONTAINER);
+}
+
+#[test]
+fn a_replaced_process_stays_refused_when_its_node_restarts_with_another_view_of_it() {
+    replace_a_process_that_is_hard_to_see(&[], &HIDING_PROCESSES);
+    replace_a_process_that_is_hard_to_see(&[], &IN_A_CONTAINER);
+    replace_a_process_that_is_hard_to_see(&IN_A_CONTAINER, &[]);
+}

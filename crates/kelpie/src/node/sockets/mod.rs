@@ -2,10 +2,11 @@
 //!
 //! The node says which there should be, through [`Listeners`]. `directories` says where they may be, and
 //! `socket` runs one. Each has a `note` beside it, so that it is back before the node has joined its
-//! cluster, and so that a replaced VM can't come back through it.
+//! cluster, and so that a replaced VM's `process` can't come back through it.
 
 mod directories;
 mod note;
+mod process;
 mod socket;
 
 use std::cell::RefCell;
@@ -72,7 +73,7 @@ impl Sockets {
     }
 
     fn recover(self: &Rc<Self>, path: &Path) -> Result<(), SocketError> {
-        let Some(note) = Note::load(path).filter(|note| note.node == self.node_name) else { return Ok(()) };
+        let Some(note) = Note::load(path)?.filter(|note| note.node == self.node_name) else { return Ok(()) };
         let socket = self.at(path)?;
         let Some(service) = note.service else { return Ok(socket.close()?) };
         socket.listen(service, &self.servers)?;
@@ -98,7 +99,7 @@ impl Sockets {
         if let Some(socket) = by_path.get(path) {
             return Ok(socket.clone());
         }
-        let note = Note::load(path).unwrap_or_else(|| Note::new(&self.node_name));
+        let note = Note::load(path)?.unwrap_or_else(|| Note::new(&self.node_name));
         if note.node != self.node_name && note.service.is_some() {
             return Err(SocketError::OtherNode(note.node));
         }

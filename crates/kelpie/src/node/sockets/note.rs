@@ -3,10 +3,12 @@
 //! A VM that uses a socket never sees its secret export name. So if the path is given to a new reservation,
 //! the old VM's QEMU, reconnecting, would look just like the new one. So a process is bound to the export
 //! that it had. That ends only when it exits, or when it has given the disk up and a detach without force follows.
-//! The note outlives the socket and the node's process for as long as any process is bound.
+//! The note outlives the socket and the node's process for as long as any process is bound. Nothing shows that a
+//! client which can't be identified has exited, so that one stays bound until an operator removes the note.
 //!
 //! It is never synced. After a power cut those processes are gone, and the node knows what to serve.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -17,6 +19,8 @@ use kelpie_nbd::Departure;
 use kelpie_vhost::note_path;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
+
+use super::process::Process;
 
 #[derive(Serialize, Deserialize)]
 pub struct Note {
@@ -47,49 +51,42 @@ pub struct Client {
     pub has_finished: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Process {
-    pub pid: i32,
-    /// In clock ticks since the boot. It tells this process from a later one with the same id.
-    started: u64,
-}
-
-impl Process {
-    pub fn find(pid: i32) -> Option<Self> {
-        const START_TIME_AFTER_NAME: usize = 19;
-        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-        let after_name = String::from_utf8_lossy(stat.rsplit(|&byte| byte == b')').next()?);
-        Some(Self { pid, started: after_name.split_whitespace().nth(START_TIME_AFTER_NAME)?.parse().ok()? })
-    }
-
-    fn is_alive(self) -> bool {
-        Self::find(self.pid) == Some(self)
-    }
-}
-
 impl Note {
     pub fn new(node: &str) -> Self {
         Self { node: node.into(), service: None, clients: Vec::new() }
     }
 
-    /// `None` if there is none that makes sense. Processes that have ended are left out.
-    pub fn load(socket: &Path) -> Option<Self> {
-        let file = open(socket, File::options().read(true)).ok()?;
+    /// `None` if there is none that makes sense, as after a power cut. Processes that have ended are left out.
+    pub fn load(socket: &Path) -> io::Result<Option<Self>> {
+        let file = match open(socket, File::options().read(true)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
         // A crash may have left the end of a longer note behind this one.
         let mut values = serde_json::Deserializer::from_reader(io::BufReader::new(file)).into_iter();
-        let mut note: Self = values.next()?.ok()?;
+        let mut note: Self = match values.next() {
+            Some(Ok(note)) => note,
+            // To go on without it would free every process that it binds.
+            Some(Err(error)) if error.is_io() => return Err(error.into()),
+            _ => return Ok(None),
+        };
+        // Or each restart of the node would leave one more entry for a VM that stays.
+        let mut seen = HashSet::new();
+        note.clients
+            .retain(|client| seen.insert((client.process, client.export.clone(), client.has_finished)));
         note.forget_exited();
-        Some(note)
+        Ok(Some(note))
     }
 
     pub fn forget_exited(&mut self) {
         self.clients
-            .retain(|client| client.connection.is_some() || client.process.is_some_and(Process::is_alive));
+            .retain(|client| client.connection.is_some() || !client.process.is_some_and(Process::has_exited));
     }
 
-    /// Whether the process is bound to some other export than this.
-    pub fn has_had_other(&self, process: Process, export: &str) -> bool {
-        self.clients.iter().any(|client| client.process == Some(process) && client.export != export)
+    /// Whether the process may be one that is bound to some other export than this.
+    pub fn may_have_had_other(&self, process: Option<Process>, export: &str) -> bool {
+        let mut others = self.clients.iter().filter(|client| client.export != export);
+        others.any(|client| client.process.zip(process).is_none_or(|(bound, process)| bound.may_be(process)))
     }
 
     /// A process keeps one entry for each export that it has had, which tells how it last left.
@@ -99,7 +96,8 @@ impl Note {
         if departure != Departure::Unopened {
             let is_same = |other: &Client| other.process == process && other.export == export;
             self.clients.retain(|other| other.connection.is_some() || !is_same(other));
-            let has_finished = departure == Departure::Orderly;
+            // Clients that can't be identified share an entry, so one's goodbye says nothing of the others.
+            let has_finished = departure == Departure::Orderly && process.is_some();
             self.clients.push(Client { process, export, connection: None, has_finished });
         }
         self.forget_exited();

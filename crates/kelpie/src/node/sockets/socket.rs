@@ -20,7 +20,8 @@ use tokio::task::{AbortHandle, spawn_local};
 use tracing::warn;
 
 use super::SocketError;
-use super::note::{Client, Note, Process, Service, remove_if_present};
+use super::note::{Client, Note, Service, remove_if_present};
+use super::process::Process;
 use crate::node::joining::Joining;
 
 /// A set-group-ID directory gives the socket its group, which is how a VM's user is let in.
@@ -47,14 +48,19 @@ enum Rejection {
     Overused,
     #[error("process {0} had an export there that has been ended; stop that VM")]
     Replaced(i32),
+    #[error(
+        "it can't be told from a process that had an export there which has been ended, since the node \
+         can't see both; attach the disk at a new path"
+    )]
+    Unidentified,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
 struct Admission {
     connection: u64,
-    /// The client's process, if it is bound to another export.
-    replaced: Option<Process>,
+    /// Why the client is served only if it names the export.
+    doubt: Option<Rejection>,
 }
 
 pub struct Socket {
@@ -146,15 +152,14 @@ impl Socket {
             };
             let service = self.service().expect("closing ends this task");
             let admitted = accepted.map_err(Rejection::from).and_then(|(stream, _)| {
-                let admission = self.admit(&stream, &service)?;
-                let replaced = admission.replaced;
-                spawn_local(self.clone().serve(stream, admission, service.clone(), servers.clone()));
-                Ok(replaced)
+                let Admission { connection, doubt } = self.admit(&stream, &service)?;
+                let (socket, needs_secret) = (self.clone(), doubt.is_some());
+                spawn_local(socket.serve(stream, connection, needs_secret, service.clone(), servers.clone()));
+                Ok(doubt)
             });
             match admitted {
                 Ok(None) => continue,
-                Ok(Some(replaced)) => {
-                    let cause = Rejection::Replaced(replaced.pid);
+                Ok(Some(cause)) => {
                     warn!(disk = service.disk, %cause, "refused a client at a VM's socket, unless it names the new export");
                 }
                 Err(cause) => warn!(disk = service.disk, %cause, "refused a client at a VM's socket"),
@@ -166,15 +171,19 @@ impl Socket {
 
     /// Notes the client before it is served.
     fn admit(&self, stream: &UnixStream, service: &Service) -> Result<Admission, Rejection> {
-        let process = stream.peer_cred()?.pid().and_then(Process::find);
+        let process = stream.peer_cred()?.pid().and_then(Process::identify);
         let mut note = self.note.borrow_mut();
         note.forget_exited();
-        let replaced = process.filter(|&process| note.has_had_other(process, &service.export));
-        let connections_max = match (service.socket.protocol, replaced) {
-            (Protocol::Nbd, _) => NBD_CONNECTIONS_MAX,
-            (Protocol::Vhost, None) => 1,
+        let is_its_own = |client: &Client| client.process == process && client.export != service.export;
+        let doubt = note.may_have_had_other(process, &service.export).then(|| match process {
+            Some(process) if note.clients.iter().any(is_its_own) => Rejection::Replaced(process.pid()),
+            _ => Rejection::Unidentified,
+        });
+        let (connections_max, doubt) = match (service.socket.protocol, doubt) {
+            (Protocol::Nbd, doubt) => (NBD_CONNECTIONS_MAX, doubt),
+            (Protocol::Vhost, None) => (1, None),
             // It has no way to name an export.
-            (Protocol::Vhost, Some(replaced)) => return Err(Rejection::Replaced(replaced.pid)),
+            (Protocol::Vhost, Some(doubt)) => return Err(doubt),
         };
         let is_connected = |client: &&Client| client.connection.is_some() && client.export == service.export;
         if note.clients.iter().filter(is_connected).count() >= connections_max {
@@ -194,19 +203,20 @@ impl Socket {
         };
         let noted = self.change_note(|note| note.clients.push(client));
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
-        Ok(Admission { connection, replaced })
+        Ok(Admission { connection, doubt })
     }
 
     async fn serve(
         self: Rc<Self>,
         stream: UnixStream,
-        Admission { connection, replaced }: Admission,
+        connection: u64,
+        needs_secret: bool,
         service: Service,
         servers: Rc<Servers>,
     ) {
         let Service { socket, disk, export, outage } = &service;
         let departure = match socket.protocol {
-            Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export, replaced.is_some()).await,
+            Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export, needs_secret).await,
             Protocol::Vhost => {
                 let target = kelpie_vhost::Target {
                     name: disk[..].into(),
