@@ -64,10 +64,18 @@ pub struct SoleExport<'a> {
     pub was_opened: Cell<bool>,
 }
 
+/// Which exports a client may reach.
+#[derive(Clone, Copy)]
+pub enum Scope<'a> {
+    All,
+    Reserved,
+    Sole(&'a SoleExport<'a>),
+}
+
 pub struct Handshake<'a, E> {
     pub patience: Patience,
     exports: &'a E,
-    sole: Option<&'a SoleExport<'a>>,
+    scope: Scope<'a>,
     /// A fleet's list runs to megabytes, so only a few clients are sent one at a time.
     listings: &'a Semaphore,
     lookups: &'a Lookups,
@@ -84,7 +92,7 @@ pub struct Handshake<'a, E> {
 impl<'a, E: Exports> Handshake<'a, E> {
     pub fn new(
         exports: &'a E,
-        sole: Option<&'a SoleExport<'a>>,
+        scope: Scope<'a>,
         listings: &'a Semaphore,
         lookups: &'a Lookups,
         socket: Socket,
@@ -95,7 +103,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
         Self {
             patience,
             exports,
-            sole,
+            scope,
             listings,
             lookups,
             socket,
@@ -238,33 +246,40 @@ impl<'a, E: Exports> Handshake<'a, E> {
     where
         'a: 'n,
     {
-        match self.sole {
-            None => Ok(name),
-            Some(sole) if name == sole.export => Ok(sole.export),
-            Some(sole) if sole.needs_secret => Err(Refusal::ExportEnded.into()),
-            Some(sole) if ["", sole.disk].contains(&name) => Ok(sole.export),
-            Some(_) => Err(Refusal::NoSuchDisk.into()),
+        match self.scope {
+            Scope::All => Ok(name),
+            Scope::Reserved if is_reserved(name) => Ok(name),
+            Scope::Sole(sole) if name == sole.export => Ok(sole.export),
+            Scope::Sole(sole) if sole.needs_secret => Err(Refusal::ExportEnded.into()),
+            Scope::Sole(sole) if ["", sole.disk].contains(&name) => Ok(sole.export),
+            Scope::Reserved | Scope::Sole(_) => Err(Refusal::NoSuchDisk.into()),
         }
     }
 
     /// A VM's own socket has a bound of its own, so its clients never queue behind strangers.
     async fn look_up<T>(&self, lookup: impl AsyncFnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        if self.sole.is_some() { Box::pin(lookup()).await } else { self.lookups.run(lookup).await }
+        match self.scope {
+            Scope::Sole(_) => Box::pin(lookup()).await,
+            Scope::All | Scope::Reserved => self.lookups.run(lookup).await,
+        }
     }
 
     async fn open(&self, name: &str) -> Result<(VolumeInfo, Outcome<E::Volume>), Error> {
         let export = self.resolve(name)?;
         let volume = self.look_up(async || self.exports.open(export).await).await?;
-        self.sole.inspect(|sole| sole.was_opened.set(true));
+        if let Scope::Sole(sole) = self.scope {
+            sole.was_opened.set(true);
+        }
         let allocation = self.allocation.as_deref() == Some(name);
         let agreement = Agreement { structured: self.structured, allocation };
         Ok((volume.info(), Outcome::Open { volume, export: export.to_owned(), agreement }))
     }
 
     async fn list(&mut self) {
-        let names = match self.sole {
-            Some(sole) => Ok(vec![sole.disk.to_owned()]),
-            None => self.exports.names().await,
+        let names = match self.scope {
+            Scope::All => self.exports.names().await,
+            Scope::Reserved => Ok(Vec::new()),
+            Scope::Sole(sole) => Ok(vec![sole.disk.to_owned()]),
         };
         match names {
             Ok(names) => {
@@ -309,7 +324,8 @@ impl<'a, E: Exports> Handshake<'a, E> {
 
         let access = if info.read_only { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | FAST_ZERO };
         let replies = if self.structured { DONT_FRAGMENT } else { 0 };
-        let sharing = if self.sole.is_some() || is_reserved(export) { 0 } else { MULTI_CONN };
+        let sharing =
+            if matches!(self.scope, Scope::Sole(_)) || is_reserved(export) { 0 } else { MULTI_CONN };
         let flags = HAS_FLAGS | FLUSH | CACHE | sharing | access | replies;
         [&info.size.to_be_bytes()[..], &flags.to_be_bytes()].concat()
     }

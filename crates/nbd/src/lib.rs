@@ -25,7 +25,7 @@ mod spool;
 mod tls;
 mod transmission;
 
-pub use listener::{BindError, Endpoint, EndpointError, Listener};
+pub use listener::{Audience, BindError, Endpoint, EndpointError, Listener};
 pub use server::{Departure, Options, Server};
 pub use spool::SpoolDirectory;
 pub use tls::{PskError, Tls};

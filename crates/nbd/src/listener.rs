@@ -50,11 +50,21 @@ pub enum BindError {
     Io(Endpoint, io::Error),
 }
 
+/// Whom a listener is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// They may list the disks, and open any by its name.
+    Tools,
+    /// They are told of nothing, and may open only a reserved export, by its secret name.
+    Vms,
+}
+
 /// A listening socket. Binding needs no runtime, so a node can fail early.
 #[derive(Debug)]
 pub struct Listener {
     socket: Socket,
     endpoint: Endpoint,
+    pub(crate) audience: Audience,
 }
 
 impl Listener {
@@ -68,6 +78,12 @@ impl Listener {
             io::ErrorKind::AddrInUse => BindError::InUse(endpoint.clone()),
             _ => BindError::Io(endpoint.clone(), error),
         })
+    }
+
+    /// A listener is for [`Audience::Tools`] until this says otherwise.
+    pub fn for_audience(mut self, audience: Audience) -> Self {
+        self.audience = audience;
+        self
     }
 
     /// With the real port, if 0 was asked for.
@@ -110,7 +126,7 @@ impl Listener {
     fn listen(socket: Socket, endpoint: Endpoint) -> io::Result<Self> {
         socket.listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket, endpoint })
+        Ok(Self { socket, endpoint, audience: Audience::Tools })
     }
 }
 

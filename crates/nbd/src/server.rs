@@ -16,14 +16,14 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use crate::handshake::{Encryption, Handshake, Outcome, SoleExport};
+use crate::handshake::{Encryption, Handshake, Outcome, Scope, SoleExport};
 use crate::inbox::{Inbox, Spare};
 use crate::lookups::Lookups;
 use crate::overtaking::Roads;
 use crate::socket::Socket;
 use crate::spool::{Spool, SpoolDirectory};
 use crate::transmission::{Dismissal, transmit};
-use crate::{Endpoint, Hangup, Listener, Tls};
+use crate::{Audience, Endpoint, Hangup, Listener, Tls};
 
 /// A little longer than any request takes.
 const STOP_TIME_MAX: Duration = Duration::from_secs(30);
@@ -140,7 +140,7 @@ impl<E: Exports> Server<E> {
 
     /// Serves one client on any stream, as if it had come through a Unix socket.
     pub async fn serve_stream(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        report("stream", self.converse(stream, Socket::Opaque, None).await);
+        report("stream", self.converse(stream, Socket::Opaque, Scope::All).await);
     }
 
     /// Serves one client of a VM's own socket, which leads to this reserved export and to nothing else.
@@ -154,7 +154,7 @@ impl<E: Exports> Server<E> {
     ) -> Departure {
         let socket = Socket::Unix(stream.as_raw_fd());
         let sole = SoleExport { disk, export, needs_secret, was_opened: false.into() };
-        let result = self.converse(stream, socket, Some(&sole)).await;
+        let result = self.converse(stream, socket, Scope::Sole(&sole)).await;
         let departure = match result {
             _ if !sole.was_opened.get() => Departure::Unopened,
             Ok(()) => Departure::Orderly,
@@ -176,35 +176,45 @@ impl<E: Exports> Server<E> {
 
     async fn accept_from(self: &Rc<Self>, listener: &Listener) -> io::Result<()> {
         let socket = listener.socket().try_clone()?;
+        let (scope, exposed) = match listener.audience {
+            Audience::Tools => (Scope::All, "anyone who can reach it can read and write every disk"),
+            Audience::Vms => {
+                (Scope::Reserved, "anyone on the path can learn a VM's export, and see its data")
+            }
+        };
         match listener.endpoint() {
             Endpoint::Tcp(address) => {
                 if self.options.tls.is_none() && !address.ip().to_canonical().is_loopback() {
-                    warn!(%address, "NBD has no TLS: anyone who can reach it can read and write every disk; see --nbd-tls-psk");
+                    warn!(%address, "NBD has no TLS: {exposed}; see --nbd-tls-psk");
                 }
                 let socket = TcpListener::from_std(socket.into())?;
                 loop {
                     let accepted = socket.accept().await.map(|(stream, client)| (stream, client.to_string()));
-                    self.welcome(accepted, Socket::Tcp).await;
+                    self.welcome(accepted, Socket::Tcp, scope).await;
                 }
             }
             endpoint @ Endpoint::Unix(_) => {
                 let socket = UnixListener::from_std(socket.into())?;
                 loop {
                     let accepted = socket.accept().await.map(|(stream, _)| (stream, endpoint.to_string()));
-                    self.welcome(accepted, Socket::Unix).await;
+                    self.welcome(accepted, Socket::Unix, scope).await;
                 }
             }
         }
     }
 
-    async fn welcome<S>(self: &Rc<Self>, accepted: io::Result<(S, String)>, kind: fn(RawFd) -> Socket)
-    where
+    async fn welcome<S>(
+        self: &Rc<Self>,
+        accepted: io::Result<(S, String)>,
+        kind: fn(RawFd) -> Socket,
+        scope: Scope<'static>,
+    ) where
         S: AsyncRead + AsyncWrite + AsRawFd + Unpin + 'static,
     {
         match accepted {
             Ok((stream, client)) => {
                 let (server, socket) = (self.clone(), kind(stream.as_raw_fd()));
-                spawn_local(async move { report(&client, server.converse(stream, socket, None).await) });
+                spawn_local(async move { report(&client, server.converse(stream, socket, scope).await) });
             }
             Err(error) => {
                 // Most likely the process is out of file descriptors, so free one.
@@ -234,12 +244,12 @@ impl<E: Exports> Server<E> {
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         socket: Socket,
-        sole: Option<&SoleExport<'_>>,
+        scope: Scope<'_>,
     ) -> Result<(), Hangup> {
         let (seat, mut dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
         let mut handshake = Handshake::new(
             &*self.exports,
-            sole,
+            scope,
             &self.listings,
             &self.lookups,
             socket,

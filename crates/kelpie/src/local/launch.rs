@@ -14,7 +14,7 @@ use kelpie_front::{Health, NodeState};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::time::sleep;
 
-use super::manifest::{Entry, Manifest};
+use super::manifest::{Entry, Manifest, socket_dir};
 use super::process::{self, Process};
 use crate::error::{Context, Error, Result};
 use crate::output::{count_bar, note};
@@ -37,7 +37,7 @@ pub struct Launch {
     detach: bool,
     /// By place in the manifest.
     children: BTreeMap<usize, Child>,
-    /// Data folders that did not exist before.
+    /// Folders that did not exist before.
     created: Vec<PathBuf>,
 }
 
@@ -89,7 +89,8 @@ impl Launch {
 
     fn spawn(&mut self, index: usize) -> Result {
         let node = &mut self.manifest.nodes[index];
-        self.created.extend((!node.data.exists()).then(|| node.data.clone()));
+        let folders = [node.data.clone(), socket_dir(&self.dir, &node.name)];
+        self.created.extend(folders.into_iter().filter(|folder| !folder.exists()));
         let log = File::options().create(true).append(true).open(&node.log).on("write", &node.log)?;
         let mut command = Command::new(&node.argv[0]);
         command.args(&node.argv[1..]).args((self.manifest.founding && index == 0).then_some("--bootstrap"));

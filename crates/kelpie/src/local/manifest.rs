@@ -99,6 +99,7 @@ impl Manifest {
                 ("--listen", Some(peer.clone())),
                 ("--api", Some(api.clone())),
                 ("--nbd", Some(nbd.clone())),
+                ("--socket-dir", Some(socket_dir(dir, &name).display().to_string())),
                 ("--vhost-dir", vhost.then(|| dir.join(format!("{name}.vhost")).display().to_string())),
                 ("--join", Some(join.join(","))),
                 ("--host", Some(name.clone())),
@@ -120,6 +121,11 @@ impl Entry {
     fn is_empty(&self) -> bool {
         !self.data.read_dir().is_ok_and(|mut files| files.next().is_some())
     }
+}
+
+/// Where a node's VMs have their own sockets.
+pub fn socket_dir(dir: &Path, node: &str) -> PathBuf {
+    dir.join(format!("{node}.sockets"))
 }
 
 /// The value of `--name VALUE` or `--name=VALUE`.

@@ -38,7 +38,7 @@ pub struct Up {
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
-    /// Also serve vhost-user-blk: each node watches the folder NAME.vhost beside its data
+    /// Also serve disks by name over vhost-user-blk, to tools: each node watches the folder NAME.vhost beside its data
     #[arg(long)]
     vhost: bool,
     /// Passed on to each node

@@ -56,13 +56,16 @@ pub struct Flags {
     /// Where other nodes reach this one [default: --listen, or the IP that leads to --join]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Parsed<HostPort>>,
-    /// Where to serve disks; may be repeated
+    /// Where to serve every disk and snapshot by its name, to tools; may be repeated
     #[arg(long, value_name = "IP:PORT|unix:PATH")]
     nbd: Vec<Parsed<Endpoint>>,
+    /// Where to serve VMs: it lists nothing, and opens only what `disk attach` has reserved; may be repeated
+    #[arg(long, value_name = "IP:PORT|unix:PATH")]
+    vm_nbd: Vec<Parsed<Endpoint>>,
     /// Require TLS for NBD over TCP, with these NAME:HEXKEY lines as pre-shared keys
     #[arg(long, value_name = "FILE")]
     nbd_tls_psk: Option<PathBuf>,
-    /// Serve disk NAME over vhost-user-blk whenever this folder has a file NAME.sock
+    /// Serve disk NAME to tools, over vhost-user-blk, whenever this folder has a file NAME.sock
     #[arg(long, value_name = "DIR")]
     vhost_dir: Option<PathBuf>,
     /// Where `disk attach --socket` and `--vhost` may put sockets: in this folder, or one directly inside
@@ -130,6 +133,7 @@ pub struct Settings {
     pub advertise: String,
     pub api: SocketAddr,
     pub nbd: Vec<Endpoint>,
+    pub vm_nbd: Vec<Endpoint>,
     pub nbd_tls_psk: Option<PathBuf>,
     pub vhost_dir: Option<PathBuf>,
     pub socket_dirs: Vec<PathBuf>,
@@ -183,6 +187,7 @@ impl Flags {
             },
             api: api.parse().map_err(|_| Error::Usage(format!("a node's --api is IP:PORT, not {api:?}")))?,
             nbd: either(self.nbd, file.nbd),
+            vm_nbd: either(self.vm_nbd, file.vm_nbd),
             nbd_tls_psk: self.nbd_tls_psk.or(file.nbd_tls_psk),
             vhost_dir: self.vhost_dir.or(file.vhost_dir),
             socket_dirs: either(self.socket_dir, file.socket_dir),

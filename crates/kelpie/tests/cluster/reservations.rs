@@ -373,3 +373,32 @@ fn a_paused_node_serves_its_vm_no_more_once_a_namesake_has() {
         assert_same(&new.read_all(), &image, "vm");
     }
 }
+
+#[test]
+fn the_port_for_vms_lists_nothing_and_opens_only_reserved_exports() {
+    let mut cluster = Cluster::plan(3, &[]);
+    // The harness hands out ports from 12,000 up.
+    cluster.set_flag(0, "vm-nbd", format!("{}:11000", cluster.flag(0, "nbd").split_once(':').unwrap().0));
+    let cluster = cluster.launch();
+    for disk in ["mine", "theirs", "spare"] {
+        cluster.run(&format!("disk create {disk} --size 4M"));
+    }
+    cluster.run("snapshot create theirs@nightly");
+    cluster.attach("theirs", 1, "");
+    let (port, export) = (cluster.flag(0, "vm-nbd"), cluster.attach("mine", 0, ""));
+    let listed = |port| cluster.shell(&format!("nbdinfo --list nbd://{port}")).stdout.contains("export=");
+    assert!(!listed(port), "it lists other customers' disks");
+
+    let guess = format!("{}-{:032x}", export.split_once('-').unwrap().0, 1);
+    for name in ["", "mine", "theirs", "theirs@nightly", "spare", "_spare", "_@nightly", &guess] {
+        assert!(Client::connect(port, name).is_err(), "it opens {name}");
+    }
+    let refusal = |name| Client::connect(port, name).err();
+    assert_eq!(refusal("theirs"), refusal("nobodys"), "it tells which names are taken");
+
+    let data = pattern(BLOCK);
+    Client::connect(port, &export).unwrap().write(0, &data).unwrap();
+    assert_eq!(cluster.connect(0, &export).read(0, BLOCK).unwrap(), data);
+    cluster.connect(0, "theirs@nightly").read(0, BLOCK).unwrap();
+    assert!(listed(cluster.flag(0, "nbd")));
+}
