@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::{StreamExt, stream};
+use kelpie_env::YieldBudget;
 use kelpie_log::Deposed;
-use kelpie_types::{Block, Change, Content};
+use kelpie_types::{Block, Change, Content, Map, ObjectId, Position};
 
 use super::session::Session;
 use crate::Gateway;
@@ -17,7 +18,7 @@ impl Session {
     ///
     /// Reads may show them at once: the checkpoint may have to wait for room, or for another slot's holders.
     pub(super) async fn load_inherited(&self, gateway: &Gateway, changes: &mut [Rc<Change>]) -> bool {
-        let is_reference = |block: &Block| matches!(block.content, Content::Staged { .. });
+        discard_replaced(changes).await;
         let lacking = changes.iter_mut().filter(|change| change.blocks.iter().any(is_reference));
         let loads = stream::iter(lacking).map(async |change| {
             let is_loaded = gateway.objects.load_staged(Rc::make_mut(change)).await;
@@ -37,5 +38,60 @@ impl Session {
     pub(super) async fn until_present(&self, blocks: Range<u64>) -> Result<(), Deposed> {
         let is_present = || self.dirty.borrow().within(blocks.clone()).all(|run| !run.absent);
         self.while_writer(self.checkpointed.until(|| is_present().then_some(()))).await
+    }
+}
+
+fn is_reference(block: &Block) -> bool {
+    matches!(block.content, Content::Staged { .. })
+}
+
+/// Gives up the staged blocks that a later one among `changes` replaces. No inode needs them, and they may be
+/// nowhere: an earlier writer's write-back may have promoted one, and then been torn by a power cut while it
+/// overwrote that on every holder.
+async fn discard_replaced(changes: &mut [Rc<Change>]) {
+    let mut budget = YieldBudget::default();
+    // For each block of an object with references, the lowest floor of the later writes to it.
+    let mut floors: Map<ObjectId, Map<u16, Position>> = Map::default();
+    for change in changes.iter() {
+        if change.blocks.iter().any(is_reference) {
+            floors.entry(change.object).or_default();
+        }
+        budget.spend(1 + change.blocks.len() / 16).await;
+    }
+    for change in changes.iter_mut().rev() {
+        let Some(floors) = floors.get_mut(&change.object) else { continue };
+        for block in &mut Rc::make_mut(change).blocks {
+            let floor = floors.entry(block.index).or_insert(block.position);
+            if is_reference(block) && *floor < block.position {
+                block.content = Content::Discarded;
+            }
+            *floor = block.floor.min(*floor);
+        }
+        budget.spend(1 + change.blocks.len()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use kelpie_types::Coverage;
+
+    use super::*;
+
+    const STAGED: Content = Content::Staged { birth: Position::FIRST_STAGED, checksum: 0 };
+
+    fn staged_write(indices: Range<u16>, position: u64, floor: u64) -> Rc<Change> {
+        let (position, floor) = (Position(position), Position(floor));
+        let blocks = indices.map(|index| Block { index, position, floor, content: STAGED }).collect();
+        Rc::new(Change { object: ObjectId::default(), coverage: Coverage::default(), blocks })
+    }
+
+    #[test]
+    fn a_staged_block_is_loaded_unless_a_later_write_replaces_it() {
+        // A snapshot at 25 keeps what the last write follows.
+        let mut changes = [staged_write(0..3, 10, 0), staged_write(0..1, 20, 0), staged_write(0..2, 30, 25)];
+        discard_replaced(&mut changes).now_or_never().unwrap();
+        let loaded = changes.map(|change| change.blocks.iter().map(is_reference).collect::<Vec<_>>());
+        assert_eq!(loaded, [vec![false, true, true], vec![true], vec![true, true]]);
     }
 }

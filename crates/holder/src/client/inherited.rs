@@ -1,8 +1,10 @@
 //! Finding the bytes of staged writes, for a writer that has only their pointers.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
 use kelpie_epoch::State;
-use kelpie_types::{BlockData, BlockMask, Change, Content, ObjectId, Position};
+use kelpie_types::{Block, BlockData, BlockMask, Change, Content, ObjectId, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
@@ -10,18 +12,20 @@ use crate::messages::{Inspect, RESEND_BLOCKS, Resend};
 
 impl Objects {
     /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
-    /// Says no if some can't be had just now. Those that are gone for good become damaged.
+    /// Says no if some can't be had just now, and leaves those. Those that are gone for good become damaged.
     pub async fn load_staged(&self, change: &mut Change) -> bool {
         let object = change.object;
-        let staged_in =
-            |content: &Content| if let &Content::Staged { birth, .. } = content { Some(birth) } else { None };
-        while let Some(birth) = change.blocks.iter().find_map(|block| staged_in(&block.content)) {
-            let mut blocks: Vec<_> = change
-                .blocks
-                .iter_mut()
-                .filter(|block| staged_in(&block.content) == Some(birth))
-                .take(RESEND_BLOCKS)
-                .collect();
+        let mut by_birth: BTreeMap<Position, Vec<&mut Block>> = BTreeMap::new();
+        for block in &mut change.blocks {
+            if let Content::Staged { birth, .. } = block.content {
+                by_birth.entry(birth).or_default().push(block);
+            }
+        }
+        let mut has_all = true;
+        let pieces = by_birth
+            .iter_mut()
+            .flat_map(|(&birth, blocks)| blocks.chunks_mut(RESEND_BLOCKS).map(move |blocks| (birth, blocks)));
+        for (birth, blocks) in pieces {
             let mut mask = BlockMask::default();
             blocks.iter().for_each(|block| mask.insert(block.index..block.index + 1));
             let wanted: Vec<_> = blocks.iter().map(|block| (block.index, block.position)).collect();
@@ -32,21 +36,23 @@ impl Objects {
                 Ok(data) => mask
                     .iter()
                     .zip(data)
-                    .map(|(index, data)| Content::Data(BlockData::new(object, index, data.bytes)))
+                    .map(|(index, data)| Some(Content::Data(BlockData::new(object, index, data.bytes))))
                     .collect(),
                 Err(_) => {
                     // In this order, so that blocks which are being moved into their object are seen.
                     let is_lost = self.is_gone_for_good(staged).await;
                     let found = self.promoted(object, &wanted).await;
-                    if found.contains(&None) && !is_lost {
-                        return false;
-                    }
-                    found.into_iter().map(|content| content.unwrap_or(Content::Damaged)).collect()
+                    found.into_iter().map(|content| content.or(is_lost.then_some(Content::Damaged))).collect()
                 }
             };
-            blocks.iter_mut().zip(contents).for_each(|(block, content)| block.content = content);
+            for (block, content) in blocks.iter_mut().zip(contents) {
+                match content {
+                    Some(content) => block.content = content,
+                    None => has_all = false,
+                }
+            }
         }
-        true
+        has_all
     }
 
     /// Whether an operator has given up the nodes that are out, and all the others say that they

@@ -39,3 +39,4 @@ mod snapshots;
 mod staging;
 mod stakes;
 mod storm;
+mod torn_write_back;
