@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
-use kelpie_env::{Instant, Rt, Signal, race};
+use kelpie_env::{Instant, Rt, Signal, YieldBudget, race};
 use kelpie_front::CacheMode;
 use kelpie_inode::{Action, Meta, Op, Step};
 use kelpie_log::{Deposed, Payload, Writer};
@@ -18,7 +18,7 @@ use super::checkpoint::Schedule;
 use super::chores::Told;
 use super::staging::Stager;
 use super::stopped::Contents;
-use super::surcharge::Surcharges;
+use super::surcharge::{Surcharges, whole_slots_trimmed};
 use super::sweep::Sweeper;
 use crate::Gateway;
 use crate::budget::Share;
@@ -27,6 +27,8 @@ use crate::dirty::{DirtyMap, Run};
 
 /// What a record costs in memory beyond its body, here and in the log's writer.
 const RECORD_OVERHEAD: u64 = 384;
+/// Taking in a record, in the units of a [`YieldBudget`]. A trim takes one more for each slot.
+const REPLAY_COST: usize = 4;
 /// A guest that still writes after this long is likely to stay, so that moving its log here will pay.
 const FOLLOW_AFTER: Duration = Duration::from_secs(3);
 
@@ -93,7 +95,7 @@ pub(super) fn weight(step: &Step) -> u64 {
 }
 
 impl Session {
-    pub fn new(gateway: &Gateway, writer: Writer, Contents { base, steps }: Contents) -> Rc<Self> {
+    pub async fn new(gateway: &Gateway, writer: Writer, Contents { base, steps }: Contents) -> Rc<Self> {
         let (rt, now) = (gateway.rt().clone(), gateway.rt().now());
         let session = Self {
             writer,
@@ -122,7 +124,12 @@ impl Session {
             told: Told::default(),
             rt,
         };
-        steps.into_iter().for_each(|step| session.take_in(step, Answer::OnCommit));
+        let mut budget = YieldBudget::default();
+        for step in steps {
+            let work = REPLAY_COST + whole_slots_trimmed(&step) as usize;
+            session.take_in(step, Answer::OnCommit);
+            budget.spend(work).await;
+        }
         Rc::new(session)
     }
 

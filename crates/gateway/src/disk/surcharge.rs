@@ -19,6 +19,8 @@ use crate::inode_cache::InodeCache;
 const BLOCK_COST: u64 = 256;
 /// An object that is trimmed away whole, from the fold to the message that frees it.
 const OBJECT_COST: u64 = 512;
+/// Every writer and every fold looks at each slot that a trim spans, even at a hole. This bounds how many a tail has.
+const SLOT_COST: u64 = 8;
 /// A page that is rewritten is in memory as it is to be cached, and as it is to be sent.
 const COPIES_OF_A_PAGE: u64 = 2;
 /// So are a root and a directory.
@@ -45,7 +47,9 @@ impl Surcharges {
         let inode = (rolled_back <= base.through).then_some(&base.meta.inode);
         let cost = match (step.blocks(), step.op.action()) {
             (Some(blocks), _) => {
-                split_by_page(blocks).map(|blocks| self.edit(&step.op, blocks, inode, &cache.inodes)).sum()
+                let edits =
+                    split_by_page(blocks).map(|blocks| self.edit(&step.op, blocks, inode, &cache.inodes));
+                edits.sum::<u64>() + SLOT_COST * whole_slots_trimmed(step)
             }
             // The pages that earlier checkpoints have patched are rewritten now. Those that are edited after
             // this will be again.
@@ -95,6 +99,11 @@ impl Surcharges {
         self.page_bytes += bytes;
         self.page_bytes.saturating_sub(FREE_PAGE_BYTES).min(bytes)
     }
+}
+
+/// How many slots' worth of blocks the record trims.
+pub(super) fn whole_slots_trimmed(step: &Step) -> u64 {
+    if let Op::Zero { count, .. } = step.op { count / BLOCKS_PER_OBJECT as u64 } else { 0 }
 }
 
 /// Blocks that only the tail has aren't seen here, but have been charged far more as data.

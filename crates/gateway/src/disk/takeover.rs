@@ -87,7 +87,7 @@ impl Disk {
             note_salvage(&writer, &mut replay);
         }
         let session = match Contents::load(self.id, replay, &self.gateway).await {
-            Some(Ok(contents)) => Session::new(&self.gateway, writer, contents),
+            Some(Ok(contents)) => Session::new(&self.gateway, writer, contents).await,
             None => {
                 let rt = self.gateway.rt();
                 let _ = rt.timeout(FATE_TIMEOUT, writer.commit(writer.last())).await;

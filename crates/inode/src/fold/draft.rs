@@ -84,8 +84,11 @@ impl<'a> PageDraft<'a> {
 
     pub fn push(&mut self, slot: Slot, write: Write<'a>) {
         let bit = 1 << place_in_page(slot);
-        if self.in_use & bit != 0 || !matches!(write.source, Source::Zeros) {
-            self.in_use |= bit;
+        let is_trim = matches!(write.source, Source::Zeros);
+        if self.in_use & bit != 0 || !is_trim {
+            // Later trims of an emptied slot change nothing, and a guest can send any number for next to no charge.
+            let empties = is_trim && write.indices.len() == BLOCKS_PER_OBJECT;
+            self.in_use = if empties { self.in_use & !bit } else { self.in_use | bit };
             let nth = self.writes.len() as u32;
             match &mut self.chains[usize::from(place_in_page(slot))] {
                 Some((_, last)) => self.writes[std::mem::replace(last, nth) as usize].1 = nth,
@@ -232,5 +235,27 @@ impl Write<'_> {
             Source::Zeros => Content::Discarded,
         };
         Block { index, position: self.position, floor: self.floor, content }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trims_of_a_slot_that_is_already_empty_take_no_memory() {
+        let slot = Slot(0);
+        let mut draft = PageDraft::new(Page::empty(page_of(slot)), 1, None);
+        let whole = 0..BLOCKS_PER_OBJECT as u16;
+        let mut push = |indices, source| {
+            draft.push(slot, Write { indices, position: Position(1), floor: Position::ZERO, source });
+            draft.writes.len()
+        };
+        assert_eq!(push(0..2, Source::Staged(Position(1))), 1);
+        assert_eq!(push(0..1, Source::Zeros), 2);
+        assert_eq!(push(whole.clone(), Source::Zeros), 3);
+        assert_eq!(push(whole.clone(), Source::Zeros), 3);
+        assert_eq!(push(0..1, Source::Staged(Position(1))), 4);
+        assert_eq!(push(whole, Source::Zeros), 5);
     }
 }

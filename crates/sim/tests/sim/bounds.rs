@@ -122,6 +122,32 @@ fn small_writes_far_apart_are_charged_for_their_inode_pages() {
     });
 }
 
+/// Whoever takes the disk over must look at every slot that each trim in the tail spans.
+#[test]
+fn trims_of_holes_are_charged_for_their_length() {
+    const TRIM: u64 = 4 << 30;
+    let layout = Layout { cache_size: 256 << 20, drives: 1, ..Layout::of(3) };
+    Cluster::simulate(1, layout, async |cluster| {
+        execute(&cluster, "vm", DiskCommand::Create { size: 2 * TRIM, cache: CacheMode::Writethrough }).await;
+        let guest = cluster.server(0).open("vm").await.unwrap();
+        let drives: Vec<_> =
+            cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
+        // No checkpoint can cover this write, so the tail only grows.
+        drives.iter().for_each(|drive| drive.freeze());
+        guest.write(TRIM, block(1)).await.unwrap();
+        let mut trims = 0;
+        while cluster.rt().timeout(secs(1), guest.zero(0, TRIM)).await.is_ok() {
+            trims += 1;
+            assert!(trims * (TRIM / SLOT) < 10_000_000, "the tail spans too many slots");
+        }
+        assert!(trims > 1000, "only {trims} trims were taken");
+        drives.iter().for_each(|drive| drive.mend());
+        cluster.machine(0).kill();
+        cluster.start(0);
+        assert_eq!(read_number(&open(&cluster, "vm").await, TRIM).await, 1);
+    });
+}
+
 #[test]
 fn a_disk_whose_state_outgrows_a_checkpoint_is_stopped_and_can_be_deleted() {
     // As if a release had got the limit on snapshots wrong.
