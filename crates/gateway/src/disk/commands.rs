@@ -126,6 +126,11 @@ impl Disk {
                 _ => self.object_to_detach(session, &action).await,
             };
         }
+        // A refusal is logged too, and that of a delete can be repeated without end.
+        let is_in_use = needs_vacancy && (self.has_client() || cut_off.is_some());
+        if deletes && (objection.is_some() || is_in_use) {
+            session.admit_command().await?;
+        }
         session.writer.confirm().await?;
 
         // Nothing waits from here to the append, so the verdict still holds then.
