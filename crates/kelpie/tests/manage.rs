@@ -1,9 +1,10 @@
 //! The management commands of the real binary, against a node that exists only in memory.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use kelpie_api::Server;
 use kelpie_front::{ClusterCommand, Error, Health, IoError, NodeState, NodeStatus};
@@ -167,6 +168,23 @@ fn a_failed_export_leaves_its_destination_alone_or_says_that_it_did_not() {
     rig.run(1, "disk export missing link");
     assert_eq!(fs::read(rig.path("backup")).unwrap(), b"precious");
     assert!(rig.run(3, "disk export a link").contains("incomplete"));
+}
+
+/// A node ends a transfer that is idle for two minutes, and a slow pipe can take longer than that over one hole.
+#[test]
+fn an_export_keeps_calling_its_node_while_it_writes_a_hole_to_a_pipe() {
+    let rig = Rig::new();
+    rig.run(0, "disk create a --size 256M");
+    let mut export = rig.command("disk export a -").stdout(Stdio::piped()).spawn().unwrap();
+    let (mut pipe, mut quarter) = (export.stdout.take().unwrap(), vec![1; 64 << 20]);
+    for _ in 0..3 {
+        let before = rig.node.state().extent_requests;
+        pipe.read_exact(&mut quarter).unwrap();
+        assert!(rig.node.state().extent_requests > before, "the node heard nothing for 64 MiB");
+    }
+    quarter.clear();
+    assert_eq!(pipe.read_to_end(&mut quarter).unwrap(), 64 << 20);
+    assert!(quarter.iter().all(|&byte| byte == 0) && export.wait().unwrap().success());
 }
 
 #[test]

@@ -45,6 +45,8 @@ pub struct State {
     pub unavailable_from: Option<u64>,
     /// Disk commands that took effect.
     pub executed: u64,
+    /// How often a transfer has asked where a disk has data.
+    pub extent_requests: u64,
 }
 
 #[derive(Clone)]
@@ -78,6 +80,7 @@ impl Pretend {
             read_failure: None,
             unavailable_from: None,
             executed: 0,
+            extent_requests: 0,
         })));
         let listener = TcpListener::bind(address).expect("the address is free");
         let address = listener.local_addr().expect("it is bound").to_string();

@@ -74,6 +74,7 @@ impl Volume for Handle {
 
     /// One extent at a time, which is the least that a node may give.
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        self.node.state().extent_requests += 1;
         self.with(offset, length, |disk| {
             let data = || disk.sectors.range(offset..offset + length).map(|(at, _)| *at);
             let run =

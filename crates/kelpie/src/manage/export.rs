@@ -17,6 +17,9 @@ use crate::output::{Output, bytes_bar, note};
 use crate::signals::stop_request;
 use crate::units::Size;
 
+/// A stream is sent this much at a time. Its holes take time to write too, and the node ends an idle transfer.
+const STREAM_STEP: u64 = 16 << 20;
+
 enum Destination {
     /// Takes the file's place only when it is complete.
     Sparse(NamedTempFile),
@@ -86,8 +89,9 @@ async fn copy(session: &mut Session, mut destination: Destination, path: &Path) 
     let Reply::Size(size) = session.call(Request::Size).await? else { return Err(confused()) };
     let bar = bytes_bar("Exporting", size);
     let mut offset = 0;
+    let step = if matches!(destination, Destination::Stream { .. }) { STREAM_STEP } else { size };
     while offset < size {
-        let extents = session.call(Request::Extents { offset, length: size - offset }).await?;
+        let extents = session.call(Request::Extents { offset, length: step.min(size - offset) }).await?;
         let Reply::Extents { data, end } = extents else { return Err(confused()) };
         let save = |reply| {
             let Reply::Data(run) = reply else { return Err(confused()) };
@@ -95,6 +99,7 @@ async fn copy(session: &mut Session, mut destination: Destination, path: &Path) 
             destination.write(&run).on("write", path)
         };
         session.pipeline(reads(data).map(Ok), save).await?;
+        destination.write(&Run { offset: end, data: Default::default() }).on("write", path)?;
         offset = end;
     }
     destination.finish(size, path).on("write", path)?;
@@ -154,8 +159,7 @@ impl Destination {
         }
     }
 
-    fn finish(mut self, size: u64, path: &Path) -> io::Result<()> {
-        self.write(&Run { offset: size, data: Default::default() })?;
+    fn finish(self, size: u64, path: &Path) -> io::Result<()> {
         match self {
             Self::Sparse(file) => {
                 file.as_file().set_len(size)?;
