@@ -236,6 +236,92 @@ fn a_migrations_destination_knows_that_its_reads_wait_for_the_limits() {
     });
 }
 
+/// A VM at n0, and the connection of its migration's destination, n1, which has read through n0.
+async fn begin_migration(cluster: &Cluster) -> (Guest, Guest) {
+    let (export, source) = start_vm(cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+    reserve(cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await.unwrap();
+    let destination = cluster.server(1).open(&export).await.unwrap();
+    assert_eq!(read_number(&destination, 0).await, 1);
+    (source, destination)
+}
+
+/// Sixteen writes that the disk's limit spreads over half a minute. Gives how many failed.
+fn failures_among_limited_writes(at_destination: bool) -> usize {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (source, destination) = begin_migration(&cluster).await;
+        let limits = Limits { bytes_per_second: Some(200 << 10), ..Limits::default() };
+        execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+        let guest = if at_destination { destination } else { source };
+        let writes = (0..16).map(|slot| guest.write(slot * SLOT, block(2).repeat(100)));
+        futures::future::join_all(writes).await.iter().filter(|outcome| outcome.is_err()).count()
+    })
+}
+
+// Known issue: bug 75.
+#[test]
+#[should_panic(expected = "writes failed for waiting their turn")]
+fn a_wait_for_the_limits_fails_no_write_at_a_migrations_destination() {
+    assert_eq!(failures_among_limited_writes(true), 0, "writes failed for waiting their turn");
+}
+
+#[test]
+fn a_wait_for_the_limits_fails_no_write_at_a_migrations_source() {
+    assert_eq!(failures_among_limited_writes(false), 0);
+}
+
+#[test]
+fn a_read_for_the_other_node_of_a_migration_does_not_count_as_a_client() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (source, destination) = begin_migration(&cluster).await;
+        // The second of these reads waits at the source for much longer than a detach does.
+        let limits = Limits { bytes_per_second: Some(100 << 10), ..Limits::default() };
+        execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+        let reads = futures::future::join_all((0..2).map(|_| destination.read(0, 1 << 20)));
+        let finish = async {
+            cluster.sleep(secs(1)).await;
+            drop(source);
+            reserve(&cluster, "vm", ReservationCommand::Detach { node: "n0".into(), force: false }).await
+        };
+        let (reads, detached) = futures::join!(reads, finish);
+        assert_eq!(detached.map(drop), Ok(()));
+        assert!(reads.iter().all(|read| read.as_ref().is_ok_and(|bytes| bytes[..BLOCK] == block(1))));
+    });
+}
+
+/// A VM fills its keepers and leaves. Says whether its disk can then be freed, to make room.
+fn can_be_deleted_when_full(cache: CacheMode) -> bool {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let (_, guest) = start_vm(&cluster, cache, OutagePolicy::Fail).await;
+        for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        let mut written = 0;
+        while guest.write(written << 18, block(2).repeat(64)).await.is_ok() {
+            written += 1;
+            assert!(written < 1024, "the drives never filled");
+        }
+        drop(guest);
+        let delete = DiskCommand::Delete { with_snapshots: false };
+        let detach = ReservationCommand::Detach { node: "n0".into(), force: false };
+        reserve(&cluster, "vm", detach).await.is_ok() && cluster.server(0).execute("vm", delete).await.is_ok()
+    })
+}
+
+// Known issue: bug 46.
+#[test]
+#[should_panic(expected = "the disk that fills the cluster can't be deleted")]
+fn a_writeback_disk_that_fills_the_cluster_can_be_deleted() {
+    assert!(
+        can_be_deleted_when_full(CacheMode::Writeback),
+        "the disk that fills the cluster can't be deleted"
+    );
+}
+
+#[test]
+fn a_writethrough_disk_that_fills_the_cluster_can_be_deleted() {
+    assert!(can_be_deleted_when_full(CacheMode::Writethrough));
+}
+
 #[test]
 fn a_migration_that_has_begun_owes_nothing_to_its_source() {
     let mut migrations = 0;

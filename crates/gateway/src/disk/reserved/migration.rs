@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::Lane;
+use kelpie_env::{Lane, race};
 use kelpie_front::{BLOCK_SIZE, PATIENCE, Volume};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
@@ -136,7 +136,9 @@ impl Gateway {
                 _ => local.read(offset, length as usize).await,
             }
         };
-        let parts = self.rt().timeout(PATIENCE, read).await.ok()?.ok()?;
+        // The read keeps the attachment, which mustn't outlive this node's own client.
+        let has_left = router.disk.changed.until(|| router.has_ended().then_some(None));
+        let parts = self.rt().timeout(PATIENCE, race(async { read.await.ok() }, has_left)).await.ok()??;
         // Only now is this node known to have been the writer since the request came.
         self.counterpart(disk, pass).map(|_| ForwardedReply { parts, is_throttled: local.is_throttled() })
     }

@@ -168,6 +168,10 @@ impl Router {
         self.let_go();
     }
 
+    pub(super) fn has_ended(&self) -> bool {
+        self.ended.get().is_some()
+    }
+
     pub(super) async fn forget_writer(&self) {
         self.writer.set(None);
         self.is_writer_throttled.set(false);
