@@ -11,10 +11,11 @@ import shlex
 import shutil
 import signal
 import subprocess
+import sys
 import urllib.request
 from pathlib import Path
 
-from . import machine
+from . import machine, reserving
 from .machine import MIB, Failure, call, is_free, wait_until
 
 NODES = 6
@@ -73,6 +74,8 @@ class Kelpie(Cluster):
         self.binary, self.nodes, self.env, self.restarted = binary, [], None, []
         self.cache_mib = 1024 if self.setup.large_cache else self.options.cache_mib
         self.cache_mode = "writeback" if self.setup.writeback else "writethrough"
+        # The gateway and URI of each disk that `uri` has reserved.
+        self.reserved = {}
 
     def start(self, data_mib, has_scaled_caches):
         # A killed node's sockets stay open until the kernel has finished its I/O.
@@ -97,13 +100,16 @@ class Kelpie(Cluster):
         self.command("disk", "clone", snapshot, name)
 
     def host_flags(self):
+        manage = [str(self.binary), "--api", self.env["KELPIE_API"], "--secret-file", self.env["KELPIE_SECRET_FILE"]]
+        flags = ["--cache", self.cache_mode, "--pids", ",".join(map(str, self.all_pids()))]
+        if self.setup.writeback:
+            wrapper = [sys.executable, reserving.__file__, *self.node_and_place(0)]
+            return ["--manage", shlex.join([*wrapper, *manage, "--"]), *flags]
         if self.setup.vhost:
             for name in [*host_disks(self.options), *(f"bench-image-{image}" for image in range(HOST_IMAGES))]:
                 self.uri(name)
         pattern = f"vhost-user:{self.socket('{}', 0)}" if self.setup.vhost else self.uri("{}")
-        secret = self.env["KELPIE_SECRET_FILE"]
-        manage = shlex.join([str(self.binary), "--api", self.env["KELPIE_API"], "--secret-file", secret])
-        return [pattern, "--manage", manage, "--cache", self.cache_mode, "--pids", ",".join(map(str, self.all_pids()))]
+        return [pattern, "--manage", shlex.join(manage), *flags]
 
     def stop(self, keep_logs_in):
         # The data is about to be deleted, and nothing gentler ends a frozen node.
@@ -125,7 +131,20 @@ class Kelpie(Cluster):
     def socket(self, name, gateway):
         return self.folder / f"{self.nodes[gateway]['name']}.vhost" / f"{name}.sock"
 
+    def node_and_place(self, gateway):
+        node = self.nodes[gateway]
+        return node["name"], str(self.socket("", gateway).parent.absolute()) if self.setup.vhost else node["nbd"]
+
+    def release(self, name):
+        if name in self.reserved:
+            self.command("disk", "detach", name, "--node", self.nodes[self.reserved.pop(name)[0]]["name"], "--force")
+
     def uri(self, name, gateway=0):
+        if self.setup.writeback:
+            # Only a reservation's writes are cached.
+            if name not in self.reserved or self.reserved[name][0] != gateway:
+                self.reserved[name] = gateway, reserving.reserve(self.command, *self.node_and_place(gateway), name)
+            return self.reserved[name][1]
         if not self.setup.vhost:
             return f"nbd://{self.nodes[gateway]['nbd']}/{name}"
         socket = self.socket(name, gateway)

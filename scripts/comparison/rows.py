@@ -205,6 +205,7 @@ def first_writes(trial):
         return now, [later - earlier for earlier, later in zip(since, now)]
 
     trial.disks(["image"], trial.options.disk_mib)
+    cluster.release("image")
     cluster.command("snapshot", "create", "image@s")
     cluster.command("disk", "clone", "image@s", "copy")
     # Idle nodes talk too, and that is taken off.

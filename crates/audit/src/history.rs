@@ -81,6 +81,7 @@ pub struct Volume {
     pub name: String,
     /// At first. It may grow.
     pub sectors: u32,
+    /// Its writes may be cached, which takes both the mode and a reservation.
     pub writeback: bool,
     /// The snapshot that it starts as; otherwise it starts as zeros.
     pub base: Option<Id>,

@@ -14,7 +14,8 @@ pub enum CacheMode {
     /// A write is answered once it is saved.
     #[default]
     Writethrough,
-    /// A write is answered from the gateway's memory, and saved by the next flush at the latest.
+    /// A reserved disk's write is answered from the gateway's memory, and saved by the next flush at the latest.
+    /// Under a bare name it is as `Writethrough`.
     Writeback,
 }
 

@@ -46,8 +46,6 @@ pub use takeover::{Replay, TakeoverError};
 use tokio::sync::Semaphore;
 pub use writer::{Deposed, Writer};
 
-/// For this long after its last confirmation, a writer may give answers that are allowed to be undone.
-pub const RECENT: Duration = Duration::from_millis(500);
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How many of a node's logs move to its own keepers at once. Each such move copies a tail.

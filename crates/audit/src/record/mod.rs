@@ -87,7 +87,7 @@ impl Recorder {
                 let (guest_rng, operator_rng) = (rng.fork(), rng.fork());
                 let guest = match lane.index {
                     index if index < self.load.deserters => flood::run,
-                    index if index < self.load.deserters + self.load.reserved => scheduler::run,
+                    _ if lane.is_reserved() => scheduler::run,
                     _ => guest::run,
                 };
                 scope.spawn(move || guest(lane, guest_rng));

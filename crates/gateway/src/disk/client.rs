@@ -143,7 +143,9 @@ impl Disk {
 impl Client {
     fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, meta: &Meta) -> Self {
         attachment.clients.update(|clients| clients + 1);
-        Self { disk, attachment, cache: meta.cache, size: Cell::new(meta.size), reads: Coalescer::default() }
+        // A bare name's client that reconnects looks like a newcomer, so it could never be told of a lost write.
+        let cache = if meta.reservation.is_some() { meta.cache } else { CacheMode::Writethrough };
+        Self { disk, attachment, cache, size: Cell::new(meta.size), reads: Coalescer::default() }
     }
 
     /// Another client of the same attachment.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, Refusal};
+use kelpie_front::Refusal;
 use kelpie_inode::{Action, Ancestry, Op, ReservationChange, Verdict};
 use kelpie_log::Deposed;
 use kelpie_types::{LogId, NodeId};
@@ -147,11 +147,6 @@ impl Disk {
         };
         let verdict = session.make_refusal_final(ticket, seen, &action, verdict);
         let is_about_reservation = matches!(action, Action::Reservation(_));
-        let is_forced = match &action {
-            Action::Reservation(ReservationChange::Attach(application)) => application.force,
-            Action::Reservation(ReservationChange::Detach { force, .. }) => *force,
-            _ => false,
-        };
         let before = session.head.borrow().reservation.clone();
         if verdict == Ok(Verdict::Append) {
             let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
@@ -172,10 +167,6 @@ impl Disk {
         let unlisted = session.head.borrow().unlisted;
         session.commit_commands().await?;
         session.catalog_informed(unlisted).await?;
-        if is_forced {
-            // Once the operator has been told, the ended export's connections must give only errors.
-            session.outwait_cached_writes().await;
-        }
         Ok(match verdict {
             Err(refusal) => Reply::Refused(refusal),
             Ok(_) if is_about_reservation => {
@@ -185,23 +176,18 @@ impl Disk {
         })
     }
 
-    /// A `writeback` disk's gateway that is out of touch may have answered writes that the log lacks. It is
-    /// given time to come back and take the log, and with it the command. If it doesn't, a client of the bare
-    /// name loses them. A VM's are given up only by force, so then this returns a refusal. Even a refused
-    /// connection doesn't show that the gateway has died, since a firewall can send that.
+    /// A VM's gateway that is out of touch may have answered writes that the log lacks. It is given time to
+    /// come back and take the log, and with it the command. They are given up only by force, so if it doesn't,
+    /// this returns a refusal. Even a refused connection doesn't show that the gateway has died, since a
+    /// firewall can send that.
     async fn wait_for_cached_writes(&self, session: &Session) -> Result<Option<Refusal>, Deposed> {
-        let (rt, cache) = (self.gateway.rt(), session.head.borrow().cache);
-        let is_overdue = || rt.now() - session.began >= ABSENT_GATEWAY_WAIT;
+        let rt = self.gateway.rt();
         loop {
             let Some(attached) = session.head.borrow().attached else { return Ok(None) };
-            let is_reserved = attached.part.is_some();
-            let may_have_some =
-                if is_reserved { attached.unflushed_since.is_some() } else { cache == CacheMode::Writeback };
-            let is_given_up = is_overdue() && !is_reserved;
-            if !may_have_some || is_given_up || self.defer_to_gateway(session).await? == Absentee::None {
+            if attached.unflushed_since.is_none() || self.defer_to_gateway(session).await? == Absentee::None {
                 return Ok(None);
             }
-            if is_reserved && is_overdue() {
+            if rt.now() - session.began >= ABSENT_GATEWAY_WAIT {
                 let node = self.gateway.peers.view().name_of(attached.gateway);
                 return Ok(Some(Refusal::CachedWrites { node }));
             }

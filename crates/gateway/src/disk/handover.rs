@@ -7,8 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::CacheMode;
-use kelpie_log::{Deposed, RECENT};
+use kelpie_log::Deposed;
 use kelpie_peers::CallError;
 use kelpie_types::NodeId;
 
@@ -53,20 +52,7 @@ impl Disk {
             Ok(false) | Err(CallError::NoSuchNode) => Absentee::None,
             Err(_) => Absentee::Silent,
         };
-        if absentee != Absentee::None {
-            session.outwait_cached_writes().await;
-        }
         if session.writer.is_deposed() { Err(Deposed) } else { Ok(absentee) }
-    }
-}
-
-impl Session {
-    /// An earlier writer may go on answering cached writes for a moment after the fence. Unless its clock has
-    /// stopped or crawls, it has given that up when this returns.
-    pub(super) async fn outwait_cached_writes(&self) {
-        if self.head.borrow().cache == CacheMode::Writeback {
-            self.rt.sleep_until(self.began + RECENT + RECENT / 8).await;
-        }
     }
 }
 

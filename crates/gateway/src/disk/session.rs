@@ -167,7 +167,7 @@ impl Session {
         if answer == Answer::AtOnce {
             assert_eq!(head.cache, CacheMode::Writeback, "a writethrough disk answers only what is saved");
             let is_on_record = attached.unflushed_since.is_some_and(|since| since <= self.writer.committed());
-            assert!(attached.part.is_none() || is_on_record, "a VM's cached write can't be lost unnoticed");
+            assert!(attached.part.is_some() && is_on_record, "a cached write can't be lost unnoticed");
         }
     }
 

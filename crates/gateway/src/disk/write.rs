@@ -87,6 +87,11 @@ impl Client {
         let _writing = Writing::begin(&self.disk);
         let mut answer =
             if self.cache == CacheMode::Writeback && !fua { Answer::AtOnce } else { Answer::OnCommit };
+        if answer == Answer::AtOnce {
+            // No commit will show that this node hadn't been replaced when the write came. Asking before
+            // its turn lets a chain of overlapping writes share one round.
+            self.confirmed_session().await?;
+        }
         let (whole, size) = (bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK, data.size());
         let middle = match &data {
             Data::Bytes(data) if !whole.is_empty() => {
@@ -112,7 +117,7 @@ impl Client {
                 (edges?, Some(pieces))
             }
         };
-        let session = self.session_with_room(size, answer).await?;
+        let session = self.session_with_room(size).await?;
         if answer == Answer::AtOnce && !self.may_answer_early(&session) {
             answer = Answer::OnCommit;
         }
@@ -146,16 +151,11 @@ impl Client {
         }
     }
 
-    /// A session that may take `bytes` more. A write that is answered at once may be lost, so for that
-    /// it is enough that the keepers have lately confirmed the session.
-    async fn session_with_room(&self, bytes: u64, answer: Answer) -> Result<Rc<Session>, IoError> {
+    /// A session that may take `bytes` more.
+    async fn session_with_room(&self, bytes: u64) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
             if Wait::DirtyMemory.during(session.admit(&self.disk.gateway, bytes)).await.is_ok()
-                && (answer == Answer::OnCommit
-                    || session.writer.was_recently_confirmed()
-                    // Every write that was let in meanwhile has waited too, and they mustn't all pass the bound together.
-|| (session.writer.confirm().await.is_ok() && session.has_room()))
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
             {
@@ -205,15 +205,21 @@ impl Client {
         Ok(())
     }
 
-    pub async fn flush(&self) -> Result<(), IoError> {
+    /// A session whose keepers have shown that no later one had begun when this was called.
+    async fn confirmed_session(&self) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
-            // Even with nothing to save, a gateway that has been replaced must not say that all is well.
             if session.writer.confirm().await.is_ok() {
-                let position = self.note_flush(&session).unwrap_or(session.last_acknowledged.get());
-                return self.save(session, position).await;
+                return Ok(session);
             }
         }
+    }
+
+    pub async fn flush(&self) -> Result<(), IoError> {
+        // Even with nothing to save, a gateway that has been replaced must not say that all is well.
+        let session = self.confirmed_session().await?;
+        let position = self.note_flush(&session).unwrap_or(session.last_acknowledged.get());
+        self.save(session, position).await
     }
 }
 

@@ -15,7 +15,7 @@ use crate::units::{Size, date};
 pub enum Cache {
     /// A write is answered once it is saved
     Writethrough,
-    /// A write is answered from memory, and saved by the next flush at the latest
+    /// After `disk attach`, a write is answered from memory, and saved by the next flush at the latest
     Writeback,
 }
 

@@ -87,7 +87,7 @@ fn deleting_one_of_a_thousand_snapshots_of_many_changing_objects_harms_no_node()
     // With three nodes, each holds every object. One disk's slots stay within one page of its inode.
     let cluster = Cluster::plan(3, &[("cache-size", "256M")]).launch();
     cluster.run(&format!("disk create vm --size {} --cache writeback", OBJECTS * OBJECT));
-    let (mut client, data) = (cluster.connect(0, "vm"), pattern(BLOCK));
+    let (mut client, data) = (cluster.connect_reserved(0, "vm"), pattern(BLOCK));
     let mut write_everywhere = |block: usize| {
         for object in 0..OBJECTS {
             client.send(Command::Write, object * OBJECT + block * BLOCK, BLOCK, &data).unwrap();
@@ -198,7 +198,7 @@ fn trims_that_each_spare_a_block_of_their_slot_stay_within_the_memory_bound() {
     const SLOTS: usize = 128;
     let mut cluster = Cluster::plan(3, &[("cache-size", "4M")]).launch();
     cluster.run("disk create vm --size 1G --cache writeback");
-    let (mut client, data) = (cluster.connect(1, "vm"), pattern(OBJECT));
+    let (mut client, data) = (cluster.connect_reserved(1, "vm"), pattern(OBJECT));
     (0..SLOTS).for_each(|slot| client.write(slot * OBJECT, &data).unwrap());
     drop(client);
     cluster.await_checkpoints();
@@ -207,7 +207,7 @@ fn trims_that_each_spare_a_block_of_their_slot_stay_within_the_memory_bound() {
     cluster.revive(&[0]);
     cluster.await_ok();
 
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.connect_reserved(0, "vm");
     fs::write(format!("/proc/{}/clear_refs", cluster.pid(0)), RESET_PEAK).unwrap();
     let before = peak_memory(&cluster, 0);
     (0..SLOTS).for_each(|slot| client.trim(slot * OBJECT + BLOCK, OBJECT - BLOCK).unwrap());

@@ -64,8 +64,12 @@ fn fio_verifies_its_writes_in_both_cache_modes() {
         cluster.run(&format!("disk create {cache} --size 24M --cache {cache}"));
         let job = "fio --name=job --ioengine=nbd --rw=randwrite --bsrange=512-64k --size=24M --iodepth=32 \
                    --verify=crc32c --verify_fatal=1 --output-format=terse";
-        cluster.shell(&format!("{job} --end_fsync=1 --uri={}", cluster.url(0, cache)));
-        cluster.shell(&format!("{job} --verify_only --uri={}", cluster.url(1, cache)));
+        let url = |node| match cache {
+            "writeback" => cluster.url(node, &cluster.attach(cache, node, "--force")),
+            _ => cluster.url(node, cache),
+        };
+        cluster.shell(&format!("{job} --end_fsync=1 --uri={}", url(0)));
+        cluster.shell(&format!("{job} --verify_only --uri={}", url(1)));
     }
     assert!(cluster.metric(1, "guest_read_bytes_total") > 24 * MIB, "fio verified too little");
     cluster.run("check");

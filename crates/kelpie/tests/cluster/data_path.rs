@@ -20,14 +20,18 @@ fn overlapping_writes(cluster: &Cluster, cache: &str) -> Result<(), String> {
         })
         .collect();
 
-    let mut client = cluster.connect(0, cache);
+    let connect = |node| match cache {
+        "writeback" => cluster.connect_reserved(node, cache),
+        _ => cluster.connect(node, cache),
+    };
+    let mut client = connect(0);
     writes.iter().for_each(|(offset, data)| client.send(Command::Write, *offset, data.len(), data).unwrap());
     writes.iter().for_each(|_| _ = client.receive().unwrap());
     client.flush().unwrap();
     let at_first = client.read_all();
     drop(client);
     cluster.await_checkpoints();
-    let found = cluster.connect(1, cache).read_all();
+    let found = connect(1).read_all();
 
     let mut expected = vec![0; size];
     for (offset, data) in &writes {
@@ -128,7 +132,7 @@ fn writing_ten_times_the_cache_keeps_memory_and_log_bounded() {
         sizes.map(|file| file.len() as usize).sum()
     };
 
-    let (mut client, mut image) = (cluster.connect(0, "vm"), Image::zeros(3 * CACHE));
+    let (mut client, mut image) = (cluster.connect_reserved(0, "vm"), Image::zeros(3 * CACHE));
     for written in (0..10 * CACHE).step_by(OBJECT) {
         image.scribble(&mut client, written % image.len(), OBJECT);
         let held = cluster.metric(0, "dirty_bytes") + cluster.metric(0, "cached_bytes");
@@ -146,5 +150,6 @@ fn writing_ten_times_the_cache_keeps_memory_and_log_bounded() {
         assert!(growth <= 4 * CACHE, "n{node} grew by {growth} bytes");
     }
     until("the log to be trimmed", || cluster.total("log_bytes"), |&bytes| bytes < MIB);
+    cluster.release("vm", 0);
     cluster.assert_holds(1, "vm", &image);
 }

@@ -9,7 +9,7 @@ fn every_flushed_write_survives_repeated_sigkill_of_every_node() {
     cluster.run("disk create back --size 8M --cache writeback");
     let mut back = Image::zeros(8 * MIB);
     for round in 0..3 {
-        let mut clients = [cluster.connect(round, "through"), cluster.connect(round + 1, "back")];
+        let mut clients = [cluster.connect(round, "through"), cluster.connect_reserved(round + 1, "back")];
         cluster.run(&format!("disk create made-{round} --size 1M"));
         for offset in (round * SECTOR..7 * MIB).step_by(MIB / 2) {
             through.scribble(&mut clients[0], offset, 9 * SECTOR);
@@ -19,6 +19,7 @@ fn every_flushed_write_survives_repeated_sigkill_of_every_node() {
         cluster.kill(&cluster.all());
         cluster.revive(&cluster.all());
         cluster.assert_holds(5, "through", &through);
+        cluster.release("back", round + 1);
         cluster.assert_holds(5, "back", &back);
     }
     assert_eq!(cluster.names("disk list"), ["back", "made-0", "made-1", "made-2", "through"]);
@@ -34,7 +35,7 @@ fn lose_two_and_the_gateway(choose: fn(&Cluster) -> Vec<usize>, checkpointed: bo
     let gateway = cluster.other_than(&doomed);
     let bystander = cluster.other_than(&[doomed[0], doomed[1], gateway]);
 
-    let (mut client, mut image) = (cluster.connect(gateway, "vm"), Image::zeros(16 * MIB));
+    let (mut client, mut image) = (cluster.connect_reserved(gateway, "vm"), Image::zeros(16 * MIB));
     image.scribble(&mut client, 0, 16 * MIB);
     cluster.await_checkpoints();
     let load = Load::start(cluster.connect(bystander, "busy"), busy);
@@ -48,6 +49,7 @@ fn lose_two_and_the_gateway(choose: fn(&Cluster) -> Vec<usize>, checkpointed: bo
     cluster.destroy(&doomed);
     cluster.revive(&[gateway]);
 
+    cluster.release("vm", gateway);
     cluster.assert_holds(gateway, "vm", &image);
     cluster.await_ok();
     cluster.assert_heals(&[("vm", &image), ("busy", &load.finish())]);

@@ -46,9 +46,10 @@ fn a_flush_on_one_connection_saves_the_writes_of_another() {
 fn sigterm_saves_writes_that_were_never_flushed() {
     let mut cluster = Cluster::start(6);
     cluster.run("disk create vm --size 8M --cache writeback");
-    let (mut client, mut image) = (cluster.connect(0, "vm"), Image::zeros(8 * MIB));
+    let (mut client, mut image) = (cluster.connect_reserved(0, "vm"), Image::zeros(8 * MIB));
     image.scribble(&mut client, 3 * MIB, 2 * MIB);
     cluster.stop(0);
+    cluster.release("vm", 0);
     cluster.assert_holds(1, "vm", &image);
 }
 
@@ -112,6 +113,25 @@ fn a_gateway_whose_clock_stopped_while_it_was_replaced_serves_no_stale_read() {
         assert!(flusher.receive().is_err(), "the old gateway answered a flush");
         assert_same(&new.read(0, BLOCK).unwrap(), &image[..BLOCK], "the new gateway's block");
     }
+}
+
+#[test]
+fn a_gateway_whose_clock_stopped_while_it_was_replaced_answers_no_cached_write() {
+    let mut cluster = Cluster::plan(6, &[]);
+    cluster.use_stoppable_clocks();
+    let mut cluster = cluster.launch();
+    cluster.run("disk create vm --size 8M --cache writeback");
+    let (mut old, mut image) = (cluster.connect_reserved(5, "vm"), Image::zeros(8 * MIB));
+    (0..2).for_each(|_| image.scribble(&mut old, 0, BLOCK));
+
+    let mut new = cluster.with_clock_stopped(5, |cluster| {
+        let mut new = cluster.connect_reserved(1, "vm");
+        image.scribble(&mut new, 0, BLOCK);
+        old.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
+        new
+    });
+    assert!(old.receive().is_err(), "the old gateway answered a write");
+    assert_same(&new.read(0, BLOCK).unwrap(), &image[..BLOCK], "the new gateway's block");
 }
 
 #[test]

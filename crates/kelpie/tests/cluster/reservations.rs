@@ -193,7 +193,10 @@ fn a_replaced_vm_cannot_reach_a_new_disk_of_the_same_name() {
 
 #[test]
 fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
-    let mut cluster = Cluster::start(6);
+    // No test could freeze the keepers between their confirming a write and their getting it.
+    let mut cluster = Cluster::plan(6, &[]);
+    cluster.environment.push(("KELPIE_SABOTAGE", "SkipConfirmation"));
+    let mut cluster = cluster.launch();
     cluster.run("disk create vm --size 8M --cache writeback");
     let keepers = cluster.keepers("vm");
     let node = cluster.other_than(&keepers);
@@ -221,6 +224,7 @@ fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
         Err("the gateway waited for its keepers")
     });
     cluster.kill(&cluster.all());
+    cluster.environment.clear();
     cluster.revive(&cluster.all());
 
     for _ in 0..2 {

@@ -93,20 +93,28 @@ fn a_drained_node_that_is_removed_while_it_runs_hands_over_and_stops() {
 
 #[test]
 fn a_drained_node_with_a_vm_names_its_disk_and_is_removed_only_with_yes() {
+    [false, true].into_iter().for_each(remove_a_drained_node_with_a_vm);
+}
+
+fn remove_a_drained_node_with_a_vm(is_reserved: bool) {
     let mut cluster = Cluster::start(6);
     cluster.run("disk create vm --size 1M --cache writeback");
-    let (mut client, mut image) = (cluster.connect(5, "vm"), Image::zeros(MIB));
+    let mut client = if is_reserved { cluster.connect_reserved(5, "vm") } else { cluster.connect(5, "vm") };
+    let mut image = Image::zeros(MIB);
     let drained = cluster.run("member drain n5");
     assert_eq!(disks(&drained["in_use"]), ["vm"]);
     assert!(!drained.to_string().contains("holds nothing"), "{drained}");
 
     let stakes = cluster.try_run("member remove n5").exits(1).says("--yes").json();
     assert_eq!((disks(&stakes["in_use"]), disks(&stakes["last_copies"])), (vec![json!("vm")], vec![]));
-    image.scribble(&mut client, 0, MIB);
+    (0..2).for_each(|_| image.scribble(&mut client, 0, MIB));
 
-    // The write was never flushed, but a node that stops in good order saves it.
+    // The writes were never flushed, but a node that stops in good order saves them.
     cluster.run("member remove n5 --yes");
     assert_eq!(cluster.await_exit(5).code(), Some(0));
+    if is_reserved {
+        cluster.release("vm", 5);
+    }
     cluster.assert_heals(&[("vm", &image)]);
 }
 

@@ -39,7 +39,7 @@ fn snapshots_through_other_nodes_are_exact_prefixes_of_unflushed_writes() {
     let mut cluster = Cluster::start(6);
     cluster.run(&format!("disk create vm --size {} --cache writeback", SLOTS * OBJECT));
     let (answered, stop) = (AtomicUsize::new(0), AtomicBool::new(false));
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.connect_reserved(0, "vm");
 
     let write = || -> Result<(), Failure> {
         while !stop.load(SeqCst) {
@@ -79,6 +79,7 @@ fn snapshots_through_other_nodes_are_exact_prefixes_of_unflushed_writes() {
     assert!(newest > CELLS, "nothing was overwritten");
 
     cluster.kill(&[0]);
+    cluster.release("vm", 0);
     assert!(prefix_length(cluster.connect(4, "vm")) >= newest);
     assert_eq!(cluster.names("snapshot list vm").len(), taken.len());
     for (name, length) in &taken {
@@ -92,7 +93,7 @@ fn stale_holder_and_dirty_gateway(mut cluster: Cluster) -> Result<(), String> {
     cluster.run("disk create vm --size 4M --cache writeback");
     let holders = cluster.holders("vm", 0);
     let (stale, gateway) = (holders[0], cluster.other_than(&holders));
-    let (mut client, mut image) = (cluster.connect(gateway, "vm"), Image::zeros(OBJECT));
+    let (mut client, mut image) = (cluster.connect_reserved(gateway, "vm"), Image::zeros(OBJECT));
     image.scribble(&mut client, 0, OBJECT);
     cluster.await_checkpoints();
 
@@ -114,12 +115,13 @@ fn stale_holder_and_dirty_gateway(mut cluster: Cluster) -> Result<(), String> {
     cluster.run("recovery resume");
     cluster.await_ok();
     let mut image = load.finish();
-    let mut client = cluster.connect(gateway, "vm");
+    let mut client = cluster.connect_reserved(gateway, "vm");
     image.scribble(&mut client, MIB, MIB);
     client.flush().unwrap();
     compare(&client.read_all(), &image, "the disk, before its gateway died,")?;
 
     cluster.kill(&[gateway]);
+    cluster.release("vm", gateway);
     compare(&cluster.connect(stale, "vm").read_all(), &image, "the disk, after its gateway died,")?;
     cluster.revive(&[gateway]);
     cluster.assert_heals(&[("vm", &image), ("vm@then", &snapshot)]);

@@ -8,17 +8,22 @@ use std::process::Stdio;
 
 use kelpie_nbd_wire::transmission::{Command, SimpleReply};
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::security::{NBD, NBD_WELCOME_SIZE, nbd_handshake, nbd_request};
 use crate::{Cluster, NODES, signal};
 
 const BLOCK: [u8; 4096] = [7; 4096];
 
-/// With a client on the first node, whose `writeback` disk has had one write and no flush.
+/// With a VM on the first node, whose `writeback` disk has had one write and no flush.
 fn start_with_a_client() -> (Cluster, TcpStream) {
-    let cluster = Cluster::started("");
+    add_client(Cluster::started(""))
+}
+
+fn add_client(cluster: Cluster) -> (Cluster, TcpStream) {
     cluster.run(0, "disk create a --size 1M --cache writeback");
-    let mut client = cluster.offer(NBD, &nbd_handshake("a"));
+    let grant: Value = serde_json::from_str(&cluster.run(0, "disk attach a --node n0 --json")).unwrap();
+    let mut client = cluster.offer(NBD, &nbd_handshake(grant["export"].as_str().unwrap()));
     client.read_exact(&mut [0; NBD_WELCOME_SIZE]).unwrap();
     assert!(write(&mut client));
     (cluster, client)
@@ -38,6 +43,7 @@ fn down_succeeds_with_a_client_attached_and_a_node_dead() {
     cluster.crash(4);
     cluster.run(0, "down");
     cluster.run(0, "up --detach");
+    cluster.run(0, "disk detach a --node n0");
     assert!(cluster.export("a").starts_with(&BLOCK));
 }
 
@@ -52,8 +58,15 @@ fn down_succeeds_with_most_nodes_dead_if_nothing_is_unsaved() {
 
 #[test]
 fn down_names_a_node_that_could_not_save() {
-    // A gateway answers writes without its keepers only just after it last heard them. A slow machine may miss that.
-    let (cluster, _client) = std::iter::repeat_with(start_with_a_client)
+    // No test could kill the keepers between their confirming a write and their getting it.
+    let start = || {
+        let cluster = Cluster::new();
+        let mut up = cluster.command(&format!("{} --detach", cluster.up()));
+        assert!(up.env("KELPIE_SABOTAGE", "SkipConfirmation").output().unwrap().status.success());
+        add_client(cluster)
+    };
+    // A write is cached only within a second of the last. A slow machine may miss that.
+    let (cluster, _client) = std::iter::repeat_with(start)
         .take(3)
         .find_map(|(cluster, mut client)| {
             let others: Vec<_> = (1..NODES).map(|index| cluster.pid(index.into())).collect();

@@ -14,7 +14,6 @@ use kelpie_peers::Kind;
 
 use super::members::{Bits, Member};
 use super::{Deposed, Shared, State, Writer};
-use crate::RECENT;
 use crate::messages::{Authority, Refusal};
 use crate::roster::Seat;
 
@@ -64,8 +63,6 @@ pub(super) struct Contact {
     /// Of the last question that it answered.
     round_trip: Duration,
     confirmed: u64,
-    /// When the newest message that it consented to was sent.
-    confirmed_at: Option<Instant>,
 }
 
 impl Writer {
@@ -79,14 +76,6 @@ impl Writer {
             state.confirmation_waiters.poll(context, request, state.confirmations.confirmed, state.deposed)
         }))
     }
-
-    /// Whether a quorum has confirmed this writer within [`RECENT`]. That goes by a clock, so it proves
-    /// nothing: it is only for answers that are allowed to be undone.
-    pub fn was_recently_confirmed(&self) -> bool {
-        let (state, now) = (self.shared.state.borrow(), self.shared.rt().now());
-        let recent = state.members_who(|contact| contact.confirmed_at.is_some_and(|at| now - at < RECENT));
-        state.quorum.is_met(recent, &state.members)
-    }
 }
 
 impl State {
@@ -95,12 +84,8 @@ impl State {
         Question { covers: self.confirmations.requested, sent: now }
     }
 
-    fn members_who(&self, test: impl Fn(&Contact) -> bool) -> Bits {
-        self.members.those(|member| !member.gone && test(&member.contact))
-    }
-
     fn confirmers_of(&self, request: u64) -> Bits {
-        self.members_who(|contact| contact.confirmed >= request)
+        self.members.those(|member| !member.gone && member.contact.confirmed >= request)
     }
 }
 
@@ -182,7 +167,6 @@ impl Shared {
         assert!(question.covers <= state.confirmations.requested, "a message covers only earlier requests");
         if let Some((_, Member { contact, .. })) = state.members.find(seat) {
             contact.confirmed = contact.confirmed.max(question.covers);
-            contact.confirmed_at = contact.confirmed_at.max(Some(question.sent));
             if question.covers > state.confirmations.confirmed {
                 self.advance_confirmations(state);
             }

@@ -54,6 +54,7 @@ pub struct Client {
     history: Rc<RefCell<History>>,
     /// The tick at which it began.
     pub era: Era,
+    /// Its writes may be answered before they are saved, which a bare name's never are.
     writeback: bool,
     /// Cached writes that were answered, and that no flush has covered.
     unsaved: Rc<RefCell<Vec<Rc<Write>>>>,
@@ -97,7 +98,7 @@ impl Client {
             handles: handles.into_iter().map(|handle| (handle, Cell::new(false))).collect(),
             history,
             era,
-            writeback,
+            writeback: writeback && vm.is_some(),
             unsaved: vm.as_ref().map_or_else(Rc::default, |vm| vm.unsaved.clone()),
             vm,
             superseded: Cell::new(false),
@@ -196,10 +197,6 @@ impl Client {
         let (stopwatch, issued) = (Stopwatch::start(stage, &self.server), stage.tick());
         self.active_at.set(rt.now());
         let must_fail = self.superseded.get() || fenced.get();
-        // P4 lets a cached write be lost, so a gateway whose clock misleads it may still answer one.
-        let is_cached = self.writeback
-            && matches!(request, Request::Write { fua: false, .. } | Request::Zero { fua: false, .. });
-        let may_be_misled = is_cached && !fenced.get() && !stage.clocks_are_sound_since(self.era);
         let outcome = match request.clone() {
             Request::Read(sectors) => self.read(handle, sectors).await,
             Request::Extents(sectors) => self.extents(handle, sectors).await,
@@ -214,10 +211,7 @@ impl Client {
         assert!(may_wait || !stopwatch.has_exceeded(STALL_MAX), "{name}: {request:?} stalled for {took:?}");
         stage.work.borrow_mut().fenced_probes += u64::from(must_fail);
         let Err(error) = outcome else {
-            assert!(
-                !must_fail || may_be_misled,
-                "wrong answer: {name}: {request:?} worked on a fenced handle"
-            );
+            assert!(!must_fail, "wrong answer: {name}: {request:?} worked on a fenced handle");
             self.served.update(|served| served.max(issued));
             return true;
         };
@@ -314,10 +308,5 @@ impl Client {
     fn announce_save(&self) {
         self.stage.last_node.set(self.server.index);
         self.stage.saved.notify();
-    }
-
-    /// The cached writes so far, which a move between healthy gateways must not lose.
-    pub fn unsaved(&self) -> Vec<Rc<Write>> {
-        self.unsaved.borrow().clone()
     }
 }

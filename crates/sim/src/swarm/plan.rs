@@ -137,7 +137,7 @@ impl Plan {
         windows.sort_by_key(|window| window.start);
         let rarity = *random.pick(&[0.5, 0.75, 0.9]);
         let millis = |choices: &[u64]| Duration::from_millis(*random.pick(choices));
-        Self {
+        let plan = Self {
             layout,
             area: Area(windows),
             tenants: 1 + random.below(3) as usize,
@@ -161,6 +161,8 @@ impl Plan {
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),
             drift_max: *random.pick(&[0, 100, 30_000]),
-        }
+        };
+        // Only a reservation's writes are cached.
+        Self { has_vm: plan.has_vm || plan.writeback_share == 1.0, ..plan }
     }
 }

@@ -80,8 +80,6 @@ pub struct Stage {
     pub calm_since: Cell<Tick>,
     /// How often each node has been paused.
     pauses: RefCell<BTreeMap<usize, u64>>,
-    /// Since when no clock has been stopped, or been off by more than a few percent.
-    pub clocks_sound_since: Cell<Tick>,
     pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
     pub clients: RefCell<Vec<Weak<Client>>>,
     /// Something is about to happen, so clients should be busy.
@@ -102,7 +100,6 @@ impl Stage {
             ticks: Cell::new(0),
             calm_since: Cell::new(NEVER),
             pauses: RefCell::default(),
-            clocks_sound_since: Cell::new(0),
             snapshots: RefCell::default(),
             clients: RefCell::default(),
             stir: Signal::default(),
@@ -124,10 +121,6 @@ impl Stage {
 
     pub fn is_calm_since(&self, tick: Tick) -> bool {
         self.calm_since.get() < tick
-    }
-
-    pub fn clocks_are_sound_since(&self, tick: Tick) -> bool {
-        self.clocks_sound_since.get() < tick
     }
 
     pub fn is_lull_due(&self) -> bool {

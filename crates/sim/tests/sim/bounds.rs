@@ -43,7 +43,7 @@ fn a_node_that_all_the_others_are_filling_answers_control_calls_and_keeps_its_di
     Cluster::simulate(1, Layout { bounds, ..Layout::of(NODES) }, async |cluster| {
         execute(&cluster, "data", DiskCommand::Create { size: SLOTS * SLOT, cache: CacheMode::Writeback })
             .await;
-        let guest = open(&cluster, "data").await;
+        let guest = open_reserved(&cluster, "data", cluster.any_server().await.index).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(4 * QUIET).await;
         // So slow that the sources give up on most of the fetches that they ask for.
@@ -106,7 +106,7 @@ fn small_writes_far_apart_are_charged_for_their_inode_pages() {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         execute(&cluster, "vm", DiskCommand::Create { size: WRITES * PAGE, cache: CacheMode::Writeback })
             .await;
-        let guest = cluster.server(0).open("vm").await.unwrap();
+        let guest = open_reserved(&cluster, "vm", 0).await;
         let charged =
             async || cluster.server(0).call(async |node| node.metrics().await.dirty_bytes).await.unwrap();
         let mut charges = Vec::new();

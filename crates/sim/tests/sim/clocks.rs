@@ -35,6 +35,24 @@ fn a_gateway_whose_clock_stopped_serves_no_stale_read() {
 }
 
 #[test]
+fn a_gateway_whose_clock_stopped_answers_no_cached_write_once_it_is_replaced() {
+    for seed in 0..SEEDS {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let old = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+            write_slots(&old, 4, 1).await;
+            let gateway = cluster.server(0).process;
+            gateway.suspend();
+
+            let new = open_reserved(&cluster, "disk", 1).await;
+            new.write_fua(0, block(2)).await.unwrap();
+            gateway.resume();
+            assert_eq!(old.write(0, block(3)).await, Err(IoError::Fenced), "wrong answer");
+            expect_slots(&new, 1, 2).await;
+        });
+    }
+}
+
+#[test]
 fn a_gateway_whose_clock_crawls_serves_no_stale_read() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let old = create(&cluster, "disk", CacheMode::Writethrough, 0).await;

@@ -19,7 +19,10 @@ pub async fn calls(cluster: &Cluster, node: usize, kind: &str) -> u64 {
 
 /// A disk whose first block the gateway has in memory. Node 0 is left to the catalog, which it founded.
 async fn cached_disk(cluster: &Cluster, name: &str, cache: CacheMode) -> Guest {
-    let guest = create(cluster, name, cache, 1).await;
+    let guest = match cache {
+        CacheMode::Writethrough => create(cluster, name, cache, 1).await,
+        CacheMode::Writeback => create_reserved(cluster, name, cache, 1).await,
+    };
     write_slots(&guest, 1, 1).await;
     cluster.sleep(QUIET).await;
     expect_slots(&guest, 1, 1).await;
@@ -122,16 +125,25 @@ fn two_keepers_of_three_confirm_no_read() {
 }
 
 #[test]
-fn a_cached_write_needs_no_keeper_just_after_a_round_but_its_flush_does() {
+fn a_cached_write_waits_for_the_keepers_but_not_for_their_drives() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (guest, rt) = (cached_disk(&cluster, "disk", CacheMode::Writeback).await, cluster.rt());
-        cluster.machine(1).set_isolated(true);
-        assert!(rt.timeout(PROMPT, guest.flush()).await.is_err(), "a flush was answered from memory");
+        guest.write(0, block(1)).await.unwrap();
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().freeze());
         assert_eq!(rt.timeout(PROMPT, guest.write(0, block(2))).await, Ok(Ok(())));
-        cluster.sleep(secs(1)).await;
-        assert!(
-            rt.timeout(secs(1), guest.write(0, block(3))).await.is_err(),
-            "the round is no longer recent"
-        );
+        assert!(rt.timeout(PROMPT, guest.flush()).await.is_err(), "a flush was answered from memory");
+        cluster.machine(1).set_isolated(true);
+        assert!(rt.timeout(secs(1), guest.write(0, block(3))).await.is_err(), "an earlier round was enough");
+    });
+}
+
+#[test]
+fn a_bare_names_write_waits_for_the_keepers_drives_even_on_a_writeback_disk() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, 1).await;
+        write_slots(&guest, 4, 1).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().freeze());
+        let written = cluster.rt().timeout(secs(1), guest.write(0, block(2))).await;
+        assert!(written.is_err(), "a write that could be lost unnoticed was answered");
     });
 }

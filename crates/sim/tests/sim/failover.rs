@@ -133,15 +133,22 @@ fn a_healthy_cluster_needs_no_agreement_on_epochs() {
 
 #[test]
 fn a_shutdown_saves_cached_writes_and_hands_the_disk_over_at_once() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
-        cluster.machine(0).set_extra_latency(Duration::from_millis(20));
-        write_slots(&guest, 50, 1).await;
-        assert_eq!(cluster.server(0).shut_down().await, Some(Ok(())));
-        let began = cluster.rt().now();
-        expect_slots(&cluster.server(1).open("disk").await.unwrap(), 50, 1).await;
-        assert!(cluster.rt().now() - began < secs(1));
-    });
+    for is_reserved in [true, false] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let attach = async |node| match is_reserved {
+                true => open_reserved(&cluster, "disk", node).await,
+                false => cluster.server(node).open("disk").await.unwrap(),
+            };
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+            let guest = attach(0).await;
+            cluster.machine(0).set_extra_latency(Duration::from_millis(20));
+            write_slots(&guest, 50, 1).await;
+            assert_eq!(cluster.server(0).shut_down().await, Some(Ok(())));
+            let began = cluster.rt().now();
+            expect_slots(&attach(1).await, 50, 1).await;
+            assert!(cluster.rt().now() - began < secs(1));
+        });
+    }
 }
 
 /// Each must wait for the old gateway while it has the log, and mustn't keep taking that from the others.

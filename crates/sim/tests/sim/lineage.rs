@@ -51,7 +51,7 @@ fn a_thousand_snapshots_of_one_disk() {
     const PLACES: u64 = 5;
     let offset = |place: u64| place / 2 * SLOT + place % 2 * BLOCK as u64;
     Cluster::simulate(2, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
         let mut left: Vec<u64> = (1..=1000).collect();
         for &number in &left {
             guest.write(offset(number % PLACES), block(number)).await.unwrap();
@@ -68,6 +68,7 @@ fn a_thousand_snapshots_of_one_disk() {
             execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: format!("s{number}") }).await;
         }
         drop(guest);
+        release(&cluster, "disk", 0).await;
         check(cluster.server(1).open("disk").await.unwrap(), 1000).await;
         execute(&cluster, "disk", DELETE).await;
         cluster.until_empty(RECOVERY).await;

@@ -264,8 +264,8 @@ fn empty_epochs_dont_crowd_out_the_news_of_a_restart() {
 fn write_back_does_not_choke_on_a_relays_queue() {
     let staging = kelpie_node::StagingPolicy { bytes_min: u64::MAX, ..Default::default() };
     Cluster::simulate(11, Layout { staging, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let near = create(&cluster, "near", CacheMode::Writeback, 0).await;
-        let at_relay = create(&cluster, "at-relay", CacheMode::Writeback, 2).await;
+        let near = create_reserved(&cluster, "near", CacheMode::Writeback, 0).await;
+        let at_relay = create_reserved(&cluster, "at-relay", CacheMode::Writeback, 2).await;
         cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
         write_slots(&near, 1, 1).await;
         cluster.sleep(QUIET).await;

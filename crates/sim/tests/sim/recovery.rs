@@ -32,7 +32,7 @@ fn a_short_restart_copies_about_what_was_written_meanwhile() {
 fn destroy_any_two(after_checkpoint: bool) {
     for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
         Cluster::simulate(1, Layout { repair_after: secs(5), ..Layout::of(7) }, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+            let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
             let (keepers, _) = locate(&cluster, "disk").await;
             write_slots(&guest, 8, 1).await;
             guest.flush().await.unwrap();
@@ -42,6 +42,7 @@ fn destroy_any_two(after_checkpoint: bool) {
             cluster.start(0);
             cluster.destroy(keepers[first]);
             cluster.destroy(keepers[second]);
+            release(&cluster, "disk", 0).await;
             expect_slots(&open(&cluster, "disk").await, 8, 1).await;
             cluster.until_healthy(RECOVERY).await;
             expect_three_copies(&cluster, "disk").await;

@@ -133,8 +133,7 @@ pub fn cached_write_dies_with_its_gateway() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
         guest.write(SLOT, block(1)).await.unwrap();
-        cluster.machine(0).set_isolated(true);
-        guest.write(0, block(2)).await.unwrap();
+        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
         restart(&cluster, 0).await;
         // The loss must be known even if the log has had other writers before the VM is back.
         snapshot(&cluster, "vm", "meanwhile").await;
@@ -155,8 +154,7 @@ fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
         let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
         snapshot(&cluster, "vm", "before").await;
         guest.write(SLOT, block(1)).await.unwrap();
-        cluster.machine(0).set_isolated(true);
-        guest.write(0, block(2)).await.unwrap();
+        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
 
         let server = cluster.server(1);
         let take = || server.execute("vm", DiskCommand::CreateSnapshot { snapshot: "s".into() });
@@ -197,8 +195,7 @@ fn a_snapshot_is_taken_once_a_node_that_died_with_cached_writes_is_back() {
             let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
             guest.write(SLOT, block(1)).await.unwrap();
             let machine = cluster.machine(0);
-            machine.set_isolated(true);
-            guest.write(0, block(2)).await.unwrap();
+            isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
             if is_rebooted {
                 machine.reboot()
             } else {

@@ -1,8 +1,11 @@
 //! What the scripts have in common.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand};
+use kelpie_fake::Filter;
+use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, ReservationCommand};
+use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 pub const BLOCK: usize = 4096;
@@ -27,6 +30,10 @@ pub async fn read_number(guest: &Guest, offset: u64) -> u64 {
     let number = u64::from_le_bytes(bytes.as_chunks().0[0]);
     assert!(bytes == block(number), "wrong answer: garbage at {offset}");
     number
+}
+
+pub async fn write_block(guest: &Guest, offset: u64, number: u64) {
+    guest.write(offset, block(number)).await.unwrap();
 }
 
 /// Writes `number` to the first block of each of the first `slots` slots.
@@ -79,6 +86,43 @@ pub async fn administer(cluster: &Cluster, command: ClusterCommand) {
 pub async fn create(cluster: &Cluster, disk: &str, cache: CacheMode, gateway: usize) -> Guest {
     execute(cluster, disk, DiskCommand::Create { size: SIZE, cache }).await;
     cluster.server(gateway).open(disk).await.unwrap()
+}
+
+/// Reserves a disk for a new VM at the node `gateway`, ending any earlier reservation. Gives its export.
+pub async fn reserve_at(cluster: &Cluster, disk: &str, gateway: usize) -> String {
+    let (node, disk) = (cluster.member(gateway).name.clone(), disk.to_owned());
+    let command = ReservationCommand::Attach { node, owner: None, socket: None, outage: None, force: true };
+    let reserve = async move |node: Rc<Node>| node.reserve(&disk, command, node.ticket(&disk).await?).await;
+    cluster.server(gateway).call(reserve).await.unwrap().unwrap().unwrap().export
+}
+
+pub async fn open_reserved(cluster: &Cluster, disk: &str, gateway: usize) -> Guest {
+    let export = reserve_at(cluster, disk, gateway).await;
+    cluster.server(gateway).open(&export).await.unwrap()
+}
+
+/// Like [`create`], by way of a reservation, without which no write is cached.
+pub async fn create_reserved(cluster: &Cluster, disk: &str, cache: CacheMode, gateway: usize) -> Guest {
+    execute(cluster, disk, DiskCommand::Create { size: SIZE, cache }).await;
+    open_reserved(cluster, disk, gateway).await
+}
+
+/// Ends the reservation at `gateway`, so that the bare name opens again.
+pub async fn release(cluster: &Cluster, disk: &str, gateway: usize) {
+    let (node, disk) = (cluster.member(gateway).name.clone(), disk.to_owned());
+    let command = ReservationCommand::Detach { node, force: true };
+    let detach = async move |node: Rc<Node>| node.reserve(&disk, command, node.ticket(&disk).await?).await;
+    cluster.any_server().await.call(detach).await.unwrap().unwrap();
+}
+
+/// Cuts a gateway off just after `writes`, which its keepers confirm but never get. The guest must have
+/// made a cached write within the last second, or the first of these would wait to be saved.
+pub async fn isolate_after(cluster: &Cluster, gateway: usize, writes: impl Future<Output = ()>) {
+    let machine = cluster.machine(gateway);
+    machine.set_filter(Some(Filter::OutgoingLarge));
+    writes.await;
+    machine.set_isolated(true);
+    machine.set_filter(None);
 }
 
 pub async fn snapshot(cluster: &Cluster, disk: &str, name: &str) {

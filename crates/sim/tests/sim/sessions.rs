@@ -40,9 +40,9 @@ fn a_front_end_learns_of_each_client_that_it_does_not_order_itself() {
 #[test]
 fn a_snapshot_waits_for_a_cut_off_gateways_cached_writes() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
-        cluster.machine(0).set_isolated(true);
-        write_slots(&guest, 8, 1).await;
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        write_slots(&guest, 1, 0).await;
+        isolate_after(&cluster, 0, write_slots(&guest, 8, 1)).await;
         let outage = async {
             cluster.sleep(secs(9)).await;
             cluster.world.heal();
@@ -56,13 +56,31 @@ fn a_snapshot_waits_for_a_cut_off_gateways_cached_writes() {
 }
 
 #[test]
-fn a_snapshot_from_before_the_cached_writes_does_not_fence_the_guest() {
+fn a_snapshot_costs_a_bare_names_client_nothing_while_it_is_cut_off() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
         write_slots(&guest, 8, 1).await;
-        snapshot(&cluster, "disk", "before").await;
         cluster.machine(0).set_isolated(true);
-        write_slots(&guest, 8, 2).await;
+        let outage = async {
+            cluster.sleep(secs(22)).await;
+            cluster.world.heal();
+        };
+        let (server, command) = (cluster.server(1), DiskCommand::CreateSnapshot { snapshot: "s".into() });
+        let (taken, (), ()) =
+            futures::join!(server.execute("disk", command), write_slots(&guest, 8, 2), outage);
+        assert_eq!((taken, guest.flush().await), (Ok(()), Ok(())));
+        expect_slots(&guest, 8, 2).await;
+        expect_slots(&open(&cluster, "disk@s").await, 8, 1).await;
+    });
+}
+
+#[test]
+fn a_snapshot_from_before_the_cached_writes_does_not_fence_the_guest() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        write_slots(&guest, 8, 1).await;
+        snapshot(&cluster, "disk", "before").await;
+        isolate_after(&cluster, 0, write_slots(&guest, 8, 2)).await;
         depose_and_heal(&cluster).await;
         assert_eq!(guest.flush().await, Ok(()));
         expect_slots(&guest, 8, 2).await;
@@ -73,8 +91,9 @@ fn a_snapshot_from_before_the_cached_writes_does_not_fence_the_guest() {
 #[test]
 fn an_unanswered_write_that_is_appended_again_is_not_shown_until_it_is_saved() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
-        cluster.machine(0).set_isolated(true);
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        guest.write(SLOT, block(1)).await.unwrap();
+        cluster.machine(0).set_filter(Some(kelpie_fake::Filter::OutgoingLarge));
         let unanswered = async {
             guest.write_fua(0, block(1)).await.unwrap();
             std::future::pending().await
@@ -82,14 +101,14 @@ fn an_unanswered_write_that_is_appended_again_is_not_shown_until_it_is_saved() {
         let read = async {
             cluster.sleep(Duration::from_millis(10)).await;
             // An answered write behind it is what made it pass for answered too.
-            guest.write(SLOT, block(2)).await.unwrap();
+            isolate_after(&cluster, 0, write_block(&guest, SLOT, 2)).await;
             join(read_number(&guest, 0), depose_and_heal(&cluster)).await.0
         };
         let shown = race(read, unanswered).await;
         assert_eq!(shown, 1);
         cluster.machine(0).set_isolated(true);
         cluster.machine(0).power_cut();
-        expect_slots(&open(&cluster, "disk").await, 1, shown).await;
+        expect_slots(&open_reserved(&cluster, "disk", 1).await, 1, shown).await;
     });
 }
 

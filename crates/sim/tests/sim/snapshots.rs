@@ -21,7 +21,7 @@ fn every_snapshot_is_an_exact_prefix_and_stays_so() {
     };
     for cache in [CacheMode::Writethrough, CacheMode::Writeback] {
         Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(6) }, async |cluster| {
-            let (guest, answered) = (create(&cluster, "disk", cache, 0).await, Cell::new(0));
+            let (guest, answered) = (create_reserved(&cluster, "disk", cache, 0).await, Cell::new(0));
             let writer = async {
                 for number in 1..=BLOCKS {
                     guest.write(offset(number), block(number)).await.unwrap();
@@ -99,7 +99,7 @@ pub fn second_failure(look: Look) {
     const SLOTS: u64 = 100;
     const BEHIND: usize = 4;
     Cluster::simulate(3, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(QUIET).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(BLOCK as u64) }).await;
@@ -110,7 +110,7 @@ pub fn second_failure(look: Look) {
         let come_back = async || {
             cluster.start(BEHIND);
             cluster.sleep(secs(1)).await;
-            cluster.server(BEHIND).open("disk").await.unwrap()
+            open_reserved(&cluster, "disk", BEHIND).await
         };
         let check = async |guest: &Guest| {
             for slot in 0..SLOTS {
@@ -128,9 +128,11 @@ pub fn second_failure(look: Look) {
         }
         guest.flush().await.unwrap();
         let guest = come_back().await;
+        check(&guest).await;
+        // The restart has the objects counted anew, which takes a moment.
+        cluster.sleep(secs(1)).await;
         let recovery = cluster.server(0).status().await.unwrap().recovery;
         assert!(recovery.objects_left > 0, "recovery ended too soon to matter");
-        check(&guest).await;
 
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         cluster.until_healthy(RECOVERY).await;

@@ -151,7 +151,7 @@ fn a_staged_byte_crosses_the_network_three_times() {
 fn write_back_of_many_whole_objects_that_were_not_staged_does_not_choke_its_own_links() {
     let staging = StagingPolicy { bytes_min: u64::MAX, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
         cluster.machine(0).set_bandwidth(Some(1 << 30));
         let whole = |slot| guest.write(slot * SLOT, block(1).repeat(SLOT as usize / BLOCK));
         // More than the log's tail may hold, so the later ones wait for write-back.

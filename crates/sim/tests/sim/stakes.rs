@@ -88,7 +88,7 @@ fn a_copy_that_is_not_at_its_home_yet_counts() {
 #[test]
 fn a_node_that_is_removed_while_it_runs_leaves_no_log_out_of_reach() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
         administer(&cluster, ClusterCommand::Drain { node: "n0".into(), on: true }).await;
         cluster.sleep(secs(30)).await;
         assert!(has(&stakes(&cluster, &[0]).await.in_use, "disk"));
@@ -98,6 +98,7 @@ fn a_node_that_is_removed_while_it_runs_leaves_no_log_out_of_reach() {
         administer(&cluster, ClusterCommand::Remove { nodes: vec!["n0".into()], yes: true }).await;
         cluster.sleep(secs(2)).await;
         assert_eq!(cluster.member(0).exit_reason().unwrap(), "removed, and shut down: Ok(())");
+        release(&cluster, "disk", 0).await;
         expect_slots(&open(&cluster, "disk").await, 4, 1).await;
         cluster.until_healthy(RECOVERY).await;
     });

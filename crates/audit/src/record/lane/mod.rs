@@ -66,6 +66,12 @@ impl Lane {
         self.index >= self.recorder.load.disks
     }
 
+    /// Whether its guests are VMs with reservations.
+    pub fn is_reserved(&self) -> bool {
+        let load = &self.recorder.load;
+        (load.deserters..load.deserters + load.reserved).contains(&self.index)
+    }
+
     /// The volume to work on, which is created if there is none.
     pub fn volume(&self, rng: &mut Rng) -> Option<Volume> {
         if self.current().is_none() {
@@ -295,6 +301,8 @@ impl Lane {
     fn begin_volume(&self, name: String, writeback: bool, base: Option<&Snapshot>) -> Id {
         let id = self.recorder.journal.new_id();
         let sectors = base.map_or(self.recorder.first_sectors(), |snapshot| snapshot.sectors);
+        // Under a bare name every answered write must be saved, whatever the disk's mode.
+        let writeback = writeback && self.is_reserved();
         let volume = Volume { id, name, sectors, writeback, base: base.map(|snapshot| snapshot.id) };
         self.recorder.journal.log(Event::Volume(volume.clone()));
         *self.current.lock().unwrap() = Some(volume);

@@ -36,9 +36,6 @@ impl Client {
     /// allow for that, it will for later ones.
     pub(in crate::disk) fn may_answer_early(&self, session: &Session) -> bool {
         let attached = session.head.borrow().attached.expect("a client that isn't fenced is attached");
-        if attached.part.is_none() {
-            return true;
-        }
         if session.is_migrating() {
             return false;
         }

@@ -1,6 +1,6 @@
 //! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
 //!
-//! Those in this file open their disks by name, and the others have reservations.
+//! Those in this file open their disks by name, unless they need the cache, and the others have reservations.
 
 mod files;
 mod migration;
@@ -108,7 +108,10 @@ impl FrontEnd {
 
 fn outlives_storage_nodes(front_end: FrontEnd, cache: &str) {
     let (mut cluster, _sockets) = start(cache);
-    let vm = Vm::boot(&front_end.disk(&cluster, GATEWAY));
+    let vm = Vm::boot(&match cache {
+        "writeback" => front_end.attach(&cluster, GATEWAY, ""),
+        _ => front_end.disk(&cluster, GATEWAY),
+    });
     files::start_load(&vm);
 
     let mut snapshots = Vec::new();
@@ -212,7 +215,7 @@ fn a_guest_whose_gateway_starts_on_an_empty_folder_in_an_outage_is_answered_too(
 }
 
 #[test]
-fn a_writeback_guest_outlives_a_restart_but_is_told_of_lost_writes() {
+fn a_bare_names_guest_has_every_answered_write_after_a_crash_and_a_migration() {
     let (mut cluster, _sockets) = start("writeback");
     let vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, GATEWAY));
     files::start_load(&vm);
@@ -221,10 +224,13 @@ fn a_writeback_guest_outlives_a_restart_but_is_told_of_lost_writes() {
     files::await_progress(&vm);
     vm.run("touch /tmp/stop; wait; umount /mnt");
 
-    // For a moment, a gateway with frozen keepers answers writes that it can't save.
+    // It stays open, since Linux flushes a device when it is closed.
     let written = || cluster.metric(GATEWAY, "guest_written_bytes_total");
     let before = written();
-    vm.run("(while dd if=/dev/zero of=/dev/vda bs=4k count=9999 oflag=direct status=none; do :; done) &");
+    vm.run(
+        "exec 9</dev/vda; head -c 8388608 /dev/urandom >/tmp/data; (while [ ! -e /tmp/enough ] && \
+            dd if=/tmp/data of=/dev/vda bs=4k oflag=direct status=none; do :; done) &",
+    );
     until("the guest to write", written, |&now| now > before + MIB);
     let others = others(&cluster);
     cluster.freeze(&others);
@@ -232,13 +238,16 @@ fn a_writeback_guest_outlives_a_restart_but_is_told_of_lost_writes() {
     cluster.kill(&[GATEWAY]);
     cluster.thaw(&others);
     cluster.revive(&[GATEWAY]);
-    vm.run("wait; ! sync /dev/vda");
-    assert!(cluster.log(GATEWAY).contains("may have been lost"));
+    vm.run("touch /tmp/enough; wait");
+
+    let destination = Vm::await_migration(&FrontEnd::Vhost.disk(&cluster, 1));
+    vm.migrate_to(&destination);
+    destination
+        .run("sync /dev/vda && dd if=/dev/vda bs=1M count=8 iflag=direct status=none | cmp - /tmp/data");
 }
 
 #[test]
 fn a_busy_guest_migrates_between_gateways() {
-    // On a writeback disk, the source also has to save what the guest hasn't flushed.
     let (cluster, _sockets) = start("writeback");
     let mut vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, 0));
     files::start_load(&vm);

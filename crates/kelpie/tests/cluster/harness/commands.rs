@@ -200,6 +200,18 @@ impl Cluster {
         self.run(&format!("disk attach {disk} --node n{node} {flags}"))["export"].as_str().unwrap().into()
     }
 
+    /// Connects as a new VM, by a reservation that ends any earlier one. No other client's writes are cached.
+    #[track_caller]
+    pub fn connect_reserved(&self, node: usize, disk: &str) -> Client {
+        self.connect(node, &self.attach(disk, node, "--force"))
+    }
+
+    /// Ends the reservation at a node, so that the bare name opens again.
+    #[track_caller]
+    pub fn release(&self, disk: &str, node: usize) {
+        self.run(&format!("disk detach {disk} --node n{node} --force"));
+    }
+
     /// Creates a disk, fills it through the first node that is awake, and waits for its checkpoint.
     #[track_caller]
     pub fn fill(&self, disk: &str, size: usize) -> Image {

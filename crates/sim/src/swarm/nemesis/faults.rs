@@ -6,7 +6,6 @@ use kelpie_fake::{Conditions, Filter};
 use kelpie_front::ClusterCommand;
 
 use super::Nemesis;
-use crate::judge::NEVER;
 use crate::swarm::RECOVERY;
 use crate::swarm::timing::churn;
 
@@ -112,7 +111,6 @@ impl Nemesis {
     }
 
     fn count_clock_fault(&self) {
-        self.stage.clocks_sound_since.set(NEVER);
         self.stage.work.borrow_mut().clock_faults += 1;
     }
 

@@ -152,9 +152,6 @@ impl Nemesis {
             machine.process().inspect(|process| process.resume());
         }
         std::mem::take(&mut self.wrong_clocks).into_iter().for_each(|index| self.set_usual_drift(index));
-        if self.stage.clocks_sound_since.get() == NEVER {
-            self.stage.clocks_sound_since.set(self.stage.tick());
-        }
         self.plug_some_back_in();
         self.restart_the_dead();
     }

@@ -8,7 +8,7 @@ use kelpie_node::Handle;
 
 use super::Tenant;
 use crate::Server;
-use crate::judge::{Era, Write};
+use crate::judge::Era;
 use crate::swarm::client::{Client, Request};
 use crate::swarm::stage::Stage;
 
@@ -38,8 +38,6 @@ impl Busy {
 pub struct Departure {
     pub server: Server,
     era: Era,
-    /// Cached writes that no flush had covered.
-    unsaved: Vec<Rc<Write>>,
 }
 
 impl Tenant {
@@ -47,8 +45,7 @@ impl Tenant {
     pub(super) fn leave(&mut self) {
         if let Some(Busy { client, _task }) = self.client.take() {
             tracing::info!("{}: leaving n{}", self.name, client.server.index);
-            self.departed =
-                Some(Departure { server: client.server.clone(), era: client.era, unsaved: client.unsaved() });
+            self.departed = Some(Departure { server: client.server.clone(), era: client.era });
         }
     }
 
@@ -130,14 +127,10 @@ impl Tenant {
         let (history, writeback) = (self.disk().history.clone(), self.disk().cache == CacheMode::Writeback);
         let client = Client::new(&stage, &self.name, server, handles, history, writeback, None);
         tracing::info!("{}: era {} begins", self.name, client.era);
-        if let Some(last) = &self.departed {
-            // On the same node this may be the same attachment, so the old era must be brought to an end.
-            if last.server.is(&client.server) && !client.send(Request::Flush).await {
-                return;
-            }
-            if stage.is_calm_since(last.era) {
-                last.unsaved.iter().for_each(|write| write.saved.set(client.era));
-            }
+        // On the same node this may be the same attachment, so the old era must be brought to an end.
+        let is_same_node = self.departed.as_ref().is_some_and(|last| last.server.is(&client.server));
+        if is_same_node && !client.send(Request::Flush).await {
+            return;
         }
         self.departed = None;
         stage.work.borrow_mut().attachments += 1;

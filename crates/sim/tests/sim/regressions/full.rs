@@ -33,11 +33,15 @@ fn writes_that_full_keepers_refused_do_not_hold_up_a_move_or_a_delete() {
 #[test]
 fn answered_writes_are_not_given_up_for_a_delete_that_never_happens() {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let (hog, rt) = (create(&cluster, "disk", CacheMode::Writeback, 0).await, cluster.rt());
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+        let export = reserve_at(&cluster, "disk", 0).await;
+        let (hog, rt) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt());
         let drives: Vec<_> = (0..3).map(|index| cluster.machine(index).drive()).collect();
         drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
         let mut written = 0;
         loop {
+            // After a flush, the first write is saved before it is answered.
+            hog.zero(SIZE - SLOT, SLOT).await.unwrap();
             hog.write(written << 18, block(written + 1).repeat(64)).await.unwrap();
             written += 1;
             assert!(written < 256, "the drives never filled");
@@ -52,11 +56,8 @@ fn answered_writes_are_not_given_up_for_a_delete_that_never_happens() {
         cluster.sleep(secs(10)).await;
         drives.iter().for_each(|drive| drive.mend());
         cluster.sleep(secs(10)).await;
-        // Either outcome is right for the delete, but there is none in between.
-        match server.open("disk").await {
-            Ok(guest) => assert_eq!(read_number(&guest, (written - 1) << 18).await, written),
-            Err(error) => assert_eq!(error, Refusal::NoSuchDisk.into()),
-        }
+        let guest = server.open(&export).await.unwrap();
+        assert_eq!(read_number(&guest, (written - 1) << 18).await, written);
     });
 }
 

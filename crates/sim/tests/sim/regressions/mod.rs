@@ -119,7 +119,7 @@ fn a_voter_that_is_needed_for_a_majority_is_not_voted_out() {
 #[test]
 fn a_burst_of_writes_is_not_held_to_the_pace_of_a_tiny_checkpoint() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
         write_slots(&guest, 1, 1).await;
         // A checkpoint's pace is noted only if a write comes while it runs. It starts after two seconds.
         cluster.sleep(secs(2) + Duration::from_micros(200)).await;
