@@ -1,6 +1,7 @@
 //! What other nodes say to a disk's writer.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, Meta, Reservation};
@@ -116,14 +117,33 @@ impl Call for Yield {
     type Reply = Yielded;
 }
 
-/// Invites a node to take back the log of a disk that it has attached. It says whether it still wants to.
+pub(crate) const RECLAIM_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Invites a node to take back the log of a disk that it has attached.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Reclaim {
     pub disk: DiskId,
     pub attachment: u64,
+    /// How long it is to try, at least.
+    pub time: Duration,
+}
+
+/// Where a node stands that has tried to reclaim a log.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    /// The attachment has ended.
+    Ended,
+    /// It has a client, and most keepers answer it directly.
+    Sound,
+    /// It has no client left, or too few keepers answered in time.
+    Weak,
 }
 
 impl Call for Reclaim {
     const KIND: Kind = Kind::Reclaim;
-    type Reply = bool;
+    type Reply = Claim;
+
+    fn is_well_formed(&self) -> bool {
+        self.time <= RECLAIM_TIME_MAX
+    }
 }

@@ -81,7 +81,8 @@ impl Disk {
         if self.attachment().is_none() {
             session.admit_command().await.map_err(|_| Setback::Delay)?;
         }
-        if self.defer_to_gateway(session).await.is_err() || session.writer.is_deposed() {
+        self.outlast_gateway(session).await?;
+        if session.writer.is_deposed() {
             return Err(Setback::Delay);
         }
         if session.head.borrow().deleted {

@@ -112,7 +112,9 @@ impl Disk {
         }
         let mut cut_off = None;
         if needs_vacancy && vet() == Ok(Verdict::Append) {
-            if let Absentee::CutOff(gateway) = self.defer_to_gateway(session).await? {
+            if let Absentee::CutOff(gateway) | Absentee::Returning(gateway) =
+                self.defer_to_gateway(session).await?
+            {
                 cut_off = Some(gateway);
             }
             self.is_vacated().await;

@@ -2,32 +2,46 @@
 //!
 //! A gateway with a client keeps its disk for as long as it can reach the keepers. While it is the log's
 //! writer it is asked to give way, and refuses. If it has lost the log for a while, as to a keeper that
-//! took it for dead, whoever has the log must give it the chance to take it back.
+//! took it for dead, whoever has the log must give it the chance to take it back. It counts as
+//! cut off only if the keepers failed to answer it while they were answering the other node promptly.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
+use kelpie_env::{Rt, race};
+use kelpie_epoch::Sickness;
 use kelpie_log::Deposed;
 use kelpie_peers::CallError;
 use kelpie_types::NodeId;
 
 use super::session::Session;
 use super::stopped::refusal;
+use super::takeover::Setback;
 use super::{Disk, SHUTDOWN_PATIENCE};
 use crate::Gateway;
-use crate::messages::{Reclaim, Yield, Yielded};
+use crate::messages::{Claim, RECLAIM_TIME_MAX, Reclaim, Yield, Yielded};
 
 /// How long a gateway gets to take its log back, if it had already been trying.
 const RECLAIM_TIME: Duration = Duration::from_millis(600);
 /// The same, if it didn't know that it had lost it.
 const SURPRISED_RECLAIM_TIME: Duration = Duration::from_secs(2);
 
+/// A gateway's failure to reach the keepers counts only if they answered this node this many times as fast.
+const MARGIN: u32 = 3;
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// If this node stands still for so long, it may not yet have read an answer that has come.
+const OWN_STALL: Duration = Duration::from_millis(500);
+
 /// What became of the attachment that a log names.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Absentee {
     /// There is none, it is this node's, or it has ended.
     None,
-    /// Its gateway still has a client, but can't get the log back.
+    /// Its gateway has a client and reaches the keepers, but hasn't got the log back yet.
+    Returning(NodeId),
+    /// Its gateway says that it can't reach them, which may be their fault.
     CutOff(NodeId),
     Silent,
 }
@@ -35,34 +49,84 @@ pub(super) enum Absentee {
 impl Disk {
     /// Lets the node that has the disk attached take the log back, which ends this session.
     pub(super) async fn defer_to_gateway(&self, session: &Session) -> Result<Absentee, Deposed> {
+        self.invite_gateway(session, RECLAIM_TIME).await
+    }
+
+    /// Returns once a client of this node may end the attachment that the log names.
+    pub(super) async fn outlast_gateway(&self, session: &Session) -> Result<(), Setback> {
+        let mut time = RECLAIM_TIME;
+        loop {
+            let (asking, rounds) =
+                (self.invite_gateway(session, time), async || session.writer.confirm().await);
+            let (absentee, slowest_round) = with_slowest(&session.rt, asking, rounds).await;
+            match absentee.map_err(|Deposed| Setback::Delay)? {
+                Absentee::None | Absentee::Silent => return Ok(()),
+                Absentee::Returning(gateway) => return Err(Setback::InUse(gateway)),
+                Absentee::CutOff(_) if slowest_round * MARGIN <= time => return Ok(()),
+                // The keepers were slow for this node too, so the gateway is yet to have a fair try.
+                Absentee::CutOff(_) => time = (2 * time).min(RECLAIM_TIME_MAX),
+            }
+        }
+    }
+
+    async fn invite_gateway(&self, session: &Session, time: Duration) -> Result<Absentee, Deposed> {
         let (peers, rt) = (&self.gateway.peers, self.gateway.rt());
-        let Some(attached) = session.head.borrow().attached.filter(|attached| attached.gateway != peers.me())
-        else {
-            return Ok(Absentee::None);
-        };
-        let (gateway, question) = (attached.gateway, Reclaim { disk: self.id, attachment: attached.id });
-        // However long it takes, the session mustn't end for want of use meanwhile.
-        let asking = peers.call_unless_dead(gateway, question, SURPRISED_RECLAIM_TIME + RECLAIM_TIME);
-        session.last_use.set(rt.now() + SURPRISED_RECLAIM_TIME);
-        let reply = session.while_writer(asking).await?;
-        session.last_use.set(rt.now());
-        let absentee = match reply {
-            Ok(true) => Absentee::CutOff(gateway),
-            // Another node may have its address.
-            Ok(false) | Err(CallError::NoSuchNode) => Absentee::None,
-            Err(_) => Absentee::Silent,
-        };
-        if session.writer.is_deposed() { Err(Deposed) } else { Ok(absentee) }
+        let elsewhere = || session.head.borrow().attached.filter(|attached| attached.gateway != peers.me());
+        while let Some(attached) = elsewhere() {
+            let (gateway, question) =
+                (attached.gateway, Reclaim { disk: self.id, attachment: attached.id, time });
+            let asking = peers.call_unless_dead(gateway, question, SURPRISED_RECLAIM_TIME + time);
+            // However long it takes, the session mustn't end for want of use meanwhile.
+            session.last_use.set(rt.now() + SURPRISED_RECLAIM_TIME.max(time));
+            let (reply, own_stall) = session.while_writer(with_slowest(rt, asking, async || ())).await?;
+            session.last_use.set(rt.now());
+            if session.writer.is_deposed() {
+                return Err(Deposed);
+            }
+            // Its small messages may reach the keepers, and so it may think that it can write.
+            let is_sick = peers.view().sickness(gateway) == Some(Sickness::Network);
+            return Ok(match reply {
+                _ if elsewhere().is_none() => Absentee::None,
+                // Another node may have its address.
+                Ok(Claim::Ended) | Err(CallError::NoSuchNode) => Absentee::None,
+                Ok(Claim::Sound) if !is_sick => Absentee::Returning(gateway),
+                Ok(Claim::Sound | Claim::Weak) => Absentee::CutOff(gateway),
+                Err(_) if own_stall >= OWN_STALL => continue,
+                Err(_) => Absentee::Silent,
+            });
+        }
+        Ok(Absentee::None)
     }
 }
 
+/// Repeats `step` for as long as `work` lasts. Also gives the longest that one took, or was late by.
+async fn with_slowest<T, U>(
+    rt: &Rt,
+    work: impl Future<Output = T>,
+    step: impl AsyncFn() -> U,
+) -> (T, Duration) {
+    let (due, slowest) = (Cell::new(rt.now()), Cell::new(Duration::ZERO));
+    let note_time = || slowest.update(|slowest| slowest.max(rt.now().max(due.get()) - due.get()));
+    let repeat = async {
+        loop {
+            step().await;
+            note_time();
+            due.set(rt.now() + WATCH_INTERVAL);
+            rt.sleep_until(due.get()).await;
+        }
+    };
+    let output = race(Box::pin(work), repeat).await;
+    note_time();
+    (output, slowest.get())
+}
+
 impl Gateway {
-    /// Tries to get the log back for an attachment, and says whether that still has a guest to serve.
-    pub(crate) async fn reclaim(self: Rc<Self>, _: NodeId, request: Reclaim) -> bool {
+    /// Tries to get the log back for an attachment, and meanwhile finds out whether the keepers answer.
+    pub(crate) async fn reclaim(self: Rc<Self>, _: NodeId, request: Reclaim) -> Claim {
         let disk = self.disk(request.disk);
         let Some(attachment) = disk.attachment().filter(|attachment| attachment.id == request.attachment)
         else {
-            return false;
+            return Claim::Ended;
         };
         let now = self.rt().now();
         let deadline = || attachment.surprised_at.get().map(|at| at + SURPRISED_RECLAIM_TIME);
@@ -71,15 +135,24 @@ impl Gateway {
         if is_news && deadline() < Some(now) {
             attachment.surprised_at.set(Some(now));
         }
-        let deadline = deadline().unwrap_or_default().max(now + RECLAIM_TIME);
+        let deadline = deadline().unwrap_or_default().max(now + request.time);
         let regained = async {
             let next = || if attachment.fenced.get() { Some(None) } else { disk.live_session().map(Some) };
             while let Some(session) = disk.changed.until(next).await
                 && session.writer.confirm().await.is_err()
             {}
         };
-        let _ = self.rt().deadline(deadline, regained).await;
-        !attachment.fenced.get()
+        // A takeover needs many round trips and the keepers' drives, so being late with it shows nothing.
+        let latest = disk.session.borrow().clone().expect("an attachment has had a session");
+        let in_reach = latest.writer.reaches_keepers_within(request.time);
+        let (_, is_in_reach) = join(self.rt().deadline(deadline, regained), in_reach).await;
+        if attachment.fenced.get() {
+            Claim::Ended
+        } else if is_in_reach && attachment.has_client() {
+            Claim::Sound
+        } else {
+            Claim::Weak
+        }
     }
 
     pub(crate) async fn give_way(self: Rc<Self>, _: NodeId, request: Yield) -> Yielded {

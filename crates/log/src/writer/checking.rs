@@ -23,6 +23,15 @@ impl Writer {
     pub fn was_found_cut_off(&self) -> bool {
         self.shared.state.borrow().found_cut_off
     }
+
+    /// Whether most keepers answer this node directly, by calls that are made from now on and for about `time`.
+    /// Any answer counts, so a writer that has been deposed can ask too.
+    pub async fn reaches_keepers_within(&self, time: Duration) -> bool {
+        let tries = (time.div_duration_f32(RETRY) as u32).max(1);
+        let reaches = self.shared.try_keepers(tries).await;
+        self.shared.state.borrow_mut().found_cut_off = !reaches;
+        reaches
+    }
 }
 
 impl Shared {

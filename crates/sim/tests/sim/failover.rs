@@ -1,9 +1,10 @@
 //! What guests notice when a node goes quiet.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use futures::future::join_all;
+use kelpie_env::race;
 use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, IoError, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
@@ -189,7 +190,7 @@ fn a_deaf_gateway_that_wakes_cant_put_off_the_takeover() {
                 let _ = old.read(0, BLOCK).await;
                 std::future::pending().await
             };
-            kelpie_env::race(cluster.server(1).open("disk"), wake).await.unwrap();
+            race(cluster.server(1).open("disk"), wake).await.unwrap();
             let took = cluster.rt().now() - began;
             assert!(took < secs(5), "seed {seed} took {took:?}");
         });
@@ -265,6 +266,75 @@ fn rivals_that_are_refused_never_fence_the_gateway() {
                 write_slots(&guest, 1, number).await;
             }
             assert_eq!(calls(&cluster, 6, "ask").await, polls);
+        });
+    }
+}
+
+/// Node 0 is never disturbed, while `harass` has its way with three of the other keepers. Node 1 wants the disk.
+fn keeps_its_disk(seed: u64, harass: impl AsyncFn(&Cluster, &[usize])) {
+    Cluster::simulate(seed, Layout::of(7), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let keepers = draw_log(&cluster, "disk", &guest, 0).await;
+        let slow: Vec<_> = keepers.into_iter().filter(|&node| node > 1).take(3).collect();
+        let writing = async {
+            loop {
+                let written = guest.write(0, block(1)).await;
+                assert_ne!(written, Err(IoError::Fenced), "seed {seed}: a healthy gateway was fenced");
+                cluster.sleep(secs(1) / 20).await;
+            }
+        };
+        let asking = async {
+            loop {
+                cluster.sleep(cluster.rt().jitter(secs(1) / 2)).await;
+                let opened = cluster.server(1).open("disk").await;
+                assert!(opened.is_err(), "seed {seed}: the disk was taken from a healthy gateway");
+            }
+        };
+        race(harass(&cluster, &slow), race(writing, asking)).await;
+        let after = async {
+            write_slots(&guest, 1, 2).await;
+            expect_slots(&guest, 1, 2).await;
+        };
+        assert!(
+            cluster.rt().timeout(secs(10), after).await.is_ok(),
+            "seed {seed}: it never got the log back"
+        );
+    });
+}
+
+async fn stutter(cluster: &Cluster, nodes: &[usize], pause: RangeInclusive<Duration>) {
+    let running = Duration::from_millis(2)..=Duration::from_millis(30);
+    let end = cluster.rt().now() + secs(60);
+    while cluster.rt().now() < end {
+        nodes.iter().for_each(|&node| cluster.server(node).process.pause());
+        cluster.sleep(cluster.random().duration(&pause)).await;
+        nodes.iter().for_each(|&node| cluster.server(node).process.resume());
+        cluster.sleep(cluster.random().duration(&running)).await;
+    }
+}
+
+#[test]
+fn a_gateway_keeps_its_disk_while_most_of_its_keepers_stutter() {
+    for seed in 0..20 {
+        keeps_its_disk(seed, async |cluster, slow| stutter(cluster, slow, secs(1)..=secs(5) / 2).await);
+    }
+}
+
+#[test]
+fn a_gateway_keeps_its_disk_while_its_rival_stutters() {
+    for seed in 0..20 {
+        keeps_its_disk(seed, async |cluster, _| stutter(cluster, &[1], secs(1)..=secs(4)).await);
+    }
+}
+
+#[test]
+fn a_gateway_keeps_its_disk_when_its_keepers_come_back_with_slow_drives() {
+    for seed in 0..20 {
+        keeps_its_disk(seed, async |cluster, slow| {
+            let latency = secs(1) / 3..=secs(1) / 2;
+            slow.iter().for_each(|&node| cluster.machine(node).drive().set_latency(latency.clone()));
+            stutter(cluster, slow, secs(7)..=secs(9)).await;
+            cluster.sleep(secs(10)).await;
         });
     }
 }
