@@ -50,7 +50,7 @@ impl Obstacle {
         is_silent: impl Fn(NodeId) -> bool,
         is_lost: impl Fn(Seat) -> bool,
     ) -> Option<Self> {
-        let mut silent = roster.witnesses(log, view);
+        let mut silent = roster.witnesses(log, view, &is_lost);
         silent.retain(|&node| is_silent(node));
         let too_many_lost = !roster.survives(|seat| is_lost(seat) || silent.contains(&seat.node));
         (too_many_lost || !silent.is_empty()).then_some(Self { silent, too_many_lost })
@@ -111,10 +111,17 @@ impl Answers {
         if is_corroborated && nobody_refused && is_clear { Verdict::Weak } else { Verdict::TooFew }
     }
 
-    /// Whether a weak takeover would go on without a keeper that is still a member, but has dropped the log.
+    /// Whether a weak takeover would go on without some keeper. That one may have destroyed the log, even if it
+    /// has since been removed or replaced.
     pub fn may_be_of_a_destroyed_log(&self) -> bool {
-        let has_dropped_it = |seat: Seat| self.trust(seat) == Trust::Lost && !seat.is_given_up(&self.view);
-        self.verdict() == Verdict::Weak && self.roster.iter().flat_map(Roster::all_seats).any(has_dropped_it)
+        let mut seats = self.roster.iter().flat_map(Roster::all_seats);
+        self.verdict() == Verdict::Weak && seats.any(|seat| self.trust(seat) == Trust::Lost)
+    }
+
+    /// The nodes that a weak takeover must hear from, going by the answers so far.
+    pub fn witnesses(&self) -> Vec<NodeId> {
+        let is_lost = |seat| self.trust(seat) == Trust::Lost;
+        self.roster.iter().flat_map(|roster| roster.witnesses(self.log, &self.view, is_lost)).collect()
     }
 
     /// The weight of all the records that a fence's answers list, with repeats.
@@ -230,6 +237,24 @@ mod tests {
         assert_eq!(answers.verdict(), TooFew);
         answers.by_node.insert(NodeId(3), Standing::default());
         assert_eq!(answers.verdict(), Weak);
+    }
+
+    #[test]
+    fn a_lost_seat_in_either_set_has_a_weak_takeover_wait_for_a_node_that_is_out() {
+        let mut epoch = epoch_of(6);
+        epoch.members[5].state = kelpie_epoch::State::Out;
+        assert_eq!(fence(&[Unproven; 5], epoch.clone()).verdict(), Weak);
+        for is_joint in [false, true] {
+            let mut answers = fence(&[Unproven, Unproven, Unproven, Unproven, Lost], epoch.clone());
+            let roster = answers.roster.as_mut().unwrap();
+            if is_joint {
+                roster.next = Some(roster.seats.clone());
+                roster.seats.pop();
+            }
+            assert_eq!(answers.obstacle(), Some(Obstacle { silent: vec![NodeId(5)], too_many_lost: false }));
+            answers.by_node.insert(NodeId(5), Standing::default());
+            assert!(answers.verdict() == Weak && answers.may_be_of_a_destroyed_log());
+        }
     }
 
     #[test]

@@ -31,7 +31,7 @@ use appender::Appender;
 use confirmer::Confirmer;
 use hints::Hints;
 use incumbent::Writers;
-pub use keeper::{Keeper, KeeperReport, KeptLog, Tenure};
+pub use keeper::{Keeper, KeeperReport, KeptLog, KnownRoster, Tenure};
 use kelpie_env::Rt;
 use kelpie_epoch::Nodes;
 use kelpie_peers::Peers;

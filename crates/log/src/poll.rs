@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_epoch::{Sickness, State};
-use kelpie_types::{KEEPERS, LogId, NodeId, Set};
+use kelpie_types::{KEEPERS, LogId, Set};
 
 use crate::answers::Answers;
 use crate::messages::Ask;
@@ -72,12 +72,9 @@ impl Logs {
             };
             let Ok(next) = next else { break };
             let Some((node, reply)) = next else {
-                if let Some(roster) = &answers.roster {
-                    let unasked = |node: &NodeId| !asked.contains(node);
-                    to_ask.extend(roster.witnesses(log, &answers.view).into_iter().filter(unasked));
-                    if !to_ask.is_empty() {
-                        continue;
-                    }
+                to_ask.extend(answers.witnesses().into_iter().filter(|node| !asked.contains(node)));
+                if !to_ask.is_empty() {
+                    continue;
                 }
                 match wider.next().filter(|_| !answers.leads_somewhere()) {
                     Some(Widening::RunnersUp) => to_ask.extend(view.first_up(log.partition(), RUNNERS_UP)),

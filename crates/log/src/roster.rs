@@ -116,11 +116,17 @@ impl Roster {
         self.sets().all(|set| set.iter().filter(|&&seat| is_lost(seat)).count() < COPIES.min(set.len()))
     }
 
-    /// The nodes that a weak takeover must hear from.
-    pub fn witnesses(&self, log: LogId, view: &View) -> Vec<NodeId> {
+    /// The nodes that a weak takeover must hear from, if the seats that `is_lost` picks are lost.
+    ///
+    /// Three of a set know when it has been left, and at most two of those have been rolled back. But the third
+    /// may be the one that is lost, long ago and at no cost, and fewer were told when a smaller set was left.
+    /// Then any member may be the only one that knows. Placement can't say which, since it passes over nodes that
+    /// are out or draining.
+    pub fn witnesses(&self, log: LogId, view: &View, is_lost: impl Fn(Seat) -> bool) -> Vec<NodeId> {
         let seated = self.all_seats().filter(|seat| !seat.is_given_up(view)).map(|seat| seat.node);
-        // Fewer than three nodes were told when such a set was left, so any node may be the one that knows.
-        let mut nodes: Vec<_> = if self.seats.len() < COPIES {
+        let is_small = self.sets().any(|set| set.len() < COPIES);
+        let has_lost_a_seat = self.all_seats().any(|seat| seat.is_given_up(view) || is_lost(seat));
+        let mut nodes: Vec<_> = if is_small || has_lost_a_seat {
             view.members.iter().map(|member| member.id).chain(seated).collect()
         } else {
             view.keepers(log.partition()).into_iter().chain(seated).collect()

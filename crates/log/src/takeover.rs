@@ -80,8 +80,8 @@ struct Wanted {
 impl Logs {
     /// Makes one attempt. This node must have no other writer for the log.
     ///
-    /// `still_exists` is asked only if keepers that are alive no longer have the log. They may have destroyed it,
-    /// and then what is left is an old copy on a keeper that was rolled back.
+    /// `still_exists` is asked only if the takeover is weak and some keepers are lost. They may have destroyed the
+    /// log, and then what is left is an old copy on a keeper that was rolled back.
     pub async fn take_over(
         &self,
         log: LogId,

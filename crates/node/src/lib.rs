@@ -200,8 +200,8 @@ impl Node {
     /// The names in each set that this node knows of: the voters, and the keepers of the logs that it keeps.
     pub fn known_sets(&self) -> Vec<Vec<String>> {
         let view = self.peers.view();
-        let keepers = self.keeper.kept_logs().into_iter().flat_map(|kept| kept.sets);
-        let keepers = keepers.map(|set| set.iter().map(|tenure| tenure.node).collect());
+        let logs = self.keeper.kept_logs();
+        let keepers = logs.iter().flat_map(|kept| &kept.roster).flat_map(|roster| roster.sets());
         let sets = keepers.chain([view.voters.clone()]);
         sets.map(|set| set.into_iter().map(|node| view.name_of(node)).collect()).collect()
     }

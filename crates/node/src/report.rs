@@ -17,7 +17,7 @@ use crate::holder_thread::{HolderState, HolderThread};
 
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// What is left of a status's two seconds for asking again which logs the silent nodes have stranded.
-const SECOND_PATIENCE: Duration = Duration::from_millis(400);
+pub(crate) const SECOND_PATIENCE: Duration = Duration::from_millis(400);
 /// How many of the busiest disks are named.
 pub(crate) const BUSIEST: usize = 10;
 /// How many stopped logs are named, by one node and by a status.

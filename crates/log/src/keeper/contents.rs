@@ -1,23 +1,45 @@
 //! What a keeper has, for working out what a loss would cost while the logs can't be taken over.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use kelpie_types::{LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
 use crate::record::RecordKind;
-use crate::roster::Seat;
+use crate::roster::{Roster, Seat};
 
 /// A keeper in any incarnation. One that has lost some of a log has another from then on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tenure {
-    pub node: NodeId,
+    node: NodeId,
     id: u64,
 }
 
 impl From<Seat> for Tenure {
     fn from(seat: Seat) -> Self {
         Self { node: seat.node, id: seat.tenure }
+    }
+}
+
+/// A roster that some node has stored, as a keeper or as a pointer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownRoster(Roster);
+
+impl KnownRoster {
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        self.0.stamp > other.0.stamp
+    }
+
+    /// The keepers, and during a move their successors too.
+    pub fn sets(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.0.sets().map(|set| set.iter().map(|seat| seat.node).collect())
+    }
+
+    /// Whether a takeover would count on every commit's having a copy, with only these keepers left.
+    pub fn survives_on(&self, left: &BTreeSet<Tenure>) -> bool {
+        self.0.survives(|seat| !left.contains(&seat.into()))
     }
 }
 
@@ -28,8 +50,7 @@ pub struct KeptLog {
     pub tenure: Tenure,
     /// How far its checkpoint goes, if it has one.
     pub checkpoint: Option<Position>,
-    /// The keepers, and during a move their successors too.
-    pub sets: Vec<Vec<Tenure>>,
+    pub roster: Option<KnownRoster>,
 }
 
 impl Keeper {
@@ -40,11 +61,16 @@ impl Keeper {
             log: kept.log,
             tenure: seat.into(),
             checkpoint: kept.mark.map(|mark| mark.through),
-            sets: (kept.duty.roster.iter().flat_map(|roster| roster.sets()))
-                .map(|set| set.iter().copied().map(Tenure::from).collect())
-                .collect(),
+            roster: kept.duty.roster.clone().map(KnownRoster),
         };
         seated.map(describe).collect()
+    }
+
+    /// Where the logs went that it only points to.
+    pub fn pointers(&self) -> Vec<(LogId, KnownRoster)> {
+        let logs = self.logs.borrow();
+        let unseated = logs.values().filter(|kept| kept.duty.tenure.is_none());
+        unseated.filter_map(|kept| Some((kept.log, KnownRoster(kept.duty.roster.clone()?)))).collect()
     }
 
     /// The heads of the user's records that are kept here, committed or not.

@@ -17,7 +17,7 @@ use std::rc::Rc;
 
 use bulk::BulkLimit;
 use bytes::Bytes;
-pub use contents::{KeptLog, Tenure};
+pub use contents::{KeptLog, KnownRoster, Tenure};
 use kelpie_env::Instant;
 use kelpie_peers::Peers;
 use kelpie_types::{Incarnation, Life, LogId, Position};

@@ -43,7 +43,8 @@ impl Kept {
         if !roster.provisional && roster.has_quorum(is_trusted) {
             return None;
         }
-        Obstacle::find(self.log, roster, view, is_silent, is_lost)
+        // Removing a silent keeper makes it a lost one. One removal must be enough, so look that far ahead.
+        Obstacle::find(self.log, roster, view, is_silent, |seat| is_lost(seat) || is_silent(seat.node))
     }
 }
 

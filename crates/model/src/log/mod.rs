@@ -20,7 +20,8 @@
 //! - **There is no clock,** because no rule has one. A silence of any length is a step not taken.
 //!
 //! Nothing is assumed but a scenario's budget of faults. There is no placement either, so a takeover that
-//! also hears the present placement is only safer than these.
+//! also hears the present placement, or every member, is only safer than these. Nor is the budget ever renewed:
+//! [`pointers`](crate::pointers) has placement, and ex-keepers that are emptied over the years.
 
 mod full;
 mod keeper;

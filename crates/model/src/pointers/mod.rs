@@ -4,6 +4,9 @@
 //! This one leaves records out, and asks whether a successor can be led to a set that was left, and whether it
 //! finds the present one from the homes alone. The writer may die in any state, so every state is asked both.
 //!
+//! The homes change at any time, as when nodes go out, are drained or return. A node that is removed is like one
+//! that is emptied: it tells a successor nothing, and counts as a loss unless it had no part in a healthy log.
+//!
 //! A set that has lost a keeper isn't mended, which only makes things harder. A reboot isn't a step, since a
 //! weak takeover is tried in every state anyway.
 

@@ -6,6 +6,8 @@ pub enum Rule {
     HealthNeedsPointers,
     /// A weak takeover hears only the keepers of the configuration that it has found.
     WeakTakeoverHearsHomes,
+    /// A weak takeover that finds a seat lost hears only the keepers and the present homes, like any other.
+    LostSeatHearsAll,
     /// A node that knows nothing of the log is taken for a keeper that merely has no news.
     UnknownIsLost,
     /// A home drops its pointer like any other node.

@@ -16,6 +16,8 @@ pub struct Scenario {
     pub homes: &'static [Nodes],
     /// While the log is healthy, nodes that have no part in it may be emptied, and that counts as no loss.
     pub years_pass: bool,
+    /// Without this a successor never hears every member, which shows how far pointers protect a log by themselves.
+    pub may_hear_all: bool,
 }
 
 const TOUR: Scenario = Scenario {
@@ -24,6 +26,7 @@ const TOUR: Scenario = Scenario {
     route: &[0o007, 0o070, 0o700],
     homes: &[0o007],
     years_pass: false,
+    may_hear_all: false,
 };
 const YEARS: Scenario = Scenario { name: "pointers_years", route: &[0o070, 0o700], years_pass: true, ..TOUR };
 const OVERLAP: Scenario =
@@ -40,8 +43,54 @@ const FIVE_RETURN: Scenario =
 const FIVE_ONWARD: Scenario =
     Scenario { name: "pointers_five_onward", route: &[FIVE << 5, FIVE << 10], ..FIVE_RETURN };
 
+/// A keeper is replaced. Later its successor goes out, and a node that never had the log becomes a home.
+const THREE_OUT: Scenario = Scenario {
+    name: "pointers_three_out",
+    losses: 2,
+    route: &[0b00111, 0b01011],
+    homes: &[0b00111, 0b01011, 0b10011],
+    years_pass: true,
+    may_hear_all: true,
+};
+const FOUR_OUT: Scenario = Scenario {
+    name: "pointers_four_out",
+    route: &[0b001111, 0b110011],
+    homes: &[0b001111, 0b110011, 0b001111],
+    ..THREE_OUT
+};
+/// Four keepers leave, perhaps unawares. Later their successors go out, and the first five are the homes again.
+const FIVE_OUT: Scenario = Scenario {
+    name: "pointers_five_out",
+    route: &[FIVE, FIVE << 4],
+    homes: &[FIVE, FIVE << 4, FIVE],
+    ..THREE_OUT
+};
+/// A set grows as it is left, so that a successor may find one of either size, or both.
+const GROWN_OUT: Scenario = Scenario {
+    name: "pointers_grown_out",
+    route: &[0b0000111, 0b1111100],
+    homes: &[0b0000111, 0b1111100, 0b0000111],
+    ..THREE_OUT
+};
+/// The log follows a gateway, and all the homes that point to it are replaced.
+const HOMES_OUT: Scenario =
+    Scenario { name: "pointers_homes_out", years_pass: true, may_hear_all: true, ..NEW_HOMES };
+
 /// Checked by the tests.
-pub const QUICK: &[Scenario] = &[TOUR, YEARS, OVERLAP, NEW_HOMES, SMALL_SET, FIVE_LEAVE, FIVE_RETURN];
+pub const QUICK: &[Scenario] = &[
+    TOUR,
+    YEARS,
+    OVERLAP,
+    NEW_HOMES,
+    SMALL_SET,
+    FIVE_LEAVE,
+    FIVE_RETURN,
+    THREE_OUT,
+    FOUR_OUT,
+    FIVE_OUT,
+    GROWN_OUT,
+    HOMES_OUT,
+];
 
 /// Too big for the tests.
 pub const DEEP: &[Scenario] = &[
@@ -58,6 +107,11 @@ pub const DEEP: &[Scenario] = &[
 pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::HealthNeedsPointers, YEARS),
     (Rule::WeakTakeoverHearsHomes, YEARS),
+    (Rule::LostSeatHearsAll, THREE_OUT),
+    (Rule::LostSeatHearsAll, FOUR_OUT),
+    (Rule::LostSeatHearsAll, FIVE_OUT),
+    (Rule::LostSeatHearsAll, GROWN_OUT),
+    (Rule::LostSeatHearsAll, HOMES_OUT),
     (Rule::UnknownIsLost, NEW_HOMES),
     (Rule::HomesKeepPointers, TOUR),
     (Rule::DropAfterHomesKnow, TOUR),

@@ -21,7 +21,10 @@ impl Pointers {
         let is_strong = self.sets(version).all(|(index, set)| self.has_quorum(set, seated(index) & trusted));
 
         let homes = if self.keeps(Rule::WeakTakeoverHearsHomes) { self.homes(state) } else { 0 };
-        let hears_nothing_newer = (self.keepers(version) | homes) & pointing_onward == 0;
+        let has_lost_a_seat = self.sets(version).any(|(index, set)| set & !seated(index) != 0);
+        let hears_all = has_lost_a_seat && self.scenario.may_hear_all && self.keeps(Rule::LostSeatHearsAll);
+        let heard = if hears_all { Nodes::MAX } else { self.keepers(version) | homes };
+        let hears_nothing_newer = heard & pointing_onward == 0;
         let has_lost_few = self.sets(version).all(|(index, set)| {
             let lost = (set & !seated(index)).count_ones();
             lost < set.count_ones()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_front::DiskRef;
 use kelpie_inode::{Census, Checkpoint, Op, Region, Unreadable};
-use kelpie_log::KeptLog;
+use kelpie_log::{KeptLog, KnownRoster};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ impl Call for ListHoldings {
 pub(super) struct Holdings {
     objects: u64,
     pub logs: Vec<KeptLog>,
+    pub pointers: Vec<(LogId, KnownRoster)>,
     /// The objects that those logs' records point to, which no inode names yet.
     pub staged: Vec<ObjectId>,
     /// The records that it keeps of the catalog's shards, which their checkpoints may not cover yet.
@@ -85,6 +86,7 @@ impl Node {
                 .map(|kept| (kept.log, self.keeper.record_heads(kept.log)))
                 .collect(),
             logs,
+            pointers: self.keeper.pointers(),
             in_use: self.gateway.disks_in_use(),
             may_have_lost_copies: has_unreported_restart
                 || holder.damaged > 0

@@ -17,7 +17,7 @@ use holdings::{Examine, Holdings, ListHoldings, Verdict};
 use kelpie_catalog::{Catalog, Recalled, SHARDS};
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{DiskRef, Stakes};
-use kelpie_log::Tenure;
+use kelpie_log::{KnownRoster, Tenure};
 use kelpie_types::{COPIES, DiskId, LogId, NodeId, ObjectId, Position};
 
 use crate::Node;
@@ -36,18 +36,29 @@ struct Remainder {
     /// The nodes that keep it, and how far each one's checkpoint goes.
     keepers: BTreeMap<NodeId, Option<Position>>,
     tenures: BTreeSet<Tenure>,
-    sets: BTreeSet<Vec<Tenure>>,
+    /// The newest that any of them knows. A takeover goes by no other.
+    roster: Option<KnownRoster>,
     staged: BTreeSet<ObjectId>,
     /// Of a catalog shard, in no order.
     records: BTreeSet<Bytes>,
 }
 
 impl Remainder {
+    fn hear_of(&mut self, roster: &KnownRoster) {
+        if self.roster.as_ref().is_none_or(|newest| roster.is_newer_than(newest)) {
+            self.roster = Some(roster.clone());
+        }
+    }
+
     /// A record is committed on three keepers, so it can be lost only with three of one set. A keeper that
     /// knows that it was damaged or rolled back is among them, though it still has something of the log.
-    fn may_lack_records(&self) -> bool {
-        let lost = |set: &Vec<Tenure>| set.iter().filter(|tenure| !self.tenures.contains(tenure)).count();
-        self.sets.iter().any(|set| lost(set) >= COPIES)
+    fn may_lack_records(&self, view: &View) -> bool {
+        let Some(roster) = &self.roster else { return true };
+        // Every log has moved off such a node. So this roster is an old one, and only absent nodes know the newest.
+        let was_made_good = |node| {
+            (view.is_removed(node) || view.is_replaced(node)) && !view.losses.folders.contains_key(&node)
+        };
+        !roster.survives_on(&self.tenures) || roster.sets().flatten().any(was_made_good)
     }
 
     /// A keeper with the newest checkpoint. It differs from log to log, so that the work is shared.
@@ -92,7 +103,7 @@ impl Answers<'_> {
                 let remainder = logs.entry(kept.log).or_default();
                 remainder.keepers.insert(node, kept.checkpoint);
                 remainder.tenures.insert(kept.tenure);
-                remainder.sets.extend(kept.sets.iter().cloned());
+                kept.roster.iter().for_each(|roster| remainder.hear_of(roster));
             }
             for (shard, records) in &holdings.catalog_records {
                 logs.entry(*shard).or_default().records.extend(records.iter().cloned());
@@ -100,6 +111,10 @@ impl Answers<'_> {
             for &object in &holdings.staged {
                 logs.entry(object.disk.into()).or_default().staged.insert(object);
             }
+        }
+        // A pointer alone makes no entry, since those of deleted disks linger.
+        for (log, roster) in self.holdings.values().flat_map(|holdings| &holdings.pointers) {
+            logs.entry(*log).and_modify(|remainder| remainder.hear_of(roster));
         }
         logs
     }
@@ -134,7 +149,7 @@ impl Node {
         stakes.in_use = attached.cloned().chain(reserved.map(|(&disk, _)| refer(disk))).collect();
         stakes.catalog_shards = unread_shards;
         if answers.may_lose_data() {
-            let is_at_risk = |log| logs.get(&log).is_none_or(Remainder::may_lack_records);
+            let is_at_risk = |log| logs.get(&log).is_none_or(|left| left.may_lack_records(view));
             let is_in_doubt =
                 |shard: &u64| is_at_risk(LogId(*shard)) || stakes.catalog_shards.contains(shard);
             stakes.catalog_shards = (0..SHARDS).filter(is_in_doubt).collect();

@@ -7,6 +7,7 @@ mod problems;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{Health, Status};
@@ -15,7 +16,7 @@ use kelpie_membership::Awaited;
 use kelpie_types::{LogId, NodeId};
 
 use crate::Node;
-use crate::report::{NodeReport, STOPPED_MAX};
+use crate::report::{NodeReport, SECOND_PATIENCE, STOPPED_MAX};
 
 /// A status is promised within two seconds.
 const PATIENCE: Duration = Duration::from_millis(1950);
@@ -102,7 +103,7 @@ impl Node {
         let reports = self.reports(view, |member| member.state != State::Out, &[]);
         let (reports, awaited) = futures::join!(reports, self.membership.awaited_voters());
         let roll = RollCall { view, reports, awaited, suspects: self.membership.suspects() };
-        let stranded = self.stranded_logs(&roll).await;
+        let (stranded, running) = futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll));
 
         let mut problems = roll.outages(&stranded);
         problems.extend(self.stopped_logs(&roll, deadline).await);
@@ -110,7 +111,7 @@ impl Node {
         if scope == Scope::Everything && view.losses.is_grave() {
             problems.push(roll.loss());
         }
-        problems.extend(roll.waits(&stranded));
+        problems.extend(roll.waits(&stranded, &running));
         problems.extend(roll.absences());
         problems.extend(roll.awaited_drives());
         problems.extend(roll.shortcomings());
@@ -153,6 +154,18 @@ impl Node {
             again.iter().flatten().for_each(|report| stranded.add(&report.keeper));
         }
         stranded
+    }
+
+    /// The nodes that sent no report but answer a ping, if anything may be waiting for them. One was only late,
+    /// and one that is out wasn't asked.
+    async fn running_after_all(&self, roll: &RollCall<'_>) -> Vec<NodeId> {
+        let has_waits = roll.answers().any(|report| !report.keeper.awaited.is_empty());
+        if !has_waits && roll.missing_voters().chain(roll.silent()).next().is_none() {
+            return Vec::new();
+        }
+        let unheard = roll.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member.id);
+        let pings = unheard.map(async |node| self.peers.ping(node, SECOND_PATIENCE).await.then_some(node));
+        join_all(pings).await.into_iter().flatten().collect()
     }
 
     /// A sentence for each log that can't be replayed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kelpie_catalog::SHARDS;
 use kelpie_epoch::{Member, RackLoss, State};
-use kelpie_types::COPIES;
+use kelpie_types::{COPIES, NodeId};
 
 use super::{RollCall, Stranded};
 use crate::drive_timing::SLOW_WRITE;
@@ -103,7 +103,8 @@ impl RollCall<'_> {
     }
 
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
-    pub fn waits(&self, stranded: &Stranded) -> Vec<String> {
+    /// It names no node that is `running`.
+    pub fn waits(&self, stranded: &Stranded, running: &[NodeId]) -> Vec<String> {
         if self.awaited.as_ref().is_some_and(|awaited| awaited.unconfirmed.is_some()) {
             return vec![
                 "agreement on epochs waits, since the only voter has restarted and can't prove that it forgot \
@@ -118,6 +119,7 @@ impl RollCall<'_> {
         let is_beyond_removal =
             voters.is_some() && self.awaited.as_ref().is_some_and(|it| !it.can_be_removed);
         let missing = self.missing_voters().chain(self.missing_keepers(stranded));
+        let missing = missing.filter(|member| !running.contains(&member.id));
         let names = Vec::from_iter(missing.map(|member| member.name.as_str()).collect::<BTreeSet<_>>());
         let remedy = (!names.is_empty()).then(|| {
             let command = match is_beyond_removal {

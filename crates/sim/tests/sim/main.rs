@@ -19,6 +19,7 @@ mod losses;
 mod many_drives;
 mod message_loss;
 mod newcomers;
+mod old_sets;
 mod overload;
 mod patches;
 mod power_cuts;

@@ -91,6 +91,25 @@ fn a_power_cut_from_which_all_return_needs_no_operator_despite_two_losses() {
 }
 
 #[test]
+fn a_node_that_is_late_with_one_report_is_not_put_up_for_removal() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_on_three(&cluster).await;
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        (1..5).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(30)).await;
+        let late = cluster.server(4).process;
+        late.pause();
+        let hiccup = async {
+            cluster.sleep(secs(8) / 5).await;
+            late.resume();
+        };
+        let problems = futures::join!(async { cluster.server(3).status().await }, hiccup).0.unwrap().problems;
+        assert!(problems.iter().any(|it| it.contains("not answering: n0, n4")), "{problems:?}");
+        assert!(problems.iter().any(|it| it.contains("`kelpie member remove n0`")), "{problems:?}");
+    });
+}
+
+#[test]
 fn any_number_of_restarts_needs_no_answer_from_a_dead_host() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
         write_on_three(&cluster).await;

@@ -564,3 +564,31 @@ fn a_rolled_back_keeper_does_not_bring_a_deleted_disks_export_back() {
         });
     }
 }
+
+/// The same, but the two have since been reinstalled, one at a time, so that the old roster names neither.
+#[test]
+fn a_rolled_back_keeper_does_not_bring_a_deleted_disk_back_after_the_others_were_replaced() {
+    for (seed, replaced) in (0..4).flat_map(|seed| [(seed, 1..2), (seed, 1..3)]) {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            cluster.sleep(QUIET).await;
+            let backup = cluster.machine(0).drive().copy();
+            drop(guest);
+            reserve(&cluster, "vm", detach(0)).await.unwrap();
+            execute(&cluster, "vm", DiskCommand::Delete { with_snapshots: false }).await;
+            cluster.until_empty(RECOVERY).await;
+            for node in replaced {
+                cluster.destroy(node);
+                cluster.start(node);
+                cluster.sleep(secs(10)).await;
+                cluster.until_healthy(RECOVERY).await;
+            }
+
+            cluster.machine(0).reboot();
+            cluster.machine(0).drive().restore(&backup);
+            restart(&cluster, 0).await;
+            assert_eq!(cluster.server(0).open(&export).await.err(), Some(ENDED), "wrong answer");
+            cluster.until_empty(RECOVERY).await;
+        });
+    }
+}

@@ -164,3 +164,37 @@ fn the_last_keeper_of_a_write_is_not_removed_unconfirmed_when_the_other_two_have
         assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
     });
 }
+
+/// The rolled-back keeper's roster names two keepers that have retired since. No takeover would go by it.
+#[test]
+fn a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_before_a_move() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        create(&cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let (before, _) = locate(&cluster, "disk").await;
+        let backups: Vec<_> = cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect();
+        let mut stayers = before.clone();
+        for gateway in cluster.nodes().filter(|node| !before.contains(node)) {
+            let guest = cluster.server(gateway).open("disk").await.unwrap();
+            let after = draw_log(&cluster, "disk", &guest, SLOT).await;
+            stayers = before.iter().copied().filter(|node| after.contains(node)).collect();
+            if stayers.len() == 3 {
+                guest.write(0, block(2)).await.unwrap();
+                cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+                break;
+            }
+        }
+        let [stale, dead, third] = stayers[..] else { panic!("no move left out two keepers") };
+        cluster.machine(stale).drive().restore(&backups[stale]);
+        cluster.nodes().filter(|&node| node != dead).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+
+        let newcomer = cluster.nodes().find(|node| !before.contains(node)).unwrap();
+        assert!(has(&stakes(&cluster, &[dead, third, newcomer]).await.latest_writes, "disk"));
+        let stakes = stakes(&cluster, &[dead]).await;
+        assert!(stakes.is_harmless(), "false alarm: {stakes:?}");
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[dead]), yes: false }).await;
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2, "wrong answer");
+    });
+}

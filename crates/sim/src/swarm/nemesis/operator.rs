@@ -2,7 +2,8 @@
 //!
 //! A set of keepers or voters goes on by itself if three of them are known to have forgotten nothing, or once
 //! all have answered. So it can wait for ever only if one of them is gone for good, and fewer than three are
-//! above doubt. In every other case there is no operator, and health must return without one.
+//! above doubt. A set that has lost a keeper waits for every member, so then any node that is gone for good can
+//! hold it up. In every other case there is no operator, and health must return without one.
 
 use std::collections::BTreeSet;
 
@@ -88,9 +89,11 @@ impl Nemesis {
     /// Runs the `member remove` that the status advises, if this is a case that may need it.
     pub(super) async fn call_operator_if_due(&self) {
         let cluster = &self.cluster;
-        // Whatever was on a node that went earlier had left it by the time that health was ok.
-        let is_newly_gone = |index| self.budget.is_gone(index) && self.budget.is_harmed(index);
-        if !cluster.nodes().any(is_newly_gone) || !self.may_lack_a_quorum() || !self.lacks_a_quorum().await {
+        // Whatever was on a node that went earlier had left it by the time that health was ok. So it is waited
+        // for only by a set that has lost a keeper since.
+        let has_new_loss = cluster.nodes().any(|index| self.budget.is_harmed(index));
+        let may_be_awaited = |index| self.budget.is_gone(index) && has_new_loss;
+        if !cluster.nodes().any(may_be_awaited) || !self.may_lack_a_quorum() || !self.lacks_a_quorum().await {
             return;
         }
         let server = cluster.any_server().await;
@@ -100,7 +103,7 @@ impl Nemesis {
             .iter()
             .filter_map(|it| it.split_once("`kelpie member remove ")?.1.split_once('`'));
         let named: BTreeSet<_> = advice.flat_map(|(names, _)| names.split(' ')).collect();
-        let is_due = |name: &&str| !name.starts_with('-') && is_newly_gone(cluster.index_of(name));
+        let is_due = |name: &&str| !name.starts_with('-') && may_be_awaited(cluster.index_of(name));
         let nodes: Vec<_> = named.into_iter().filter(is_due).map(String::from).collect();
         if nodes.is_empty() {
             return;

@@ -1,0 +1,188 @@
+//! A takeover finds a log's newest roster, or waits: rollbacks must not bring back a set of keepers that was left.
+
+use kelpie_fake::DriveImage;
+use kelpie_front::{CacheMode, ClusterCommand, Control, Health, NodeState};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+fn layout(nodes: usize, hosts: usize) -> Layout {
+    Layout { hosts, repair_after: secs(60), ..Layout::of(nodes) }
+}
+
+/// Writes 1 to a new disk's first slot, and gives the keepers of its log.
+async fn begin(cluster: &Cluster) -> Vec<usize> {
+    create(cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+    cluster.sleep(4 * QUIET).await;
+    locate(cluster, "disk").await.0
+}
+
+/// Each of these losses is repaired before anything else happens.
+async fn reinstall(cluster: &Cluster, nodes: &[usize]) {
+    for &index in nodes {
+        cluster.destroy(index);
+        cluster.start(index);
+        cluster.sleep(secs(10)).await;
+        cluster.until_healthy(RECOVERY).await;
+    }
+}
+
+async fn save_second_write(cluster: &Cluster, gateway: usize) {
+    cluster.server(gateway).open("disk").await.unwrap().write(SLOT, block(2)).await.unwrap();
+    cluster.sleep(4 * QUIET).await;
+    cluster.until_healthy(RECOVERY).await;
+}
+
+async fn pause_until_out(cluster: &Cluster, paused: &[usize], asked: usize) {
+    paused.iter().for_each(|&index| cluster.server(index).process.pause());
+    cluster.sleep(secs(90)).await;
+    let nodes = cluster.server(asked).status().await.unwrap().nodes;
+    let is_out = |name: &String| nodes.iter().any(|it| it.name == *name && it.state == NodeState::Out);
+    assert!(names(cluster, paused).iter().all(is_out), "{nodes:?}");
+}
+
+fn restore(cluster: &Cluster, index: usize, backup: &DriveImage) {
+    cluster.machine(index).reboot();
+    cluster.machine(index).drive().restore(backup);
+    cluster.start(index);
+}
+
+/// In the order of a status.
+fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
+    let mut names: Vec<_> = nodes.iter().map(|&index| cluster.member(index).name.clone()).collect();
+    names.sort();
+    names
+}
+
+/// The disk is refused, and the status names just the `awaited` nodes.
+async fn expect_wait(cluster: &Cluster, awaited: &[usize], asked: usize) {
+    cluster.sleep(RECOVERY).await;
+    let server = cluster.server(asked);
+    if let Ok(guest) = server.open("disk").await {
+        panic!("wrong answer: the disk is served, with write {}", read_number(&guest, SLOT).await);
+    }
+    let status = server.status().await.unwrap();
+    let advice = format!("`kelpie member remove {}`", names(cluster, awaited).join(" "));
+    assert_eq!(status.health, Health::Unavailable);
+    assert!(status.problems.iter().any(|it| it.contains(&advice)), "{advice}: {:?}", status.problems);
+}
+
+async fn expect_both_writes(cluster: &Cluster) {
+    cluster.until_healthy(RECOVERY).await;
+    let guest = open(cluster, "disk").await;
+    assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT).await), (1, 2), "wrong answer");
+}
+
+/// Only the `paused` nodes have the second write, so giving them up must take `--yes`.
+async fn expect_wait_until_resumed(cluster: &Cluster, paused: &[usize], asked: usize) {
+    expect_wait(cluster, paused, asked).await;
+    let nodes = names(cluster, paused);
+    let stakes = cluster.server(asked).call(async move |node| node.stakes(&nodes).await).await;
+    let stakes = stakes.unwrap().unwrap();
+    assert!(stakes.latest_writes.iter().any(|disk| disk.name.as_deref() == Some("disk")), "{stakes:?}");
+    paused.iter().for_each(|&index| cluster.machine(index).process().unwrap().resume());
+    expect_both_writes(cluster).await;
+}
+
+/// Three hosts have two nodes each. Of a disk's three keepers, `rollbacks` are restored from a backup while the
+/// others are out. If those were reinstalled after the backup, it names none of them.
+fn roll_back_a_set_of_three(seed: u64, rollbacks: usize, others_are_reinstalled: bool) {
+    Cluster::simulate(seed, layout(6, 3), async |cluster| {
+        let keepers = begin(&cluster).await;
+        let (restored, paused) = keepers.split_at(rollbacks);
+        let backups: Vec<_> = restored.iter().map(|&index| cluster.machine(index).drive().copy()).collect();
+        if others_are_reinstalled {
+            reinstall(&cluster, paused).await;
+        }
+        save_second_write(&cluster, restored[0]).await;
+
+        let asked = cluster.nodes().find(|index| !keepers.contains(index)).unwrap();
+        pause_until_out(&cluster, paused, asked).await;
+        restored.iter().zip(&backups).for_each(|(&index, backup)| restore(&cluster, index, backup));
+        if others_are_reinstalled {
+            return expect_wait_until_resumed(&cluster, paused, asked).await;
+        }
+        expect_wait(&cluster, paused, asked).await;
+        paused.iter().for_each(|&index| cluster.machine(index).process().unwrap().resume());
+        expect_both_writes(&cluster).await;
+    });
+}
+
+#[test]
+fn a_saved_write_survives_two_rollbacks_while_its_third_keeper_is_out() {
+    (1..=4).for_each(|seed| roll_back_a_set_of_three(seed, 2, true));
+}
+
+#[test]
+fn a_saved_write_survives_one_rollback_while_its_other_two_keepers_are_out() {
+    (1..=6).for_each(|seed| roll_back_a_set_of_three(seed, 1, true));
+}
+
+#[test]
+fn keepers_that_the_backups_know_are_waited_for_too() {
+    (1..=2).for_each(|rollbacks| roll_back_a_set_of_three(1, rollbacks, false));
+}
+
+/// Two of five keepers are switched off for long, and two others are reinstalled. Later the fifth is restored from
+/// a backup and the first two are switched on, while the four others that now have the log are out.
+#[test]
+fn a_saved_write_survives_one_rollback_and_the_return_of_two_keepers_that_slept_through_a_move() {
+    for seed in 0..2 {
+        Cluster::simulate(seed, layout(16, 16), async |cluster| {
+            let keepers = begin(&cluster).await;
+            let (restored, asleep, reinstalled) = (keepers[0], &keepers[1..3], &keepers[3..]);
+            let backup = cluster.machine(restored).drive().copy();
+            asleep.iter().for_each(|&index| cluster.machine(index).power_cut());
+            cluster.sleep(secs(90)).await;
+            cluster.until_healthy(RECOVERY).await;
+            reinstall(&cluster, reinstalled).await;
+            save_second_write(&cluster, restored).await;
+
+            let mut paused = locate(&cluster, "disk").await.0;
+            paused.retain(|&index| index != restored);
+            let asked = cluster.nodes().find(|it| !keepers.contains(it) && !paused.contains(it)).unwrap();
+            pause_until_out(&cluster, &paused, asked).await;
+            restore(&cluster, restored, &backup);
+            asleep.iter().for_each(|&index| cluster.start(index));
+            expect_wait_until_resumed(&cluster, &paused, asked).await;
+        });
+    }
+}
+
+/// A node that never kept the disk's log has been out for long, and then the power fails.
+/// Gives a keeper, that node, and another keeper.
+async fn cut_power_with_a_bystander_out(cluster: &Cluster) -> [usize; 3] {
+    let keepers = begin(cluster).await;
+    save_second_write(cluster, keepers[0]).await;
+    let bystander = cluster.nodes().find(|index| !keepers.contains(index)).unwrap();
+    cluster.machine(bystander).power_cut();
+    cluster.sleep(secs(90)).await;
+    cluster.until_healthy(RECOVERY).await;
+    cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+    [keepers[0], bystander, keepers[1]]
+}
+
+#[test]
+fn a_node_that_is_out_is_not_waited_for_if_no_keeper_is_lost() {
+    Cluster::simulate(1, layout(7, 7), async |cluster| {
+        let [_, bystander, _] = cut_power_with_a_bystander_out(&cluster).await;
+        cluster.nodes().filter(|&index| index != bystander).for_each(|index| cluster.start(index));
+        expect_both_writes(&cluster).await;
+    });
+}
+
+/// A keeper that never returns isn't lost until it is removed, but the advice must look that far ahead.
+#[test]
+fn one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out() {
+    for keeper_returns_empty in [false, true] {
+        Cluster::simulate(1, layout(7, 7), async |cluster| {
+            let [keeper, bystander, asked] = cut_power_with_a_bystander_out(&cluster).await;
+            cluster.destroy(keeper);
+            let gone = if keeper_returns_empty { vec![bystander] } else { vec![keeper, bystander] };
+            cluster.nodes().filter(|index| !gone.contains(index)).for_each(|index| cluster.start(index));
+            expect_wait(&cluster, &gone, asked).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &gone), yes: false }).await;
+            expect_both_writes(&cluster).await;
+        });
+    }
+}
