@@ -141,6 +141,10 @@ pub struct Epoch {
     pub removed: BTreeSet<NodeId>,
     /// The data directories whose name another has taken, and that haven't come back for it.
     pub replaced: BTreeSet<NodeId>,
+    /// How many times an operator has accepted a loss.
+    pub losses_accepted: u64,
+    /// The names of the nodes that were removed by that, so that a command which names them can be repeated.
+    pub given_up: BTreeSet<String>,
 }
 
 impl Epoch {

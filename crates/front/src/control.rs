@@ -92,8 +92,8 @@ pub enum ClusterCommand {
         rate: Option<u64>,
     },
     /// Carries on from the survivors when a majority of the voters, or of some log's keepers, is
-    /// gone for good. `lost` must name every node that is not up. Saved writes may be lost:
-    /// `Status::stranded` says whose.
+    /// gone for good. `lost` must name exactly the members that don't answer, and they are removed. Saved
+    /// writes may be lost: `Status::stranded` says whose.
     AcceptLoss {
         lost: Vec<String>,
     },

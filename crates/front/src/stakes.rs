@@ -36,6 +36,8 @@ pub struct Stakes {
     pub in_use: Vec<DiskRef>,
     /// The other nodes that don't answer. Bringing them back may shorten the lists.
     pub silent: Vec<String>,
+    /// Those of the nodes that still answer.
+    pub answering: Vec<String>,
 }
 
 impl Stakes {

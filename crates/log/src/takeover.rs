@@ -132,8 +132,9 @@ impl Logs {
             return Ok(verdict);
         }
         let obstacle = answers.obstacle();
-        // The operator gave up those that are lost, and not one that is up and merely missed this poll.
-        let is_final = |it: &Obstacle| !it.silent.iter().any(|&node| answers.view.is_up(node));
+        // The nodes that the operator gave up are removed, and so aren't waited for. Any other may be the one that
+        // has the last saved write, whatever state the epoch has it in.
+        let is_final = |it: &Obstacle| it.silent.is_empty();
         if mode == Mode::Salvage && obstacle.as_ref().is_some_and(is_final) {
             return Ok(verdict);
         }

@@ -148,16 +148,7 @@ impl<'a> Draft<'a> {
                 listed(node)?;
                 self.edit(node, |member| member.maintenance = on);
             }
-            Request::Remove { ref nodes } => {
-                let nodes: Vec<_> =
-                    nodes.iter().copied().filter(|&node| !self.base.is_removed(node)).collect();
-                nodes.iter().try_for_each(|&node| listed(node).map(drop))?;
-                if self.members().all(|member| nodes.contains(&member.id)) {
-                    return Err(Objection::NobodyLeft);
-                }
-                self.edits.extend(nodes.iter().map(|&node| (node, None)));
-                self.removed.extend(nodes);
-            }
+            Request::Remove { ref nodes } => self.remove(nodes)?,
             // Every epoch seats the incarnations in which its voters were met.
             Request::ConfirmVoter { .. } => {}
             Request::Reweigh(ref weights) => {
@@ -168,7 +159,7 @@ impl<'a> Draft<'a> {
             Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
             Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
             Request::AcceptLoss { ref lost } => {
-                lost.iter().for_each(|&node| self.set_state(node, State::Out));
+                self.remove(lost)?;
                 self.losses.accepted = true;
                 self.losses.note_change();
             }
@@ -196,6 +187,19 @@ impl<'a> Draft<'a> {
             }
         }
         self.receipt = Some((id, request.clone()));
+        Ok(())
+    }
+
+    fn remove(&mut self, nodes: &[NodeId]) -> Result<(), Objection> {
+        let nodes: Vec<_> = nodes.iter().copied().filter(|&node| !self.base.is_removed(node)).collect();
+        if let Some(&stranger) = nodes.iter().find(|&&node| self.member(node).is_none()) {
+            return Err(Objection::NoSuchMember(stranger));
+        }
+        if self.members().all(|member| nodes.contains(&member.id)) {
+            return Err(Objection::NobodyLeft);
+        }
+        self.edits.extend(nodes.iter().map(|&node| (node, None)));
+        self.removed.extend(nodes);
         Ok(())
     }
 

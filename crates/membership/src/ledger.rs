@@ -168,6 +168,12 @@ impl Ledger {
         let mut replaced = self.replaced.clone();
         replaced.extend(&delta.gone);
         replaced.retain(|id| !removed.contains(id) && !next.changed.contains_key(id));
+        let (mut losses_accepted, mut given_up) = (self.losses_accepted, self.given_up.clone());
+        if let Some((_, Request::AcceptLoss { .. })) = delta.receipt {
+            losses_accepted = losses_accepted.saturating_add(1);
+            given_up.extend(delta.removed.iter().map(|&node| self.name_of(node)));
+        }
+        given_up.retain(|name| members.iter().all(|member| member.name != *name));
         let receipt = |(order, request)| Receipt { epoch: delta.number, order, request };
         next.receipts.extend(delta.receipt.clone().map(receipt));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
@@ -183,6 +189,8 @@ impl Ledger {
             losses: delta.losses.clone(),
             removed,
             replaced,
+            losses_accepted,
+            given_up,
         });
         next
     }

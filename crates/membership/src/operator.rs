@@ -46,7 +46,7 @@ pub enum Request {
     Reweigh(Vec<(NodeId, u32)>),
     RecoveryRate(Option<u64>),
     ScrubRate(Option<u64>),
-    /// Marks `lost` out. It works without a quorum of voters, by seating new ones.
+    /// Removes `lost`, and accepts that what only they had is gone. It works without a quorum of voters, by seating new ones.
     AcceptLoss {
         lost: Vec<NodeId>,
     },

@@ -14,7 +14,7 @@ use kelpie_epoch::State;
 
 use crate::StartError;
 use crate::folder::{Record, Saver};
-use crate::node::{CALL_LIMIT, Node};
+use crate::node::{CALL_LIMIT, Node, Rival};
 use crate::wire::{Answer, Ask};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -82,14 +82,29 @@ impl Node {
     pub async fn greet_absent_members(self: Rc<Self>) {
         loop {
             let ledger = self.ledger();
-            let absent: Vec<_> = ledger.members.iter().filter(|member| member.state != State::Up).collect();
+            let absent = ledger.members.iter().filter(|member| member.state != State::Up);
+            let mut absent: Vec<_> = absent.map(|member| self.address_of(member)).collect();
+            if !ledger.given_up.is_empty() {
+                // Nodes that were given up may have given this one up too, and have a rival epoch.
+                let is_unlisted = |it: &&Address| ledger.members.iter().all(|member| member.address != **it);
+                absent.extend(self.config.join.iter().filter(is_unlisted).cloned());
+            }
             if absent.is_empty() || !ledger.voters.contains(&self.identity.node) {
                 self.changed.notified().await;
                 continue;
             }
             self.env.rt.sleep(self.env.rt.jitter(GREET_EVERY)).await;
-            let member = absent[self.env.rt.random() as usize % absent.len()];
-            let _ = self.greet(&self.address_of(member)).await;
+            let peer = self.greet(&absent[self.env.rt.random() as usize % absent.len()]).await;
+            // Heartbeats would show this too, but they go only to members.
+            let mine = self.ledger().stamp();
+            if let Some(theirs) = peer.ok().filter(|peer| self.is_ours(peer)).map(|peer| peer.stamp)
+                && theirs.number == mine.number
+                && theirs != mine
+                && self.rival.get().is_none()
+            {
+                self.rival.set(Some(Rival { hash: theirs.hash, since: self.now() }));
+                self.changed.notify();
+            }
         }
     }
 }

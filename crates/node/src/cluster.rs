@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::{State, View};
+use kelpie_epoch::View;
 use kelpie_front::{ClusterCommand, Error, Refusal};
 use kelpie_membership::{Awaited, Request, RequestError};
 use kelpie_peers::{Call, Handling, Kind};
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 
 const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
+const SILENCE: Duration = Duration::from_secs(5);
 const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
@@ -36,6 +37,11 @@ pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
     view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
 }
 
+/// Leaves out the nodes that `accept-loss` has removed already.
+pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId>, Refusal> {
+    names.iter().filter(|&name| !view.given_up.contains(name)).map(|name| id_of(view, name)).collect()
+}
+
 impl Node {
     pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
         let view = self.peers.view();
@@ -45,7 +51,8 @@ impl Node {
                 Request::Maintenance { node: id_of(&view, &node)?, on }
             }
             ClusterCommand::Remove { nodes, yes } => {
-                let checks = nodes.iter().map(|name| self.removable(&view, name));
+                let nodes = nodes.iter().filter(|&name| !view.given_up.contains(name));
+                let checks = nodes.map(|name| self.removable(&view, name));
                 let nodes = futures::future::try_join_all(checks).await?;
                 if !yes && !self.work_out_stakes(&view, &nodes).await.is_harmless() {
                     return Err(Refusal::Unconfirmed.into());
@@ -86,12 +93,12 @@ impl Node {
     }
 
     async fn accept_loss(&self, view: &View, names: &[String], epoch_seen: u64) -> Result<(), Error> {
-        let lost = names.iter().map(|name| id_of(view, name)).collect::<Result<Vec<_>, _>>()?;
+        let lost = ids_to_give_up(view, names)?;
         let reports = self.reports(view, |_| true, &[]).await;
         for (member, report) in view.members.iter().zip(reports) {
             let why = match (lost.contains(&member.id), report) {
                 (true, Some(_)) => format!("{} still answers, so it isn't lost", member.name),
-                (false, None) if member.state != State::Out => {
+                (false, None) => {
                     format!("{} doesn't answer either; bring it back, or name it as lost too", member.name)
                 }
                 _ => continue,
@@ -103,9 +110,11 @@ impl Node {
         // One node at a time, or they would fight over the logs that they share.
         for _ in 0..SALVAGE_ROUNDS {
             let (view, mut left) = (self.peers.view(), 0);
-            for member in view.members.iter().filter(|member| member.state == State::Up) {
+            // One that is down may be the last keeper of some log, so the work isn't done without it.
+            for member in view.members.iter().filter(|member| member.sickness.is_none()) {
                 let salvage = Salvage { epoch: view.number };
-                left += self.peers.call_untimed(member.id, salvage, SALVAGE_PATIENCE).await.unwrap_or(1);
+                let reply = self.peers.call_while_alive(member.id, salvage, SALVAGE_PATIENCE, SILENCE).await;
+                left += reply.unwrap_or(1);
             }
             if left == 0 {
                 return Ok(());

@@ -11,7 +11,7 @@ use kelpie_inode::{Action, Inode, Reservation};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
 use crate::Node;
-use crate::cluster::id_of;
+use crate::cluster::ids_to_give_up;
 use crate::status::Scope;
 
 /// Splits `NAME` or `NAME@SNAP`.
@@ -118,8 +118,7 @@ impl Control for Node {
 
     async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error> {
         let view = self.peers.view();
-        let nodes = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<Vec<_>, _>>()?;
-        Ok(self.work_out_stakes(&view, &nodes).await)
+        Ok(self.work_out_stakes(&view, &ids_to_give_up(&view, nodes)?).await)
     }
 
     async fn drives(&self, node: &str) -> Result<NodeDrives, Error> {

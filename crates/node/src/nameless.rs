@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_catalog::{Fate, Listing};
-use kelpie_epoch::{Member, State, View};
+use kelpie_epoch::View;
 use kelpie_front::{DiskSummary, Error, Parent, Refusal};
 use kelpie_gateway::Settle;
 use kelpie_peers::{Call, Kind};
@@ -50,26 +50,21 @@ impl Node {
         is_complete
     }
 
-    /// The disks among `ids` whose logs some node keeps, and whether every node that isn't out has answered.
+    /// The disks among `ids` whose logs some node keeps, and whether every member has answered.
     async fn find_logs(&self, view: &View, ids: Vec<Range<DiskId>>) -> (BTreeSet<DiskId>, bool) {
-        let members = view.members.iter().filter(|member| member.state != State::Out);
         let ask = |node| self.peers.call_by_any_way(node, FindNameless(ids.clone()), PATIENCE, SILENCE);
-        let replies = stream::iter(members).map(|member| ask(member.id)).buffer_unordered(NODES_AT_ONCE);
+        let replies =
+            stream::iter(&view.members).map(|member| ask(member.id)).buffer_unordered(NODES_AT_ONCE);
         let replies: Vec<_> = replies.collect().await;
         let is_complete = replies.iter().all(Result::is_ok);
         (replies.into_iter().flatten().flatten().collect(), is_complete)
     }
 
-    /// Whether every node says that it lacks the disk's log, but for those that an operator has given up.
+    /// Whether every member says that it lacks the disk's log.
     pub(crate) async fn is_log_gone(&self, disk: DiskId) -> bool {
         let view = self.peers.view();
         let follows_a_loss = view.losses.is_grave() || view.losses.dismissed;
-        let is_awaited = |member: &Member| match member.state {
-            State::Up => false,
-            State::Down => true,
-            State::Out => !view.losses.accepted,
-        };
-        if !follows_a_loss || view.members.iter().any(is_awaited) {
+        if !follows_a_loss {
             return false;
         }
         // Twice, since the log may move from nodes that are asked late to nodes that were asked early.

@@ -114,6 +114,10 @@ impl Peers {
         if !header.cluster.matches(view.cluster) || header.to != self.me() {
             return envelope::reject(Rejection::WrongNode);
         }
+        // Nodes that were given up together may have gone on with logs of their own, and not yet heard of it.
+        if view.is_removed(header.from) {
+            return envelope::reject(Rejection::WrongNode);
+        }
         self.notice_epoch(header.epoch, header.from);
         self.notice_kind(header.kind);
         if header.kind == Kind::Relay as u8 {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use kelpie_epoch::State;
 use kelpie_types::{Block, BlockData, BlockMask, Change, Content, ObjectId, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
@@ -55,8 +54,8 @@ impl Objects {
         has_all
     }
 
-    /// Whether an operator has given up the nodes that are out, and all the others say that they
-    /// have no copy.
+    /// Whether an operator has accepted a loss, and every member says that it has no copy. One that is out was
+    /// not given up, and must say so too.
     pub async fn is_gone_for_good(&self, object: ObjectId) -> bool {
         let view = self.peers.view();
         if !view.losses.accepted {
@@ -68,8 +67,7 @@ impl Objects {
         };
         // Twice, since recovery may hand a copy from a node that is asked late to one that was asked early.
         for _ in 0..2 {
-            let members = view.members.iter().filter(|member| member.state != State::Out);
-            if join_all(members.map(|member| lacks(member.id))).await.contains(&false) {
+            if join_all(view.members.iter().map(|member| lacks(member.id))).await.contains(&false) {
                 return false;
             }
         }

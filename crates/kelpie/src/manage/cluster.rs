@@ -1,7 +1,7 @@
 //! `kelpie cluster`: the last resorts, for when nodes or data are gone for good.
 
 use kelpie_api::Client;
-use kelpie_front::{ClusterCommand, Health, NodeState};
+use kelpie_front::{ClusterCommand, Health, Stakes, Status};
 use serde_json::json;
 
 use super::stakes;
@@ -10,8 +10,10 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Carry on without the nodes that are not up, although saved writes may be lost
+    /// Remove the nodes that don't answer and carry on, although saved writes may be lost
     AcceptLoss {
+        /// The nodes that are gone for good; it is refused if any other is silent [default: all that are silent]
+        nodes: Vec<String>,
         /// Really do it; otherwise only show what is at stake
         #[arg(long)]
         yes: bool,
@@ -25,7 +27,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
-            Self::AcceptLoss { yes } => accept_loss(client, yes, output).await,
+            Self::AcceptLoss { nodes, yes } => accept_loss(client, nodes, yes, output).await,
             Self::ConfirmVoter => {
                 client.administer(ClusterCommand::ConfirmVoter).await?;
                 output.done("The voters can agree on epochs.")
@@ -38,16 +40,35 @@ impl Command {
     }
 }
 
-async fn accept_loss(client: &Client, yes: bool, output: Output) -> Result {
+/// The nodes that don't answer, and what giving them up would cost.
+///
+/// Their states say nothing of that: with a majority of the voters gone, no epoch can mark the dead as down, nor
+/// one that has returned as up.
+async fn silent_nodes(client: &Client, status: &Status) -> Result<(Vec<String>, Stakes)> {
+    let unheard = status.nodes.iter().filter(|node| !node.reporting);
+    let mut lost: Vec<_> = unheard.map(|node| node.name.clone()).collect();
+    let stakes = client.stakes(&lost).await?;
+    if stakes.answering.is_empty() {
+        return Ok((lost, stakes));
+    }
+    // A status doesn't ask the nodes that are out.
+    lost.retain(|name| !stakes.answering.contains(name));
+    let stakes = client.stakes(&lost).await?;
+    Ok((lost, stakes))
+}
+
+async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Output) -> Result {
     let status = client.status().await?;
-    // With a majority of the voters gone, no epoch can mark the dead as down.
-    let missing = status.nodes.iter().filter(|node| node.state != NodeState::Up || !node.reporting);
-    let lost: Vec<_> = missing.map(|node| node.name.clone()).collect();
+    let (lost, stakes) = if named.is_empty() {
+        silent_nodes(client, &status).await?
+    } else {
+        let stakes = client.stakes(&named).await?;
+        (named, stakes)
+    };
     // Nodes that came back with empty folders are up, yet what they had is gone.
     if lost.is_empty() && status.health == Health::Ok {
         return Err(Error::failed("no node is known to be missing, so there is no loss to accept"));
     }
-    let stakes = client.stakes(&lost).await?;
     let mut lines = vec![match lost.is_empty() {
         true => "No node is missing. Whatever none of them has would be given up for good.".into(),
         false => format!("These nodes would be given up for good: {}.", lost.join(", ")),
@@ -63,7 +84,10 @@ async fn accept_loss(client: &Client, yes: bool, output: Output) -> Result {
     let report = stakes::report(&stakes, json!({"done": yes, "lost": lost, "stranded": status.stranded}));
     if !yes {
         output.show(&report, |_| lines.join("\n"))?;
-        let advice = "If any of those nodes can be started, do that instead; if not, add --yes";
+        let names: String = lost.iter().map(|name| format!("{name} ")).collect();
+        let advice = format!(
+            "If any of those nodes can be started, do that instead; if not, run `kelpie cluster accept-loss {names}--yes`"
+        );
         return Err(Error::failed(format!("nothing was done. {advice}")));
     }
     client.administer(ClusterCommand::AcceptLoss { lost }).await?;

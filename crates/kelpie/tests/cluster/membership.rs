@@ -176,3 +176,29 @@ fn an_operator_can_accept_the_loss_of_most_voters_and_keepers() {
     cluster.add_node();
     cluster.assert_heals(&[("vm", &image), ("new", &new)]);
 }
+
+/// With most voters gone, no epoch can mark a node up again.
+#[test]
+fn a_node_that_was_marked_down_and_is_back_is_not_among_the_lost() {
+    let mut cluster = Cluster::start(7);
+    let voters = cluster.voters();
+    let (back, mut lost) = (cluster.other_than(&voters), voters[..3].to_vec());
+    lost.sort();
+    cluster.kill(&[back]);
+    cluster.await_state(back, "down");
+    cluster.destroy(&lost);
+    cluster.revive(&[back]);
+    cluster.await_status("it to report", |status| {
+        status["nodes"].to_string().matches("\"reporting\":true").count() == 4
+    });
+
+    let names: Vec<_> = lost.iter().map(|node| format!("n{node}")).collect();
+    let stakes = cluster.try_run("cluster accept-loss").exits(1).says("--yes").json();
+    assert_eq!(stakes["lost"], serde_json::json!(names));
+    let too_few = format!("cluster accept-loss {} --yes", names[..2].join(" "));
+    cluster.try_run(&too_few).exits(1).says(&format!("{} doesn't answer either", names[2]));
+    cluster.run(&format!("cluster accept-loss {} --yes", names.join(" ")));
+    let image = cluster.fill("vm", MIB);
+    cluster.assert_heals(&[("vm", &image)]);
+    assert_eq!(cluster.names("member list").len(), 4);
+}

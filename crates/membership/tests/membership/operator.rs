@@ -76,12 +76,17 @@ fn a_lost_majority_halts_agreement_until_the_loss_is_accepted() {
             let outcome = cluster.request(survivor, Request::AcceptLoss { lost: wrong });
             assert!(matches!(outcome, Err(RequestError::Refused(_))), "{outcome:?}");
         }
-        assert_eq!(cluster.request(survivor, Request::AcceptLoss { lost }), Ok(()));
+        assert_eq!(cluster.request(survivor, Request::AcceptLoss { lost: lost.clone() }), Ok(()));
         cluster.settle(secs(8));
-        assert!(gone.iter().all(|&index| cluster.state(index) == Some(State::Out)));
+        assert_eq!(cluster.newest().removed, lost.iter().copied().collect());
 
-        // One of them wasn't lost after all, and the others get new drives.
-        gone[1..].iter().for_each(|&index| cluster.machine(index).drive().wipe());
+        // One of them wasn't lost after all, but it stays removed. Then they all get new drives.
+        cluster.hosts[gone[0]].config.join = vec![cluster.machine(survivor).address()];
+        cluster.start(gone[0]);
+        cluster.run_for(secs(8));
+        assert!(cluster.view(survivor).member(lost[0]).is_none());
+        cluster.machine(gone[0]).kill();
+        gone.iter().for_each(|&index| cluster.machine(index).drive().wipe());
         for &index in &gone {
             cluster.hosts[index].config.join = vec![cluster.machine(survivor).address()];
             cluster.start(index);
@@ -112,6 +117,14 @@ fn rival_epochs_are_noticed_and_replaced() {
         cluster.run_for(secs(10));
         assert!(!cluster.history.borrow().forks.is_empty());
         cluster.world.heal();
-        cluster.settle(secs(30));
+        cluster.run_for(secs(30));
+        // One side's epoch wins everywhere, and it has removed the other two.
+        let winner = cluster.view(0);
+        assert!((0..9).all(|index| **cluster.view(index) == **winner), "seed {seed}");
+        let (losers, rest): (Vec<_>, Vec<_>) =
+            (0..9).partition(|&index| winner.is_removed(cluster.id(index)));
+        assert!(rest.iter().all(|&index| side(index) == side(rest[0])));
+        losers.iter().for_each(|&index| cluster.machine(index).kill());
+        cluster.settle(secs(1));
     }
 }

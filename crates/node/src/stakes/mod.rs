@@ -142,6 +142,8 @@ impl Node {
         let silent = absent().filter(|member| !leaving.contains(&member.id) && member.state != State::Out);
         let mut stakes =
             Stakes { silent: silent.map(|member| member.name.clone()).collect(), ..Stakes::default() };
+        let answering = leaving.iter().filter(|node| answers.holdings.contains_key(node));
+        stakes.answering = answering.map(|&node| view.name_of(node)).collect();
         let attached = leaving.iter().filter_map(|node| answers.holdings.get(node)).flat_map(|it| &it.in_use);
         let names: BTreeSet<_> = leaving.iter().map(|&node| view.name_of(node)).collect();
         let reserved =

@@ -32,6 +32,7 @@ mod resting;
 mod rig;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod salvage;
 mod scrubbing;
 mod seeds;
 mod sessions;

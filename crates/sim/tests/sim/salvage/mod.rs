@@ -1,0 +1,26 @@
+//! `accept-loss` and its aftermath. Beyond two losses there may be errors, but no wrong data and no further loss.
+
+mod given_up;
+
+use kelpie_front::{ClusterCommand, Control, Stakes};
+use kelpie_sim::Cluster;
+
+fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
+    nodes.iter().map(|&index| cluster.member(index).name.clone()).collect()
+}
+
+fn accept_loss(cluster: &Cluster, lost: &[usize]) -> ClusterCommand {
+    ClusterCommand::AcceptLoss { lost: names(cluster, lost) }
+}
+
+async fn stakes(cluster: &Cluster, asked: usize, nodes: &[usize]) -> Stakes {
+    let names = names(cluster, nodes);
+    cluster.server(asked).call(async move |node| node.stakes(&names).await).await.unwrap().unwrap()
+}
+
+/// Cuts every link between `group` and the other nodes.
+fn cut_off(cluster: &Cluster, group: &[usize]) {
+    for other in cluster.nodes().filter(|other| !group.contains(other)) {
+        group.iter().for_each(|&one| cluster.world.cut(&cluster.machine(one), &cluster.machine(other)));
+    }
+}

@@ -1,0 +1,28 @@
+# Bug 17: hosts that return after `accept-loss` undo writes that were saved since
+
+Status: fixed.
+
+## How it showed
+
+Three hosts behind a dead switch were given up, and every disk saved a write. When the switch was mended, reads gave the old data, and some disks stopped.
+
+## Cause
+
+`accept-loss` only marked them `out`. Their seats stayed trusted, so they were still a quorum of the old rosters.
+
+## Fix
+
+`accept-loss` removes them, as `member remove` does, so they stop when they hear of it and need `--rejoin`. No node takes a call from one that is removed (`Peers::handle`):
+until they hear, they may be writing logs of their own, and would fence keepers, write back and free objects on that basis.
+Naming a node that `accept-loss` has removed, in that command or in `member remove`, is no error, so both can be repeated.
+
+Two sides that were each told to give the other up no longer exchange heartbeats. Their voters greet the join addresses instead, and one epoch still replaces both.
+
+## Cost
+
+A host that was given up needs `--rejoin`. A node that is removed while it runs can't save its guests' unflushed writes or release its logs as it stops; keepers take those over as after a crash.
+
+## Tests
+
+`salvage::given_up::writes_saved_after_accept_loss_outlast_the_return_of_the_hosts_that_were_given_up`, with its control.
+Two tests of the membership expected given-up nodes to be `out`, and to come back by themselves. They now expect them to be removed, and to stay so.
