@@ -1,6 +1,7 @@
 //! The server against disks in memory: through a hand-made client, and through the real ones.
 
 mod client;
+mod deadlines;
 mod evidence;
 mod handshake;
 mod limits;

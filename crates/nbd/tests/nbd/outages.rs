@@ -107,11 +107,11 @@ async fn receive(input: &mut (impl AsyncReadExt + Unpin), count: usize, began: I
     replies
 }
 
-fn spooling() -> Options {
+pub fn spooling() -> Options {
     spooling_down_to(0)
 }
 
-fn spooling_down_to(free_space_min: u64) -> Options {
+pub fn spooling_down_to(free_space_min: u64) -> Options {
     let directory = SpoolDirectory { path: Path::new(env!("CARGO_TARGET_TMPDIR")).into(), free_space_min };
     Options { spool_directory: Some(directory), ..Options::default() }
 }
@@ -163,7 +163,7 @@ fn a_deep_queue_fails_on_time_though_the_outage_lifts_for_a_moment() {
 }
 
 /// Outages of 20 s, the first at once. After each, the next 40 MiB of the disk are served in two seconds.
-async fn serve_between_outages(disk: &RamDisk, mebibytes: u64) {
+pub async fn serve_between_outages(disk: &RamDisk, mebibytes: u64) {
     for served in 0..=mebibytes {
         disk.hold(served * MIB..SIZE);
         sleep(Duration::from_millis(if served % 40 == 0 { 20_000 } else { 50 })).await;
@@ -172,7 +172,7 @@ async fn serve_between_outages(disk: &RamDisk, mebibytes: u64) {
 
 /// Writes the first `count` MiB of the disk in turn, with its number, and sends the next whenever fewer than `depth` are
 /// unanswered. Returns the error of each reply, and the whole seconds since its request was queued.
-async fn keep_queued(client: &mut Client, count: u64, depth: usize) -> Vec<(u32, u64)> {
+pub async fn keep_queued(client: &mut Client, count: u64, depth: usize) -> Vec<(u32, u64)> {
     let (mut input, mut output) = tokio::io::split(&mut client.stream);
     let (room, queued) = (Semaphore::new(depth), RefCell::new(vec![Instant::now(); depth]));
     let sending = async {
@@ -289,7 +289,7 @@ fn a_queue_too_deep_to_spool_fails_on_time_though_the_outage_lifts_for_seconds()
 }
 
 /// Sends 128 MiB in ten seconds, if the server takes them.
-async fn flood_over_a_slow_link(rig: Rig) -> Vec<(u32, u64)> {
+pub async fn flood_over_a_slow_link(rig: Rig) -> Vec<(u32, u64)> {
     let mut client = rig.open("disk", false).await;
     rig.disk.begin_outage();
     let (began, (mut input, mut output)) = (Instant::now(), tokio::io::split(&mut client.stream));
