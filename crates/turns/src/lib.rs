@@ -8,6 +8,6 @@ mod outage;
 mod vigil;
 
 pub use budget::{Account, Budget};
-pub use kelpie_env::poll_again_later as yield_turn;
+pub use kelpie_env::{poll_again_later as yield_turn, yield_now};
 pub use outage::{Outage, Queued, STANDSTILL};
 pub use vigil::{Polling, Vigil};

@@ -6,13 +6,13 @@ use std::rc::Rc;
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
 use kelpie_front::{BLOCK_SIZE, IoError, SECTOR_SIZE, Volume};
-use kelpie_turns::{Outage, Queued};
+use kelpie_turns::{Outage, Queued, yield_now};
 use tokio::time::Instant;
 use tracing::debug;
 use virtio_bindings::virtio_blk::*;
 
 use crate::Hangup;
-use crate::chain::{Chain, Malformed};
+use crate::chain::{Buffers, Chain, Malformed};
 use crate::config::ZERO_RANGES_MAX;
 use crate::memory::Memory;
 use crate::unsaved::Unsaved;
@@ -118,6 +118,7 @@ impl<V: Volume> Request<V> {
             let parts = volume.read(offset, length).await?;
             assert_eq!(parts.iter().map(Bytes::len).sum::<usize>(), length, "a read has the wrong length");
             parts.iter().try_for_each(|part| self.chain.writable.write(&self.memory.borrow(), part))?;
+            give_way_if_more(&self.chain.writable).await;
         }
         Ok(())
     }
@@ -128,6 +129,7 @@ impl<V: Volume> Request<V> {
             let data = self.chain.readable.read_vec(&self.memory.borrow(), length)?;
             volume.write(offset, data.into(), self.fua).await?;
             self.unsaved.note_change(volume, self.fua);
+            give_way_if_more(&self.chain.readable).await;
         }
         Ok(())
     }
@@ -151,6 +153,14 @@ impl<V: Volume> Request<V> {
         let mut id = self.disk_name.as_bytes().to_vec();
         id.resize(self.chain.writable.length().min(VIRTIO_BLK_ID_BYTES.into()) as usize, 0);
         Ok(self.chain.writable.write(&self.memory.borrow(), &id)?)
+    }
+}
+
+/// Descriptors may all name the same memory, so a request can be as long as its disk. And a piece may wait for
+/// nothing, as when it reads a snapshot's holes.
+async fn give_way_if_more(rest: &Buffers) {
+    if rest.length() > 0 {
+        yield_now().await;
     }
 }
 

@@ -240,3 +240,23 @@ fn a_long_request_is_timed_from_its_start_and_not_from_each_piece() {
         assert!((25..=26).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     });
 }
+
+#[test]
+fn a_request_as_long_as_its_disk_lets_other_work_in_between_its_pieces() {
+    for (kind, access) in [(IN, WRITABLE), (OUT, 0)] {
+        run(async |node, disk| {
+            let mut driver = Driver::start(&node.socket("disk").await).await;
+            let ((header, status), count) = (driver.prepare(0, kind, 0), (SIZE / (4 * MIB)) as u16);
+            let same_memory = (1..=count).map(|index| (DATA, 4 << 20, NEXT | access, index + 1));
+            driver.offer(0, &[header].into_iter().chain(same_memory).chain([status]).collect::<Vec<_>>());
+            let (mut pieces, mut most_at_once) = (0, 0);
+            while pieces < (SIZE / MIB) as usize {
+                tokio::task::yield_now().await;
+                let before = std::mem::replace(&mut pieces, disk.calls().len());
+                most_at_once = most_at_once.max(pieces - before);
+            }
+            assert!(most_at_once <= 4, "{most_at_once} pieces held the thread");
+            assert_eq!(driver.answer().await.1, OK);
+        });
+    }
+}
