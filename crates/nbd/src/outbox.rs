@@ -1,10 +1,13 @@
-//! Frames replies, and sends all that are ready with one vectored write. Data is never copied.
+//! Frames replies, and sends all that are ready with one vectored write.
+//!
+//! Data is copied only if it has to wait for the client. A read's data may be a slice that keeps a far larger
+//! buffer alive, and the connection is charged only for the slice.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes};
 use kelpie_front::IoError;
@@ -53,6 +56,8 @@ impl Part {
 pub struct Outbox {
     agreement: Agreement,
     parts: VecDeque<Part>,
+    /// How many parts, from the front, keep no memory alive but their own.
+    detached: usize,
     bytes_sent: u64,
     /// How much of the next reply's magic number has gone ahead of it.
     early_bytes: usize,
@@ -60,7 +65,7 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(agreement: Agreement) -> Self {
-        Self { agreement, parts: VecDeque::new(), bytes_sent: 0, early_bytes: 0 }
+        Self { agreement, parts: VecDeque::new(), detached: 0, bytes_sent: 0, early_bytes: 0 }
     }
 
     pub fn bytes_sent(&self) -> u64 {
@@ -203,7 +208,10 @@ impl Outbox {
             let mut slices = Vec::with_capacity(self.parts.len().min(SLICES_MAX));
             let unsent = self.parts.iter().map(Part::unsent).filter(|bytes| !bytes.is_empty());
             slices.extend(unsent.take(SLICES_MAX).map(IoSlice::new));
-            let count = ready!(Pin::new(&mut *stream).poll_write_vectored(cx, &slices))?;
+            let Poll::Ready(count) = Pin::new(&mut *stream).poll_write_vectored(cx, &slices)? else {
+                self.detach();
+                return Poll::Pending;
+            };
             if count == 0 {
                 return Poll::Ready(Err(Hangup::Left));
             }
@@ -213,6 +221,15 @@ impl Outbox {
         }
         self.parts.shrink_to(IDLE_PARTS_MAX);
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
+    }
+
+    fn detach(&mut self) {
+        for part in self.parts.range_mut(self.detached..) {
+            if let Part::Data(data) = part {
+                *data = Bytes::copy_from_slice(data);
+            }
+        }
+        self.detached = self.parts.len();
     }
 
     fn advance(&mut self, mut count: usize, account: &mut Account) {
@@ -225,6 +242,7 @@ impl Outbox {
                 _ => count -= length,
             }
             self.parts.pop_front();
+            self.detached = self.detached.saturating_sub(1);
         }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -95,6 +96,20 @@ pub struct RamDisk {
     refusal: RefCell<Option<Error>>,
     is_out: Cell<bool>,
     is_yielding: Cell<bool>,
+    /// Each [`Lent`] has a clone.
+    loans: Arc<()>,
+}
+
+/// The buffer behind a read's data.
+struct Lent {
+    data: Vec<u8>,
+    _loan: Arc<()>,
+}
+
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
 }
 
 impl RamDisk {
@@ -149,6 +164,11 @@ impl RamDisk {
 
     pub async fn until_calls(&self, enough: impl Fn(&[Call]) -> bool) {
         self.calls.subscribe().wait_for(|calls| enough(calls)).await.expect("the sender is in self");
+    }
+
+    /// How many reads' buffers are being kept alive. In a gateway, each could be far larger than its read.
+    pub fn buffers_lent(&self) -> usize {
+        Arc::strong_count(&self.loans) - 1
     }
 
     pub fn clients(&self) -> usize {
@@ -272,7 +292,8 @@ impl Volume for RamVolume {
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
         self.admit(Call::Read { offset, length: length as u64 }, offset, length as u64).await?;
         // In uneven parts, since a front end mustn't count on their sizes.
-        let mut rest = Bytes::from(self.0.contents(offset, length));
+        let mut rest =
+            Bytes::from_owner(Lent { data: self.0.contents(offset, length), _loan: self.0.loans.clone() });
         Ok(vec![rest.split_to(length / 3), rest])
     }
 

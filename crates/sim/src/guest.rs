@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kelpie_front::{Error, Exports, IoError, Volume};
+use kelpie_front::{Error, Exports, Extent, IoError, Volume};
 use kelpie_node::Handle;
 
 use crate::Server;
@@ -54,6 +54,10 @@ impl Guest {
 
     pub async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
         self.request(async move |handle| handle.zero(offset, length, false).await).await
+    }
+
+    pub async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        self.request(async move |handle| handle.extents(offset, length).await).await
     }
 
     pub async fn is_throttled(&self) -> bool {

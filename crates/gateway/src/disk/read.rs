@@ -22,6 +22,8 @@ use crate::dirty::{Run, overlay};
 use crate::image::{Gathered, Image, Mapped};
 
 const RETRY_MIN: Duration = Duration::from_millis(5);
+/// How much of the dirty map one request for extents copies. A client may have hundreds under way.
+const MAPPED_RUNS_MAX: usize = 1024;
 
 impl Client {
     pub async fn read(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
@@ -72,7 +74,7 @@ impl Client {
         }
     }
 
-    /// The stretches of `blocks` that may hold data.
+    /// The stretches of `blocks` that may hold data, as far as one look goes.
     pub async fn mapped(&self, blocks: Range<u64>) -> Result<Mapped, IoError> {
         let mut pause = Duration::ZERO;
         loop {
@@ -82,8 +84,9 @@ impl Client {
                 continue;
             }
             let image = session.image();
-            let dirty: Vec<_> = session.dirty.borrow().within(blocks.clone()).collect();
-            let Ok(stored) = self.disk.gateway.mapped(image.inode(), blocks.clone()).await else {
+            let dirty: Vec<_> = session.dirty.borrow().within(blocks.clone()).take(MAPPED_RUNS_MAX).collect();
+            let end = dirty.get(MAPPED_RUNS_MAX - 1).map_or(blocks.end, |last| last.blocks.end);
+            let Ok(stored) = self.disk.gateway.mapped(image.inode(), blocks.start..end).await else {
                 session.back_off(&mut pause).await;
                 continue;
             };

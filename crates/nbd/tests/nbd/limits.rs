@@ -6,7 +6,7 @@ use kelpie_nbd::Options;
 use kelpie_ramdisk::Call;
 
 use crate::client::*;
-use crate::{MIB, SIZE, run, settle};
+use crate::{MIB, SIZE, pattern, run, settle};
 
 #[test]
 fn clients_that_never_read_hold_bounded_memory_and_starve_nobody() {
@@ -27,6 +27,25 @@ fn clients_that_never_read_hold_bounded_memory_and_starve_nobody() {
         let mut client = rig.open("other", false).await;
         assert_eq!(client.ask(WRITE, 0, 0, 32 * MIB).await.errno, 0);
         assert!(client.ask(READ, 0, 0, 32 * MIB).await.data == vec![1; 32 << 20]);
+    });
+}
+
+#[test]
+fn replies_that_wait_for_their_client_keep_none_of_the_disks_buffers_alive() {
+    run(Options::default(), async |rig| {
+        let (mut client, data) = (rig.open("disk", false).await, pattern(MIB));
+        rig.disk.store(0, &data);
+        // This fills the pipe.
+        client.send(&request(READ, 0, 0, MIB)).await;
+        for offset in 0..1000 {
+            client.send(&request(READ, 0, offset, 1)).await;
+            settle().await;
+        }
+        assert_eq!((rig.disk.calls().len(), rig.disk.buffers_lent()), (1001, 0));
+        assert!(client.reply(MIB).await.data == data);
+        for &byte in &data[..1000] {
+            assert_eq!(client.reply(1).await.data, [byte]);
+        }
     });
 }
 

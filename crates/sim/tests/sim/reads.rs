@@ -114,3 +114,27 @@ fn clones_that_boot_together_fetch_each_block_once() {
         );
     });
 }
+
+/// Each request under way holds a copy of as much of the dirty map as it answers for.
+#[test]
+fn a_request_for_extents_looks_at_a_bounded_part_of_the_dirty_map() {
+    const TRIMS: u64 = 3000;
+    let bytes = |blocks: u64| blocks * BLOCK as u64;
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writeback, GATEWAY).await;
+        guest.write(0, (0..2 * TRIMS).flat_map(block).collect()).await.unwrap();
+        cluster.sleep(secs(30)).await;
+        let trims = (0..TRIMS).map(|index| guest.zero(bytes(2 * index), bytes(1)));
+        assert!(join_all(trims).await.iter().all(Result::is_ok));
+
+        let mut at = 0;
+        while at < bytes(2 * TRIMS) {
+            let extents = guest.extents(at, bytes(2 * TRIMS) - at).await.unwrap();
+            assert!((1..=2048).contains(&extents.len()), "one look gave {} extents", extents.len());
+            for extent in extents {
+                assert_eq!((extent.length, extent.hole), (bytes(1), at % bytes(2) == 0), "at {at}");
+                at += extent.length;
+            }
+        }
+    });
+}
