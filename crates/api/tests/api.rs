@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use kelpie_api::{Client, ClientError, Fault, Key, Reply, Request, Run, Server};
 use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Error, Health, Refusal};
@@ -145,6 +146,25 @@ async fn idle_strangers_cannot_lock_the_operator_out() {
     let strangers: Vec<_> = (0..520).map(|_| TcpStream::connect(&address).unwrap()).collect();
     assert!(client(&address).disks().await.is_ok());
     assert_eq!((&strangers[0]).read(&mut [0]).unwrap_or(0), 0);
+}
+
+/// A stranger can pipeline these on hundreds of connections, and the operator's request waits behind them all.
+#[test]
+fn the_description_costs_no_more_to_ask_for_than_a_file() {
+    let (_node, _server, address) = start();
+    let time = |path: &str| {
+        let (mut stream, began) = (TcpStream::connect(&address).unwrap(), Instant::now());
+        let requests = format!("HEAD {path} HTTP/1.1\r\n\r\n").repeat(99);
+        write!(stream, "{requests}HEAD {path} HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+        let mut replies = String::new();
+        stream.read_to_string(&mut replies).unwrap();
+        assert_eq!(replies.matches("HTTP/1.1 200").count(), 100);
+        began.elapsed()
+    };
+    // The quickest of many rounds leaves out whatever else the machine is doing.
+    let rounds = (0..30).map(|_| (time("/openapi.json"), time("/style.css")));
+    let (description, file) = rounds.reduce(|one, other| (one.0.min(other.0), one.1.min(other.1))).unwrap();
+    assert!(description < 10 * file, "{description:?} against {file:?}");
 }
 
 #[tokio::test]

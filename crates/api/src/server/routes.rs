@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
@@ -47,10 +48,12 @@ pub fn openapi() -> String {
 
 pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Router {
     let guard = Arc::new(Guard { key, nonces: Nonces::new() });
+    // Anybody may ask for it, and building it each time would let a stranger take up the API's one thread.
+    let description = ([("content-type", "application/json")], Bytes::from(openapi()));
     let open = Router::new()
         .route("/v1/nonce", get(nonce))
         .route("/metrics", get(metrics::scrape::<N>))
-        .route("/openapi.json", get(async || ([("content-type", "application/json")], openapi())))
+        .route("/openapi.json", get(move || std::future::ready(description.clone())))
         .merge(dashboard::router());
     Router::new()
         .route("/v1/node", get(about::<N>))
