@@ -20,6 +20,7 @@ mod piece;
 mod read_ahead;
 mod request;
 mod server;
+mod silence;
 mod socket;
 mod spool;
 mod tls;
@@ -37,6 +38,8 @@ enum Hangup {
     Left,
     #[error("the client took too long")]
     TooSlow,
+    #[error("the client's host has stopped answering")]
+    Silent,
     #[error("the client broke the protocol: {0}")]
     Protocol(&'static str),
     #[error("the client was refused: {0}")]

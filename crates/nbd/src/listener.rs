@@ -2,15 +2,14 @@
 
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use std::{fmt, fs, io, net::SocketAddr, str::FromStr};
 
-use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockAddr, Socket, Type};
+
+use crate::silence;
 
 /// Every guest of a restarted node reconnects at once.
 const BACKLOG: i32 = 4096;
-/// A client that is silent for this long is dead, and must not keep its disk from moving.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -100,10 +99,7 @@ impl Listener {
         socket.set_reuse_address(true)?;
         // Accepted sockets inherit these.
         socket.set_tcp_nodelay(true)?;
-        socket.set_tcp_keepalive(
-            &TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6),
-        )?;
-        socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
+        silence::set_probes(&socket)?;
         socket.bind(&address.into())?;
         let address = socket.local_addr()?.as_socket().expect("a TCP socket has an IP address");
         Self::listen(socket, Endpoint::Tcp(address))
@@ -166,7 +162,8 @@ mod tests {
         listener.socket.set_nonblocking(false).unwrap();
         let (accepted, _) = listener.socket.accept().unwrap();
         assert!(accepted.tcp_nodelay().unwrap() && accepted.keepalive().unwrap());
-        assert_eq!(accepted.tcp_user_timeout().unwrap(), Some(SILENCE_MAX));
+        let probing = accepted.tcp_keepalive_interval().unwrap() * accepted.tcp_keepalive_retries().unwrap();
+        assert_eq!((accepted.tcp_keepalive_time().unwrap() + probing).as_secs(), 30);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use crate::handshake::{Encryption, Handshake, Outcome, Scope, SoleExport};
 use crate::inbox::{Inbox, Spare};
 use crate::lookups::Lookups;
 use crate::overtaking::Roads;
+use crate::silence::until_silent;
 use crate::socket::Socket;
 use crate::spool::{Spool, SpoolDirectory};
 use crate::transmission::{Dismissal, transmit};
@@ -293,7 +294,11 @@ impl<E: Exports> Server<E> {
             let spool =
                 Spool::new(self.options.spool_directory.clone(), Account::new(self.spool_budget.clone()));
             let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()), spool);
-            transmit(&mut stream, volume, agreement, memory, lane, dismissal, self.options.polling).await?;
+            tokio::select! {
+                biased;
+                end = transmit(&mut stream, volume, agreement, memory, lane, dismissal, self.options.polling) => end?,
+                () = until_silent(socket) => return Err(Hangup::Silent),
+            }
         }
         // Closing on unread input resets the connection, which could destroy the last replies.
         let farewell = async {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use kelpie_front::{Exports, Volume};
 use kelpie_nbd::{Options, Tls};
+use kelpie_ramdisk::Call;
 use socket2::{SockFilter, SockRef};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -53,6 +54,42 @@ fn a_write_that_is_held_up_in_the_network_does_not_land_once_its_client_has_gone
 fn ignore_all_packets(socket: &TcpStream) {
     let accept_nothing = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
     SockRef::from(socket).attach_filter(&[accept_nothing]).unwrap();
+}
+
+/// The kernel's timers can't be paused, so the cases share one wait.
+#[test]
+fn a_paused_client_keeps_its_disk_and_one_whose_host_is_silent_for_30_seconds_loses_it() {
+    const READS: u64 = 32;
+    on_the_real_clock(Options::default(), async |rig| {
+        let address = rig.listen("127.0.0.1:0");
+        let mut clients = Vec::new();
+        for _ in 0..4 {
+            clients.push(TcpStream::connect(&address).await.unwrap());
+            open_bare(clients.last_mut().unwrap()).await;
+        }
+        let [paused, idle, window_shut, window_open] = &mut clients[..] else { unreachable!() };
+        for client in [&mut *paused, window_shut] {
+            client.write_all(&request(READ, 0, 0, MIB).repeat(READS as usize)).await.unwrap();
+        }
+        sleep(Duration::from_secs(1)).await;
+        rig.disk.hold(SIZE - MIB..SIZE);
+        let last = Call::Read { offset: SIZE - MIB, length: 512 };
+        window_open.write_all(&request(READ, 0, SIZE - MIB, 512)).await.unwrap();
+        rig.disk.until_calls(|calls| calls.contains(&last)).await;
+        [&*idle, window_shut, window_open].into_iter().for_each(ignore_all_packets);
+        rig.disk.hold(0..0);
+
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(rig.disk.clients(), 4, "a short silence cost a client its disk");
+        sleep(Duration::from_secs(15)).await;
+        assert_ne!(rig.disk.clients(), 0, "the paused client lost its disk");
+        assert_eq!(rig.disk.clients(), 1, "a silent host kept its disk");
+        let mut reply = vec![0; 16 + MIB as usize];
+        for _ in 0..READS {
+            paused.read_exact(&mut reply).await.unwrap();
+            assert_eq!(reply[4..8], [0; 4]);
+        }
+    });
 }
 
 #[test]
