@@ -6,9 +6,30 @@ use std::time::Duration;
 use kelpie_front::DriveState;
 use kelpie_store::{CopyInfo, Export, OnDamage, ReadError, Store, Usage, Verified, VerifyCursor};
 use kelpie_types::{Block, BlockData, BlockMask, Coverage, ObjectId, Partition, Pin, Position};
+use serde::{Deserialize, Serialize};
 
 use crate::Drives;
 use crate::drive::Volume;
+
+/// Whether a node has a copy of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    Held(CopyInfo),
+    /// All its drives serve, and none has a copy.
+    Absent,
+    /// The drives that serve have none, but another may.
+    Unknown,
+}
+
+impl Presence {
+    /// For callers that look for a copy to use, and conclude nothing from finding none.
+    pub fn held(self) -> Option<CopyInfo> {
+        match self {
+            Self::Held(copy) => Some(copy),
+            Self::Absent | Self::Unknown => None,
+        }
+    }
+}
 
 impl Drives {
     /// Any copy that serves the version will do, so this seldom looks beyond the preferred drive.
@@ -100,6 +121,16 @@ impl Drives {
         self.read_best(object, async |store| store.unpinned(object, after, as_of, pins).await).await
     }
 
+    /// The only proof that the node has no copy.
+    pub fn look_up(&self, object: ObjectId) -> Presence {
+        match self.info(object) {
+            Some(copy) => Presence::Held(copy),
+            None if self.all_serve() => Presence::Absent,
+            None => Presence::Unknown,
+        }
+    }
+
+    /// The copy that can be used just now. `None` proves nothing: see [`look_up`](Self::look_up).
     pub fn info(&self, object: ObjectId) -> Option<CopyInfo> {
         self.best(object).map(|(_, copy)| copy)
     }

@@ -25,6 +25,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use commands::CommandError;
+pub use copies::Presence;
 use drive::{Drive, Volume};
 use kelpie_env::{FileError, Folder, Mounts, Rt, Signal};
 use kelpie_front::{DriveState, NodeDrives};
@@ -144,6 +145,12 @@ impl Drives {
     pub fn has_usable_drive(&self) -> bool {
         let is_usable = |drive: &Rc<Drive>| matches!(drive.state(), DriveState::Ok | DriveState::Opening);
         self.listed().iter().any(is_usable)
+    }
+
+    /// Whether every copy that the node has is in sight. A drive that has failed, or was given up after a while,
+    /// may yet come back with its copies. Only an operator's removal says that it won't.
+    pub fn all_serve(&self) -> bool {
+        self.listed.borrow().iter().all(|drive| !drive.state().hides_copies())
     }
 
     pub fn count_serving(&self) -> usize {

@@ -19,6 +19,13 @@ pub enum DriveState {
     Removed,
 }
 
+impl DriveState {
+    /// Whether such a drive may have copies that its node can't see.
+    pub fn hides_copies(self) -> bool {
+        !matches!(self, Self::Ok | Self::Removed)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DriveStatus {
     pub path: String,

@@ -71,7 +71,9 @@ pub struct Holder {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HolderReport {
+    /// On the drives that it can count on, which are all of them only if `all_drives_serve`.
     pub objects: u64,
+    pub all_drives_serve: bool,
     pub used_bytes: u64,
     pub free_bytes: u64,
     /// Partitions that are still to be compared with their homes.
@@ -188,6 +190,7 @@ impl Holder {
         let is_open_patch = |it: &&ObjectId| !it.is_staged() && !final_patches.contains(it);
         HolderReport {
             objects: usage.objects,
+            all_drives_serve: self.store.all_serve(),
             used_bytes: usage.used_bytes,
             free_bytes: usage.free_bytes,
             doubted_partitions: doubted_partitions + self.partitions_awaiting_drives(),

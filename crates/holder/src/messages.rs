@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_drives::Presence;
 use kelpie_env::Lane;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_peers::{Call, Handling, Kind};
@@ -154,13 +155,18 @@ impl Inspect {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Inspected {
     /// One for each object, in order.
-    pub copies: Vec<Option<CopyInfo>>,
+    pub copies: Vec<Presence>,
 }
 
 impl Inspected {
-    /// The answer to a question about one object.
-    pub fn into_copy(mut self) -> Option<CopyInfo> {
-        self.copies.pop().flatten()
+    /// The copies that were found. That one wasn't proves nothing.
+    pub fn held(self) -> impl Iterator<Item = CopyInfo> {
+        self.copies.into_iter().filter_map(Presence::held)
+    }
+
+    /// Whether it proves that the node has no copy of the one object that it was asked about.
+    pub fn proves_absence(&self) -> bool {
+        self.copies == [Presence::Absent]
     }
 }
 
@@ -200,7 +206,7 @@ impl Call for Verify {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Verified {
     /// One for each of the first few objects, or for none. The next call goes on where this one stopped.
-    pub copies: Vec<Option<CopyInfo>>,
+    pub copies: Vec<Presence>,
     pub bytes_read: u64,
 }
 

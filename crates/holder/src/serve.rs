@@ -148,7 +148,7 @@ impl Holder {
             // What it finds shows in the copy's description.
             self.store.verify(object).await.ok();
         }
-        let copies = inspect.objects.into_iter().map(|object| self.store.info(object)).collect();
+        let copies = inspect.objects.into_iter().map(|object| self.store.look_up(object)).collect();
         Inspected { copies }
     }
 }

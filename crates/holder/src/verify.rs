@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_drives::Presence;
 use kelpie_env::{Signal, Task};
 use kelpie_store::{OnDamage, ReadError, VerifyCursor};
 use kelpie_types::{NodeId, ObjectId};
@@ -103,11 +104,17 @@ impl Holder {
         while let Some(&object) = objects.get(verified.copies.len()).filter(|_| rt.now() < end) {
             match self.advance(object, reading, &mut verified.bytes_read).await {
                 None | Some(Progress::At { .. }) => {}
-                Some(Progress::Absent) => verified.copies.push(None),
+                Some(Progress::Absent) => verified.copies.push(match self.store.look_up(object) {
+                    // Its drive has come back since, so it hasn't been read.
+                    Presence::Held(_) => Presence::Unknown,
+                    other => other,
+                }),
                 Some(Progress::Done { has_found_damage }) => {
-                    let mut copy = self.store.info(object);
-                    copy.iter_mut().for_each(|copy| copy.damaged |= has_found_damage);
-                    verified.copies.push(copy);
+                    let mut presence = self.store.look_up(object);
+                    if let Presence::Held(copy) = &mut presence {
+                        copy.damaged |= has_found_damage;
+                    }
+                    verified.copies.push(presence);
                 }
             }
         }

@@ -224,7 +224,7 @@ impl Node {
 }
 
 fn may_be_catching_up(inspection: &Inspection) -> bool {
-    inspection.faults.iter().all(|(_, fault)| matches!(fault, Fault::Behind | Fault::Absent))
+    inspection.faults.iter().all(|(_, fault)| matches!(fault, Fault::Behind | Fault::Absent | Fault::Unknown))
 }
 
 fn count_fault(report: &mut CheckReport, inspection: &Inspection) {

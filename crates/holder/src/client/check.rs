@@ -6,9 +6,9 @@ use std::fmt;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use kelpie_drives::Presence;
 use kelpie_epoch::View;
 use kelpie_peers::CallError;
-use kelpie_store::CopyInfo;
 use kelpie_types::{COPIES, NodeId, ObjectId, Position};
 
 use super::Objects;
@@ -44,16 +44,19 @@ pub struct Inspections {
 pub enum Fault {
     Silent,
     Absent,
+    /// It shows no copy, but has a drive out of service.
+    Unknown,
     Behind,
     Damaged,
 }
 
 impl Fault {
-    fn of(copy: Option<CopyInfo>, version: Position) -> Option<Self> {
-        match copy {
-            None => Some(Self::Absent),
-            Some(copy) if copy.coverage.version() < version => Some(Self::Behind),
-            Some(copy) => copy.damaged.then_some(Self::Damaged),
+    fn of(presence: Presence, version: Position) -> Option<Self> {
+        match presence {
+            Presence::Absent => Some(Self::Absent),
+            Presence::Unknown => Some(Self::Unknown),
+            Presence::Held(copy) if copy.coverage.version() < version => Some(Self::Behind),
+            Presence::Held(copy) => copy.damaged.then_some(Self::Damaged),
         }
     }
 }
@@ -63,6 +66,7 @@ impl fmt::Display for Fault {
         formatter.write_str(match self {
             Self::Silent => "doesn't answer",
             Self::Absent => "has no copy",
+            Self::Unknown => "has no copy on the drives that are in service",
             Self::Behind => "is behind",
             Self::Damaged => "has damaged blocks",
         })

@@ -63,7 +63,7 @@ impl Objects {
         }
         let lacks = async |node| {
             let reply = self.peers.call(node, Inspect::look_up(object), SILENCE).await;
-            reply.is_ok_and(|reply| reply.copies.iter().all(Option::is_none))
+            reply.is_ok_and(|reply| reply.proves_absence())
         };
         // Twice, since recovery may hand a copy from a node that is asked late to one that was asked early.
         for _ in 0..2 {

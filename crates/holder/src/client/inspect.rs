@@ -49,9 +49,7 @@ impl Objects {
             });
             let mut replies = calls.buffer_unordered(CALLS_AT_ONCE);
             while let Some(reply) = replies.next().await {
-                for copy in
-                    reply.unwrap_or_default().copies.into_iter().flatten().filter(|copy| !copy.damaged)
-                {
+                for copy in reply.unwrap_or_default().held().filter(|copy| !copy.damaged) {
                     if objects.get(&copy.object).is_some_and(|&version| copy.coverage.version() >= version) {
                         objects.remove(&copy.object);
                     }
@@ -74,8 +72,7 @@ impl Objects {
                 stream::iter(others).map(|member| ask(member.id)).buffer_unordered(CALLS_AT_ONCE);
             let mut found = BTreeMap::<ObjectId, Coverage>::new();
             while let Some(reply) = replies.next().await {
-                let copies =
-                    reply.unwrap_or_default().copies.into_iter().flatten().filter(|copy| !copy.damaged);
+                let copies = reply.unwrap_or_default().held().filter(|copy| !copy.damaged);
                 copies.for_each(|copy| found.entry(copy.object).or_default().merge(&copy.coverage));
             }
             let is_lost =

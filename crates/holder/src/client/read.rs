@@ -83,7 +83,7 @@ impl Objects {
     async fn copies(&self, object: ObjectId, nodes: &[NodeId]) -> (Vec<(NodeId, Coverage)>, usize) {
         let calls = nodes.iter().map(async |&node| {
             let reply = self.peers.call(node, Inspect::look_up(object), SEARCH_PATIENCE).await;
-            Some(reply.ok()?.into_copy().map(|copy| (node, copy.coverage)))
+            Some(reply.ok()?.held().next().map(|copy| (node, copy.coverage)))
         });
         let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();
         let answered = answers.len();

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Partition};
 
 use super::pace::data_bytes;
-use crate::messages::{Doubt, Inspect, RESEND_BLOCKS, Resend};
+use crate::messages::{Doubt, Inspect, Inspected, RESEND_BLOCKS, Resend};
 use crate::{Auditor, Holder, NEAR_NODES};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -88,7 +88,7 @@ impl Holder {
         let ask = |(home, objects)| self.peers.call(home, Inspect { objects, verify: false }, PATIENCE);
         let replies = join_all(by_home.into_iter().map(ask)).await;
         let mut alike = BTreeMap::<ObjectId, usize>::new();
-        for theirs in replies.into_iter().flatten().flat_map(|reply| reply.copies).flatten() {
+        for theirs in replies.into_iter().flatten().flat_map(Inspected::held) {
             let is_alike =
                 self.store.info(theirs.object).is_some_and(|mine| mine.coverage == theirs.coverage);
             *alike.entry(theirs.object).or_default() += usize::from(is_alike);
@@ -143,7 +143,7 @@ impl Holder {
             let Ok(reply) = self.peers.call(holder, Inspect::verify(object), PATIENCE).await else {
                 continue;
             };
-            if let Some((theirs, mine)) = reply.into_copy().zip(self.store.info(object))
+            if let Some((theirs, mine)) = reply.held().next().zip(self.store.info(object))
                 && !theirs.damaged
                 && theirs.coverage.includes(&mine.coverage)
                 && self.store.is_map_on_bad_sectors(object)

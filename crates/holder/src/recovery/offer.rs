@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use kelpie_drives::Presence;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{race, yield_now};
-use kelpie_epoch::View;
+use kelpie_epoch::{Nodes, View};
 use kelpie_peers::{Call, CallError};
 use kelpie_store::CopyInfo;
-use kelpie_types::{COPIES, NodeId, Partition, Set, codec};
+use kelpie_types::{COPIES, Map, NodeId, ObjectId, Partition, Set, codec};
 use tokio::sync::Semaphore;
 
 use super::doubts::Claim;
@@ -61,7 +62,9 @@ pub(super) struct Batch<'a> {
     fetches: Semaphore,
     /// The partitions in which some target isn't known to have all that this node has.
     unconfirmed: RefCell<Set<Partition>>,
-    /// Those that the other passes are to finish.
+    /// The nodes that have said, in the batch's epoch, that they have all of a surplus copy undamaged.
+    confirmations: RefCell<Map<ObjectId, Nodes>>,
+    /// The partitions that the other passes are to finish.
     deferred: RefCell<Set<Partition>>,
     /// The copies that were listed to nodes that are full.
     refused: Cell<u32>,
@@ -70,6 +73,24 @@ pub(super) struct Batch<'a> {
 impl Batch<'_> {
     pub fn fail(&self, job: &Job) {
         self.unconfirmed.borrow_mut().insert(job.claim.partition);
+    }
+
+    /// Takes in that `target`, in its epoch `epoch`, has all of a copy undamaged. Says whether that counts.
+    fn confirm(&self, job: &Job, copy: &CopyInfo, target: NodeId, epoch: u64) -> bool {
+        if !job.duty.surplus {
+            return true;
+        }
+        let counts = epoch == self.view.number;
+        match counts {
+            true => self.confirmations.borrow_mut().entry(copy.object).or_default().push(target),
+            false => self.fail(job),
+        }
+        counts
+    }
+
+    fn is_confirmed_by_all(&self, homes: &[NodeId], object: ObjectId) -> bool {
+        let confirmations = self.confirmations.borrow();
+        confirmations.get(&object).is_some_and(|nodes| homes.iter().all(|home| nodes.contains(home)))
     }
 }
 
@@ -114,9 +135,10 @@ impl Holder {
                 copies += list.len() + 1;
                 jobs.push(Job { claim, duty, digest, copies: list });
             }
-            let (unconfirmed, deferred, refused) = Default::default();
+            let (unconfirmed, confirmations, deferred, refused) = Default::default();
             let fetches = Semaphore::new(FETCHES_AT_ONCE);
-            let batch = Batch { pass, doubts, view, auditor, fetches, unconfirmed, deferred, refused };
+            let batch =
+                Batch { pass, doubts, view, auditor, fetches, unconfirmed, confirmations, deferred, refused };
             match pass {
                 Pass::Repair | Pass::Fill => self.supply_targets(&batch, &jobs).await,
                 Pass::StandIn => self.supply_stand_ins(&batch, &jobs).await,
@@ -151,7 +173,7 @@ impl Holder {
             let is_confirmed = batch.pass != Pass::StandIn && !batch.deferred.borrow().contains(&partition);
             let may_drop = job.duty.surplus && is_confirmed;
             if may_drop {
-                self.drop_surplus(batch.view, job);
+                self.drop_surplus(batch, job);
             }
             if !may_drop || self.store.count(partition) == 0 {
                 batch.doubts.settle(job.claim);
@@ -159,13 +181,14 @@ impl Holder {
         }
     }
 
-    /// Drops the copies that the homes have confirmed, but for those that have grown since.
-    fn drop_surplus(&self, view: &View, job: &Job) {
-        let (partition, confirmed) = (job.claim.partition, &job.duty.targets);
-        let are_the_homes = confirmed.len() == COPIES && *confirmed == view.homes(partition);
-        assert!(are_the_homes, "{partition} would be dropped on the word of {confirmed:?}");
+    /// Drops the copies that each of the three homes has confirmed by name, but for those that have grown since.
+    fn drop_surplus(&self, batch: &Batch<'_>, job: &Job) {
+        let (partition, homes) = (job.claim.partition, batch.view.homes(job.claim.partition));
+        assert!(homes.len() == COPIES, "{partition} would be dropped on the word of {homes:?}");
         for copy in &job.copies {
-            if self.store.remove_covered(copy.object, &copy.coverage) {
+            let is_safe =
+                batch.is_confirmed_by_all(&homes, copy.object) || broken(Rule::DropSurplusUnconfirmed);
+            if is_safe && self.store.remove_covered(copy.object, &copy.coverage) {
                 self.repairs.borrow_mut().of(job.claim.cause).dropped += 1;
             }
         }
@@ -258,8 +281,8 @@ impl Holder {
                 Match::Behind | Match::Absent => lacking.push((job, copy, found)),
                 // This may be the last good copy, on a node that the home wouldn't think of asking.
                 Match::Damaged if job.duty.surplus => lacking.push((job, copy, found)),
-                Match::Covered if job.duty.surplus && reply.epoch != batch.view.number => batch.fail(job),
-                Match::Covered | Match::Damaged => {}
+                Match::Damaged => {}
+                Match::Covered => _ = batch.confirm(job, copy, target, reply.epoch),
             }
         }
         lacking
@@ -267,17 +290,21 @@ impl Holder {
 
     pub(super) async fn have_fetched(&self, batch: &Batch<'_>, target: NodeId, job: &Job, copy: &CopyInfo) {
         let (rt, mut pause) = (self.peers.rt(), BUSY_PAUSE_MIN);
-        // A copy that has been freed meanwhile needs no home.
-        while let turn = batch.fetches.acquire().await
-            && self.store.info(copy.object).is_some()
-        {
+        loop {
+            let turn = batch.fetches.acquire().await;
+            match self.store.look_up(copy.object) {
+                Presence::Held(_) => {}
+                // It has been freed meanwhile, and needs no home.
+                Presence::Absent => break,
+                Presence::Unknown => return batch.fail(job),
+            }
             if self.peers.silence(target) > SILENCE || self.pace(None).rate == 0 {
                 return batch.fail(job);
             }
             let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());
             let fetch = Fetch { object, coverage, source, urgent: false };
             match self.peers.call_while_alive(target, fetch, PATIENCE, SILENCE).await {
-                Ok(Some(epoch)) if !job.duty.surplus || epoch == batch.view.number => {
+                Ok(Some(epoch)) if batch.confirm(job, copy, target, epoch) => {
                     self.repairs.borrow_mut().of(job.claim.cause).sent += 1;
                     break;
                 }

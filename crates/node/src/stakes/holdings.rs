@@ -28,7 +28,8 @@ impl Call for ListHoldings {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Holdings {
-    objects: u64,
+    /// It is sure of that, which takes all its drives.
+    has_no_copies: bool,
     pub logs: Vec<KeptLog>,
     pub pointers: Vec<(LogId, KnownRoster)>,
     /// The objects that those logs' records point to, which no inode names yet.
@@ -42,7 +43,7 @@ pub(super) struct Holdings {
 
 impl Holdings {
     pub fn is_empty(&self) -> bool {
-        self.objects == 0 && self.logs.is_empty()
+        self.has_no_copies && self.logs.is_empty()
     }
 }
 
@@ -74,7 +75,7 @@ impl Node {
         let life = self.membership.identity().life;
         let has_unreported_restart = view.member(self.peers.me()).is_none_or(|me| me.life != life);
         Holdings {
-            objects: holder.objects,
+            has_no_copies: holder.objects == 0 && holder.all_drives_serve,
             staged: logs
                 .iter()
                 .filter_map(|kept| kept.log.disk())
@@ -89,6 +90,7 @@ impl Node {
             pointers: self.keeper.pointers(),
             in_use: self.gateway.disks_in_use(),
             may_have_lost_copies: has_unreported_restart
+                || !holder.all_drives_serve
                 || holder.damaged > 0
                 || self.is_unreported(ruined_copies),
         }

@@ -26,6 +26,22 @@ impl RollCall<'_> {
         self.drives().filter_map(describe).take(SENTENCES_MAX).collect()
     }
 
+    /// Even once a loss is accepted, nothing is declared gone while a drive that may have it is out of service.
+    pub fn drives_that_may_have_lost_data(&self) -> Vec<String> {
+        let hiding =
+            self.drives().filter(|(_, drive)| self.view.losses.accepted && drive.state.hides_copies());
+        let advise = |(member, drive): (&Member, &DriveStatus)| {
+            format!(
+                "{}, and may have data that is otherwise lost, so disks may wait for it; bring it back or, if it \
+                 is gone for good, run `kelpie drive remove {} {} --force`",
+                describe(member, drive),
+                member.name,
+                drive.path
+            )
+        };
+        hiding.map(advise).take(SENTENCES_MAX).collect()
+    }
+
     /// The drives that are given up, and those that are slow. Any repair counts against health by itself.
     pub fn ailing_drives(&self) -> Vec<String> {
         let mut times: Vec<u64> =

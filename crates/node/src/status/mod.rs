@@ -110,6 +110,7 @@ impl Node {
         let is_unavailable = !problems.is_empty();
         if scope == Scope::Everything && view.losses.is_grave() {
             problems.push(roll.loss());
+            problems.extend(roll.drives_that_may_have_lost_data());
         }
         problems.extend(roll.waits(&stranded, &running));
         problems.extend(roll.absences());

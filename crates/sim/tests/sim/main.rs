@@ -5,6 +5,7 @@ mod bounds;
 mod checking;
 mod clocks;
 mod confirming;
+mod copies;
 mod costs;
 mod drives;
 mod failover;

@@ -1,0 +1,161 @@
+//! A node with a drive out of service can't say what it lacks, so nothing is given up on its word.
+
+use kelpie_front::{
+    CacheMode, ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Refusal, Stakes,
+};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
+    nodes.iter().map(|&index| cluster.member(index).name.clone()).collect()
+}
+
+async fn stakes(cluster: &Cluster, asked: usize, nodes: &[usize]) -> Stakes {
+    let names = names(cluster, nodes);
+    cluster.server(asked).call(async move |node| node.stakes(&names).await).await.unwrap().unwrap()
+}
+
+/// Two of a staged write's three holders are lost, one of them its gateway. The third has it on a drive that hangs.
+/// Gives those three, and the path of that drive.
+async fn strand_staged_write(cluster: &Cluster) -> (Vec<usize>, String) {
+    execute(cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+    let (_, homes) = locate(cluster, "disk").await;
+    let guest = cluster.server(homes[0]).open("disk").await.unwrap();
+    guest.write(0, block(7).repeat(64)).await.unwrap();
+
+    let (survivor, name) = (cluster.server(homes[2]), cluster.member(homes[2]).name.clone());
+    let drives = survivor.call(async move |node| node.drives(&name).await).await.unwrap().unwrap().drives;
+    let path = drives.into_iter().find(|drive| drive.objects > 0).expect("it is staged there").path;
+    cluster.machine(homes[2]).mounted(&path).unwrap().freeze();
+    homes[..2].iter().for_each(|&index| cluster.destroy(index));
+    cluster.sleep(secs(30)).await;
+    (homes, path)
+}
+
+fn expect_staged_write_to_survive(accepts_loss: bool) {
+    for seed in 0..10 {
+        Cluster::simulate(seed, Layout { drives: 2, ..Layout::of(7) }, async |cluster| {
+            let (homes, path) = strand_staged_write(&cluster).await;
+            if accepts_loss {
+                administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes[..2]) }).await;
+            }
+            cluster.sleep(secs(30)).await;
+            cluster.machine(homes[2]).mounted(&path).unwrap().mend();
+            cluster.sleep(secs(120)).await;
+            let outcome = open(&cluster, "disk").await.read(0, BLOCK).await;
+            assert!(outcome.is_ok_and(|bytes| bytes == block(7)), "seed {seed}: a saved write is lost");
+        });
+    }
+}
+
+#[test]
+fn accepting_the_loss_of_other_hosts_spares_a_staged_write_on_a_stalled_drive() {
+    expect_staged_write_to_survive(true);
+}
+
+#[test]
+fn control_with_no_loss_accepted() {
+    expect_staged_write_to_survive(false);
+}
+
+#[test]
+fn a_last_copy_on_a_stalled_drive_is_at_stake() {
+    for seed in 0..10 {
+        Cluster::simulate(seed, Layout { drives: 2, ..Layout::of(7) }, async |cluster| {
+            let (homes, _) = strand_staged_write(&cluster).await;
+            assert!(stakes(&cluster, homes[2], &homes[..2]).await.risks_data(), "seed {seed}: no warning");
+        });
+    }
+}
+
+#[test]
+fn a_drive_that_never_returns_is_named_and_removing_it_lets_the_disk_go_on() {
+    Cluster::simulate(0, Layout { drives: 2, ..Layout::of(7) }, async |cluster| {
+        let (homes, path) = strand_staged_write(&cluster).await;
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes[..2]) }).await;
+        cluster.sleep(secs(30)).await;
+        let (server, name) = (cluster.server(homes[2]), cluster.member(homes[2]).name.clone());
+        let advice = format!("`kelpie drive remove {name} {path} --force`");
+        let problems = server.status().await.unwrap().problems;
+        assert!(problems.iter().any(|problem| problem.contains(&advice)), "no advice in {problems:?}");
+
+        let remove = server.call(async move |node| {
+            let revision = node.drives(&name).await?.revision;
+            let action = DriveAction::Remove { force: true };
+            node.change_drive(&name, DriveCommand { path, action, revision }).await
+        });
+        remove.await.unwrap().unwrap();
+        cluster.sleep(secs(30)).await;
+        let guest = open(&cluster, "disk").await;
+        assert!(guest.read(0, BLOCK).await.is_err(), "a write that is lost was read");
+        guest.write(0, block(8).repeat(64)).await.unwrap();
+        cluster.until_healthy(RECOVERY).await;
+        assert!(guest.read(0, 64 * BLOCK).await.unwrap() == block(8).repeat(64));
+    });
+}
+
+/// A node is draining when two others are lost, so it has a last copy. It restarts, and is then to be removed.
+fn expect_last_copy_to_be_kept(is_slow_to_open: bool) {
+    for seed in 0..10 {
+        Cluster::simulate(seed, Layout { drives: 2, ..Layout::of(8) }, async |cluster| {
+            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+            cluster.sleep(secs(30)).await;
+            let (_, homes) = locate(&cluster, "disk").await;
+            let (leaving, lost) = (homes[0], &homes[1..]);
+            let asked = cluster.nodes().find(|index| !homes.contains(index)).unwrap();
+            // A real drain takes hours to reach an object. This stands for that.
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            let node = cluster.member(leaving).name.clone();
+            administer(&cluster, ClusterCommand::Drain { node, on: true }).await;
+            cluster.sleep(secs(60)).await;
+            lost.iter().for_each(|&index| cluster.destroy(index));
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, lost), yes: false }).await;
+
+            cluster.machine(leaving).reboot();
+            for drive in cluster.machine(leaving).drives().iter().skip(1).filter(|_| is_slow_to_open) {
+                let bytes = drive.read_file("store-data-0").unwrap_or_default();
+                if bytes.chunks(BLOCK).any(|page| page == block(1)) {
+                    drive.freeze();
+                }
+            }
+            cluster.start(leaving);
+            cluster.sleep(secs(15)).await;
+            let remove = ClusterCommand::Remove { nodes: names(&cluster, &[leaving]), yes: false };
+            let outcome = cluster.server(asked).administer(remove).await;
+            assert!(matches!(outcome, Some(Err(_))), "seed {seed}: a last copy was given up without --yes");
+            assert_eq!(outcome == Some(Err(Refusal::Unconfirmed.into())), is_slow_to_open, "{outcome:?}");
+
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+            cluster.machine(leaving).drives().iter().for_each(|drive| drive.mend());
+            cluster.until_healthy(RECOVERY).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[leaving]), yes: false })
+                .await;
+            expect_slots(&cluster.server(asked).open("disk").await.unwrap(), 1, 1).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_drive_has_yet_to_open_is_not_taken_for_drained() {
+    expect_last_copy_to_be_kept(true);
+}
+
+#[test]
+fn control_with_drives_that_open_at_once() {
+    expect_last_copy_to_be_kept(false);
+}
+
+#[test]
+fn a_dead_drive_does_not_bar_the_removal_of_a_drained_node() {
+    Cluster::simulate(0, Layout { drives: 2, ..Layout::of(6) }, async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 16, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        cluster.machine(5).mounted("/drives/0").unwrap().die();
+        administer(&cluster, ClusterCommand::Drain { node: cluster.member(5).name.clone(), on: true }).await;
+        cluster.sleep(secs(30)).await;
+        cluster.until_healthy(RECOVERY).await;
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[5]), yes: false }).await;
+        expect_slots(&cluster.server(0).open("disk").await.unwrap(), 16, 1).await;
+    });
+}

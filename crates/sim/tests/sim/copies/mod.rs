@@ -1,0 +1,5 @@
+//! Ways in which an object could come to have fewer than three good copies unnoticed, or its last go unused.
+//! Each has a control.
+
+mod hand_over;
+mod hidden_drives;
