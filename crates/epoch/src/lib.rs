@@ -67,6 +67,15 @@ pub struct Member {
     pub maintenance: bool,
     /// Why it isn't up, unless that is silence.
     pub sickness: Option<Sickness>,
+    /// How often it has reported losing copies while it ran. A change says of its copies what a new life does.
+    pub damage_reports: u32,
+}
+
+/// Stands for a stretch of time in which a node is not known to have lost any copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreVersion {
+    life: Life,
+    damage_reports: u32,
 }
 
 /// Cluster-wide choices of the operator.
@@ -158,6 +167,18 @@ impl Epoch {
 
     pub fn is_up(&self, id: NodeId) -> bool {
         self.member(id).is_some_and(|member| member.state == State::Up)
+    }
+
+    /// `None` if the node's copies aren't counted on. Any loss of them is followed by an epoch in which this differs,
+    /// and health isn't ok until every node has that epoch.
+    pub fn store_version(&self, id: NodeId) -> Option<StoreVersion> {
+        let member = self.member(id).filter(|member| member.state != State::Out)?;
+        Some(StoreVersion { life: member.life, damage_reports: member.damage_reports })
+    }
+
+    /// Whether what the node said it had stored, in the `earlier` epoch or since, still counts in this one.
+    pub fn has_kept_copies_since(&self, earlier: &Epoch, id: NodeId) -> bool {
+        self.store_version(id).is_some_and(|version| earlier.store_version(id) == Some(version))
     }
 
     /// The first voter that is up. It does the chores that one node must do for all, and no request waits for it.

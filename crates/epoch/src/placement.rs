@@ -337,7 +337,7 @@ mod tests {
                 voter_incarnation: Default::default(),
                 state: match state { 0 => State::Out, 1 | 2 => State::Down, _ => State::Up },
                 draining: false,
-                maintenance: false, sickness: None,
+                maintenance: false, sickness: None, damage_reports: 0,
             });
             let table = Table::new(&Epoch { members: members.collect(), ..Epoch::default() });
             let among = if only_up { Among::Up } else { Among::All };

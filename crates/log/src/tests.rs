@@ -60,6 +60,7 @@ pub(crate) fn member(index: u64) -> Member {
         draining: false,
         maintenance: false,
         sickness: None,
+        damage_reports: 0,
     }
 }
 

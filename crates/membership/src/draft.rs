@@ -98,6 +98,7 @@ impl<'a> Draft<'a> {
         if let Some(old) = self.named(&entry.name).or(self.member(entry.id)) {
             (entry.draining, entry.maintenance) = (old.draining, old.maintenance);
             entry.auto_weight = old.auto_weight;
+            entry.damage_reports = old.damage_reports;
             if old.id != entry.id {
                 self.edits.insert(old.id, None);
             }
@@ -170,6 +171,7 @@ impl<'a> Draft<'a> {
             Request::ReportDamage { node } => {
                 let host = listed(node)?.host.clone();
                 self.losses.suspect(&host);
+                self.edit(node, |member| member.damage_reports = member.damage_reports.wrapping_add(1));
             }
             Request::ClearLosses { serial } | Request::DismissLosses { serial }
                 if serial != self.losses.serial =>

@@ -218,6 +218,7 @@ impl Ledger {
                 draining: false,
                 maintenance: false,
                 sickness: None,
+                damage_reports: 0,
             });
         }
         blank.apply(&draft.finish(|_| false))

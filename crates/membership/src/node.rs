@@ -119,6 +119,7 @@ impl Node {
             draining: false,
             maintenance: false,
             sickness: None,
+            damage_reports: 0,
         }
     }
 

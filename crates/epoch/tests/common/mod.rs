@@ -20,6 +20,7 @@ pub fn epoch(hosts: u64, racks: u64) -> Epoch {
         draining: false,
         maintenance: false,
         sickness: None,
+        damage_reports: 0,
     };
     Epoch { members: (0..hosts).map(member).collect(), ..Epoch::default() }
 }

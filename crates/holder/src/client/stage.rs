@@ -115,7 +115,8 @@ impl Objects {
         if let Some(at) = second_copy_at {
             self.hedging.lag.record(rt.now() - at);
         }
-        staging.copies() >= needed
+        let present = self.peers.view();
+        staging.count_copies(|node| present.has_kept_copies_since(&view, node)) >= needed
     }
 
     /// The nodes that are worth asking, in placement order but for the late ones.

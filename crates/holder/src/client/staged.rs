@@ -93,6 +93,10 @@ impl Staging {
     pub(super) fn copies(&self) -> usize {
         self.stored_on.borrow().len()
     }
+
+    pub(super) fn count_copies(&self, counts: impl Fn(NodeId) -> bool) -> usize {
+        self.stored_on.borrow().iter().filter(|&&node| counts(node)).count()
+    }
 }
 
 /// The change as `node` needs it: blocks that are staged there go by reference.

@@ -158,6 +158,8 @@ impl Objects {
         let rate = ((weight * COPIES as f64 / terms.leisure.as_secs_f64()) as u64).max(PACE_MIN);
         let pace = Pace { pacer: Mutex::new(Pacer::new(self.peers.rt().clone(), PACE_STEP)), rate };
         let needed = if broken(Rule::CheckpointOnOneCopy) { 1 } else { COPIES };
+        // Every answer so far was given in this epoch or later, and still counted in it.
+        let mut counted_in = self.peers.view();
         let mut detour = Detour::default();
         for node in self.peers.view().members.iter().map(|member| member.id) {
             if self.is_silent(node, terms) {
@@ -173,10 +175,21 @@ impl Objects {
         let done = Cell::new(0);
         let on_stored = &|more| {
             done.update(|done| done + more);
-            (terms.on_progress)(done.get() as f64 / weight);
+            // A change whose copy is lost gets onto three hosts twice.
+            (terms.on_progress)((done.get() as f64 / weight).min(1.0));
         };
         loop {
             let view = self.peers.view();
+            if view.number != counted_in.number {
+                // A loss that this epoch doesn't show yet will make the other holders compare when one does.
+                for progress in &all {
+                    progress
+                        .stored
+                        .borrow_mut()
+                        .retain(|&mut node| view.has_kept_copies_since(&counted_in, node));
+                }
+                counted_in = view.clone();
+            }
             irregular |= detour.avoided.iter().chain(&detour.passed_over).any(|&node| view.is_up(node));
             if all.iter().all(|progress| progress.stored.borrow().len() >= needed) {
                 break;

@@ -1,24 +1,22 @@
 //! What recovery must do when one of this node's drives comes or goes.
 //!
-//! Placement knows only nodes, so the epoch doesn't show it. The partitions' other holders are told instead, and
-//! this node fetches from them what it lacks, onto its other drives. Stand-ins keep a third copy meanwhile.
+//! The partitions' other holders are told at once, and this node fetches from them what it lacks, onto its other
+//! drives. Stand-ins keep a third copy meanwhile.
+//!
+//! That only makes repair prompt. A write-back that the drive had stored may reach the others after they have
+//! compared, however much later. So the loss also goes into an epoch, where it counts as a restart does.
 
 use std::rc::Rc;
 use std::time::Duration;
-
-use kelpie_env::Instant;
 
 use super::Cause;
 use crate::{Holder, STAGING_NODES};
 
 const RETRY: Duration = Duration::from_secs(1);
-/// A write-back that the drive had stored may reach the other holders after they have compared. So they are told
-/// again after this long.
-const SETTLING: Duration = Duration::from_secs(3);
 
 impl Holder {
     pub(crate) async fn follow_drives(self: Rc<Self>) {
-        let (rt, mut settled_at, mut is_told) = (self.peers.rt(), Instant::default(), true);
+        let rt = self.peers.rt();
         loop {
             let is_idle = self.unannounced.borrow().is_empty();
             let changes = match is_idle {
@@ -35,16 +33,11 @@ impl Holder {
                 self.intake.filling.begin_after_loss(rt.now());
                 self.ruined_copies.update(|count| count + 1);
                 self.unannounced.borrow_mut().extend(changes.lost);
-                (settled_at, is_told) = (rt.now() + SETTLING, false);
             }
-            let is_last_time = rt.now() >= settled_at;
-            if !self.unannounced.borrow().is_empty() && (is_last_time || !is_told) {
-                let partitions = self.unannounced.borrow().clone();
-                // Stand-ins too, since this node may have had the third copy of a staged object.
-                is_told = self.ask_for(&partitions, STAGING_NODES).await;
-                if is_told && is_last_time {
-                    self.unannounced.take();
-                }
+            let partitions = self.unannounced.borrow().clone();
+            // Stand-ins too, since this node may have had the third copy of a staged object.
+            if !partitions.is_empty() && self.ask_for(&partitions, STAGING_NODES).await {
+                self.unannounced.take();
             }
         }
     }

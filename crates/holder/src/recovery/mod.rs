@@ -24,7 +24,7 @@ pub(crate) use doubts::Doubts;
 pub(crate) use intake::Intake;
 use kelpie_env::yield_now;
 use kelpie_epoch::{Nodes, View};
-use kelpie_types::{COPIES, Life, NodeId, Partition};
+use kelpie_types::{COPIES, NodeId, Partition};
 pub(crate) use pace::BURST;
 pub(crate) use summary::{Cause, Summary};
 
@@ -86,10 +86,9 @@ fn circumstances(view: &View, partition: Partition) -> impl PartialEq + use<> {
     let (homes, holders) = (view.homes(partition), view.holders(partition));
     // Any of these may have the third copy of a staged object, without the other two knowing.
     let near = view.first_up(partition, STAGING_NODES);
-    let lives: Vec<(NodeId, Option<Life>)> =
-        near.iter().map(|&node| (node, view.member(node).map(|member| member.life))).collect();
+    let stores: Vec<_> = near.iter().map(|&node| (node, view.store_version(node))).collect();
     let suspended = view.mass_failure && homes != holders;
-    (homes, holders, lives, suspended)
+    (homes, holders, stores, suspended)
 }
 
 impl Holder {

@@ -3,3 +3,4 @@
 
 mod hand_over;
 mod hidden_drives;
+mod stale_answers;
