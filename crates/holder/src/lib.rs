@@ -50,6 +50,7 @@ pub struct Holder {
     doubts: recovery::Doubts,
     deferred: recovery::Deferred,
     intake: recovery::Intake,
+    fetched: recovery::Fetched,
     repairs: RefCell<recovery::Summary>,
     /// Patches that no other home can add anything to. Whether that is a loss takes the inodes to tell.
     final_patches: RefCell<BTreeSet<ObjectId>>,
@@ -106,6 +107,7 @@ impl Holder {
             doubts: recovery::Doubts::default(),
             deferred: recovery::Deferred::default(),
             intake: recovery::Intake::new(peers.rt()),
+            fetched: recovery::Fetched::default(),
             repairs: RefCell::default(),
             final_patches: RefCell::default(),
             outflow: Pacer::new(peers.rt().clone(), recovery::BURST),
@@ -146,6 +148,7 @@ impl Holder {
         let rt = self.peers.rt();
         rt.spawn(self.clone().follow_epochs());
         rt.spawn(self.clone().follow_drives());
+        rt.spawn(self.clone().follow_fetches());
         self.intake.filling.begin(rt.now());
         for pass in [Pass::Repair, Pass::Fill, Pass::StandIn] {
             rt.spawn(self.clone().settle_doubts(pass, auditor.clone()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt, Signal, race};
 use kelpie_store::WriteError;
-use kelpie_types::{Coverage, NodeId, ObjectId, Position, Set};
+use kelpie_types::{Coverage, NodeId, ObjectId, Partition, Position, Set};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::Cause;
@@ -86,6 +86,11 @@ impl Intake {
 
     pub fn bytes_copied(&self) -> u64 {
         self.bytes_copied.get()
+    }
+
+    /// The partitions with a fetch under way, or waiting for its turn.
+    pub(super) fn busy_partitions(&self) -> Set<Partition> {
+        self.busy.borrow().iter().map(ObjectId::partition).collect()
     }
 
     /// What this node's fetches say of its link, while there are enough of them to say anything.
@@ -236,10 +241,12 @@ impl Holder {
         match self.matches(fetch.object, &fetch.coverage) {
             Match::Absent | Match::Behind if !fetch.urgent && !self.has_room() => {}
             Match::Absent | Match::Behind => {
-                self.pull(fetch).await;
+                let has_gained = self.pull(fetch).await.is_some();
                 let (view, partition) = (self.peers.view(), fetch.object.partition());
                 if !view.holders(partition).contains(&self.peers.me()) {
                     self.doubt(partition, Cause::StandIn);
+                } else if has_gained {
+                    self.fetched.add(partition);
                 }
             }
             Match::Damaged if !fetch.urgent => self.mend_from(fetch.source, fetch.object).await,

@@ -5,6 +5,7 @@
 mod ceiling;
 mod doubts;
 mod drives;
+mod fetched;
 mod filling;
 mod gauge;
 mod headroom;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 pub(crate) use doubts::Doubts;
+pub(crate) use fetched::Fetched;
 pub(crate) use intake::Intake;
 use kelpie_env::yield_now;
 use kelpie_epoch::{Nodes, View};
@@ -127,7 +129,8 @@ impl Holder {
 
     /// How many partitions are in doubt, and how many copies their homes may lack.
     pub(crate) fn left_to_repair(&self) -> (u64, u64) {
-        let mut left: BTreeMap<Partition, u64> = BTreeMap::new();
+        // The sources of what was fetched count what the other homes lack of it.
+        let mut left: BTreeMap<_, _> = self.fetched.partitions().into_iter().map(|it| (it, 0)).collect();
         for (partition, lacking) in [self.doubts.lacking(), self.deferred.fills.lacking()].concat() {
             let most = left.entry(partition).or_default();
             *most = lacking.unwrap_or_else(|| self.store.count(partition) as u64).max(*most);

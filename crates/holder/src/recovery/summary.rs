@@ -18,6 +18,7 @@ pub(crate) enum Cause {
     Asked,
     SpotCheck,
     Drive,
+    Fetched,
 }
 
 impl fmt::Display for Cause {
@@ -28,6 +29,7 @@ impl fmt::Display for Cause {
             Self::StandIn => "this node took writes in another's place",
             Self::Asked => "another node found a copy to be missing or behind",
             Self::Drive => "one of this node's drives came into service",
+            Self::Fetched => "this node fetched a copy that another home lacked too",
             Self::SpotCheck => "the scrubber found a home without its copy",
         })
     }

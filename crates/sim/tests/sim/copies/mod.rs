@@ -1,6 +1,7 @@
 //! Ways in which an object could come to have fewer than three good copies unnoticed, or its last go unused.
 //! Each has a control.
 
+mod fetched_copy;
 mod hand_over;
 mod hidden_drives;
 mod stale_answers;
