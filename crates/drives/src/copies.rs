@@ -165,6 +165,13 @@ impl Drives {
         self.union(Store::partitions)
     }
 
+    /// Of every store that is loaded, whether or not it is serving yet.
+    pub fn all_objects(&self) -> Vec<ObjectId> {
+        let volumes = self.listed().into_iter().filter_map(|drive| drive.volume());
+        let copies = volumes.flat_map(|volume| volume.store.scan(ObjectId::default(), usize::MAX));
+        copies.map(|copy| copy.object).collect()
+    }
+
     pub fn list(&self, partition: Partition) -> Vec<CopyInfo> {
         self.best_of(|store| store.list(partition))
     }

@@ -8,6 +8,7 @@ mod collect;
 mod messages;
 mod recovery;
 mod scrub;
+mod seen_damage;
 mod serve;
 mod verify;
 
@@ -67,6 +68,7 @@ pub struct Holder {
     write_time: Cell<Duration>,
     scrubber: scrub::Scrubber,
     verifier: verify::Verifier,
+    seen_damage: seen_damage::SeenDamage,
     ruined_copies: Cell<u64>,
 }
 
@@ -83,7 +85,9 @@ pub struct HolderReport {
     pub objects_left: u64,
     /// Copies that are only patches, and that recovery may yet complete.
     pub patches: u64,
+    /// Copies with damage that is being mended, and with damage that a check has only reported.
     pub damaged: u64,
+    pub seen_damaged: u64,
     pub bytes_copied: u64,
     pub scrub: ScrubReport,
     pub checked_bytes: u64,
@@ -96,14 +100,15 @@ impl HolderReport {
 }
 
 impl Holder {
-    /// Starts answering. Background work waits for [`run`](Self::run). The scrubber keeps its place in `folder`.
-    pub fn start(
+    /// Starts answering. Background work waits for [`run`](Self::run). Its own notes go in `folder`.
+    pub async fn start(
         peers: Peers,
         store: Rc<Drives>,
         folder: Rc<dyn Folder>,
         scrub_period: Duration,
     ) -> Rc<Self> {
         let holder = Rc::new(Self {
+            seen_damage: seen_damage::SeenDamage::load(folder.clone(), &store).await,
             doubts: recovery::Doubts::default(),
             deferred: recovery::Deferred::default(),
             intake: recovery::Intake::new(peers.rt()),
@@ -155,6 +160,7 @@ impl Holder {
         }
         rt.spawn(self.clone().mend(auditor.clone()));
         rt.spawn(self.clone().collect_garbage(auditor.clone()));
+        rt.spawn(self.clone().watch_seen_damage());
         rt.spawn(self.clone().scrub(auditor));
     }
 
@@ -200,6 +206,7 @@ impl Holder {
             objects_left,
             patches: self.store.incomplete().iter().filter(is_open_patch).count() as u64,
             damaged: self.store.damaged().len() as u64,
+            seen_damaged: self.count_unmarked_damage(),
             bytes_copied: self.intake.bytes_copied(),
             scrub: self.scrubber.report(self.peers.rt().unix_time()),
             checked_bytes: self.verifier.bytes_read.get(),

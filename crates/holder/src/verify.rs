@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::Holder;
 use crate::messages::{Reading, Verified, Verify};
+use crate::seen_damage::Serial;
 
 /// How many steps run side by side on a node without guests.
 const STEPS_AT_ONCE: u32 = 8;
@@ -39,6 +40,7 @@ enum Progress {
     At {
         cursor: VerifyCursor,
         has_found_damage: bool,
+        began: Serial,
     },
     /// Damage that was found may not be marked, or may have been mended by now.
     Done {
@@ -110,7 +112,7 @@ impl Holder {
                     other => other,
                 }),
                 Some(Progress::Done { has_found_damage }) => {
-                    let mut presence = self.store.look_up(object);
+                    let mut presence = self.presence(object);
                     if let Presence::Held(copy) = &mut presence {
                         copy.damaged |= has_found_damage;
                     }
@@ -118,6 +120,7 @@ impl Holder {
                 }
             }
         }
+        self.seen_damage.save().await;
         verified
     }
 
@@ -129,11 +132,17 @@ impl Holder {
             return None;
         }
         let remembered = verifier.remembered.borrow_mut().take(key);
-        let mut progress =
-            remembered.unwrap_or(Progress::At { cursor: VerifyCursor::default(), has_found_damage: false });
-        if let Progress::At { cursor, has_found_damage } = progress {
+        let mut progress = remembered.unwrap_or(Progress::At {
+            cursor: VerifyCursor::default(),
+            has_found_damage: false,
+            began: self.seen_damage.serial(),
+        });
+        if let Progress::At { cursor, has_found_damage, began } = progress {
             let on_damage = if reading.repair { OnDamage::Mark } else { OnDamage::Report };
-            progress = self.step(object, cursor, has_found_damage, on_damage, bytes_read).await;
+            progress = self.step(object, cursor, has_found_damage, began, on_damage, bytes_read).await;
+            if let Progress::Done { has_found_damage } = progress {
+                self.note_outcome(object, has_found_damage, began, on_damage);
+            }
             verifier.stepped.notify();
         }
         verifier.claimed.borrow_mut().remove(&key);
@@ -148,22 +157,31 @@ impl Holder {
         Some(progress)
     }
 
+    fn note_outcome(&self, object: ObjectId, has_found_damage: bool, began: Serial, on_damage: OnDamage) {
+        if has_found_damage && on_damage == OnDamage::Report {
+            self.seen_damage.add(object);
+        } else if !has_found_damage && self.store.info(object).is_some_and(|copy| !copy.damaged) {
+            self.seen_damage.clear(object, began);
+        }
+    }
+
     async fn step(
         &self,
         object: ObjectId,
         from: VerifyCursor,
         had_found_damage: bool,
+        began: Serial,
         on_damage: OnDamage,
         bytes_read: &mut u64,
     ) -> Progress {
         let (rt, has_guests) = (self.peers.rt(), self.has_guests());
         let _permits = self.verifier.permits.acquire_many(if has_guests { STEPS_AT_ONCE } else { 1 }).await;
-        let began = rt.now();
+        let step_began = rt.now();
         let step = self.store.verify_step(object, from, on_damage).await;
         let has_found_damage = had_found_damage
             || (on_damage == OnDamage::Mark && self.store.info(object).is_some_and(|copy| copy.damaged));
         if has_guests {
-            let (took, drives) = (rt.now() - began, self.store.count_serving().max(1) as u32);
+            let (took, drives) = (rt.now() - step_began, self.store.count_serving().max(1) as u32);
             rt.sleep((took * SHARE / drives).saturating_sub(took).min(PAUSE_MAX)).await;
         }
         let step = match step {
@@ -175,7 +193,7 @@ impl Holder {
         *bytes_read += step.bytes_read;
         self.verifier.bytes_read.update(|total| total + step.bytes_read);
         match step.next {
-            Some(cursor) if !step.has_unmarked_damage => Progress::At { cursor, has_found_damage },
+            Some(cursor) if !step.has_unmarked_damage => Progress::At { cursor, has_found_damage, began },
             _ => Progress::Done { has_found_damage: has_found_damage || step.has_unmarked_damage },
         }
     }

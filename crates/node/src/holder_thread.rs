@@ -114,7 +114,7 @@ impl HolderThread {
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =
             Peers::new(rt.clone(), me, network, receiver, Members { membership, moved: moved.clone() });
-        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period);
+        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period).await;
         let sibling = peers.introduce();
         let this = Rc::new(Self { holder, folder, peers, views, moved, node: OnceCell::new() });
         serve(this.clone());

@@ -55,8 +55,9 @@ impl Fault {
         match presence {
             Presence::Absent => Some(Self::Absent),
             Presence::Unknown => Some(Self::Unknown),
-            Presence::Held(copy) if copy.coverage.version() < version => Some(Self::Behind),
-            Presence::Held(copy) => copy.damaged.then_some(Self::Damaged),
+            // Damage comes first, since a copy that is only behind may be excused.
+            Presence::Held(copy) if copy.damaged => Some(Self::Damaged),
+            Presence::Held(copy) => (copy.coverage.version() < version).then_some(Self::Behind),
         }
     }
 }

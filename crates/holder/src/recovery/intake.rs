@@ -183,7 +183,7 @@ impl Holder {
     }
 
     fn matches(&self, object: ObjectId, coverage: &Coverage) -> Match {
-        match self.store.info(object) {
+        match self.presence(object).held() {
             None => Match::Absent,
             Some(mine)
                 if mine.coverage.version() == Position::ZERO && coverage.version() > Position::ZERO =>
@@ -249,7 +249,13 @@ impl Holder {
                     self.fetched.add(partition);
                 }
             }
-            Match::Damaged if !fetch.urgent => self.mend_from(fetch.source, fetch.object).await,
+            Match::Damaged if !fetch.urgent => {
+                // The source is waiting to drop what may be the last good copy, so this can't wait for the operator.
+                if self.seen_damage.has(fetch.object) {
+                    self.store.verify(fetch.object).await.ok();
+                }
+                self.mend_from(fetch.source, fetch.object).await
+            }
             Match::Damaged | Match::Covered => {}
         }
     }

@@ -91,7 +91,7 @@ impl Node {
             in_use: self.gateway.disks_in_use(),
             may_have_lost_copies: has_unreported_restart
                 || !holder.all_drives_serve
-                || holder.damaged > 0
+                || holder.damaged + holder.seen_damaged > 0
                 || self.is_unreported(ruined_copies),
         }
     }

@@ -4,4 +4,5 @@
 mod fetched_copy;
 mod hand_over;
 mod hidden_drives;
+mod seen_damage;
 mod stale_answers;
