@@ -43,14 +43,29 @@ impl Objects {
         let mut near = view.first_up(object.partition(), NEAR_NODES).into_vec();
         near.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
         let (mut copies, answered) = self.copies(object, &near).await;
-        if joined(&copies).version() < wanted.version {
-            let far =
-                view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
-            if let Some(_leave) = self.peers.broadcast(answered, near.len()) {
-                copies.extend(self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await.0);
+        if joined(&copies).version() >= wanted.version {
+            let outcome = self.read_from(wanted.clone(), copies.clone()).await;
+            if outcome != Err(ReadError::Unavailable) {
+                return outcome;
             }
+            // A copy that claims all that is wanted, and hasn't served it, is damaged or on a drive that hangs.
+            // Its claim mustn't keep others from being looked for, or joined.
+            copies.retain(|(_, coverage)| coverage.version() < wanted.version);
         }
+        let far =
+            view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
+        if let Some(_leave) = self.peers.broadcast(answered, near.len()) {
+            copies.extend(self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await.0);
+        }
+        self.read_from(wanted, copies).await
+    }
 
+    /// From the best of the copies, or else from all of them joined.
+    async fn read_from(
+        &self,
+        wanted: Wanted,
+        mut copies: Vec<(NodeId, Coverage)>,
+    ) -> Result<Vec<BlockData>, ReadError> {
         // A copy serves the blocks that were written since it last missed anything.
         let since = |coverage: &Coverage| coverage.unbroken_since(wanted.version);
         copies.sort_by_key(|(_, coverage)| since(coverage));

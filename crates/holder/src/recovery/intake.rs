@@ -269,6 +269,7 @@ impl Holder {
         let store = |coverage, blocks| self.intake.time_storing(transfer.merge(coverage, blocks));
         loop {
             let (speed, fill_rate) = (self.intake.speed(), self.fill_rate());
+            let settings = self.peers.view().settings.clone();
             let pace = if urgent { Pace::FLAT_OUT } else { self.pace_of_fetch(speed, fill_rate) };
             if pace.rate == 0 {
                 return None;
@@ -306,7 +307,7 @@ impl Holder {
                 store(Coverage::default(), std::mem::take(&mut blocks)).await?;
             }
             if !urgent {
-                self.intake.inflow.pay(bytes, pace.rate).await;
+                self.pay_under(&settings, &self.intake.inflow, bytes, pace.rate).await;
             }
             if chunk.next.is_none() {
                 return Some(());

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{Pacer, race};
+use kelpie_epoch::Settings;
 use kelpie_types::{BLOCK_SIZE, Block, Content};
 
 use crate::Holder;
@@ -51,6 +53,17 @@ pub(super) fn data_bytes(blocks: &[Block]) -> u64 {
 }
 
 impl Holder {
+    /// Pays for `bytes` at a `rate` that was worked out under `settings`. The debt ends with those, or a limit that
+    /// was set far too low by mistake would go on holding for hours.
+    pub(crate) async fn pay_under(&self, settings: &Settings, pacer: &Pacer, bytes: u64, rate: u64) {
+        let mut views = self.peers.views();
+        let changed = async {
+            drop(views.wait_for(|view| view.settings != *settings).await);
+            pacer.forgive();
+        };
+        race(pacer.pay(bytes, rate), changed).await
+    }
+
     /// `speed` is that of the way between the two ends, if it has been measured.
     pub(super) fn pace(&self, speed: Option<u64>) -> Pace {
         let chosen = self.peers.view().settings.recovery_rate;

@@ -126,13 +126,14 @@ impl Holder {
         let (mut next, mut overhead) = (Some(VerifyCursor::default()), VISIT_COST);
         while let Some(from) = next {
             let rate = self.scrub_rate().await;
+            let settings = self.peers.view().settings.clone();
             let step = self.store.verify_step(object, from, OnDamage::Mark).await.ok();
             next = step.and_then(|step| step.next);
             let bytes = step.map_or(0, |step| step.bytes_read);
             scrubber.bytes_read.update(|total| total + bytes);
             let work = bytes + std::mem::take(&mut overhead);
             scrubber.round.update(|round| Round { work_done: round.work_done.saturating_add(work), ..round });
-            pacer.pay(work, rate).await;
+            self.pay_under(&settings, pacer, work, rate).await;
         }
     }
 

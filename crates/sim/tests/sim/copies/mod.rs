@@ -4,5 +4,7 @@
 mod fetched_copy;
 mod hand_over;
 mod hidden_drives;
+mod low_limit;
 mod seen_damage;
+mod short_search;
 mod stale_answers;
