@@ -74,6 +74,10 @@ struct State {
     fold: Option<Fold>,
     fetch: Option<Fetch>,
     backup: Option<(usize, Replica)>,
+    /// How many holders have been lost since health was last ok.
+    recent_losses: u8,
+    /// A bit for each of those, in scenarios where health can be ok again.
+    lost: u8,
     budget: Budget,
 }
 
@@ -112,6 +116,8 @@ enum Action {
     Lose {
         holder: usize,
     },
+    /// Health is ok: the losses are repaired, and every node has an epoch that shows them. Two more may follow.
+    ClearLosses,
     Recover(Recovery),
 }
 
@@ -130,6 +136,8 @@ impl Objects {
             fold: None,
             fetch: None,
             backup: None,
+            recent_losses: 0,
+            lost: 0,
             budget: self.scenario.budget,
         };
         if self.scenario.gateway == Gateway::Finished {
@@ -158,6 +166,14 @@ impl Objects {
                 actions.push(Action::Checkpoint);
             }
         }
+    }
+
+    /// Whether recovery has nothing left to do. Nobody can see what a gateway has been answered.
+    fn is_repaired(&self, state: &State) -> bool {
+        let version = self.store(state).history.at(state.checkpoint()).version;
+        let homes = self.scenario.homes[0].iter().map(|&home| state.holders[home].copy);
+        let all = state.holders.iter().fold(copy::span(0, version), |all, holder| all | holder.copy.coverage);
+        homes.into_iter().all(|copy| copy.damaged() == 0 && copy.covers(all))
     }
 
     fn holder_actions(&self, state: &State, holder: usize, actions: &mut Vec<Action>) {
@@ -221,9 +237,18 @@ impl Objects {
             }
             Action::Lose { holder } => {
                 state.budget.losses -= 1;
+                state.recent_losses += 1;
+                state.lost |= u8::from(state.budget.clearings > 0) << holder;
                 state.restart(holder);
                 let backup = state.backup.take_if(|(of, _)| *of == holder);
                 state.holders[holder].copy = backup.map(|(_, copy)| copy).unwrap_or_default();
+            }
+            Action::ClearLosses => {
+                state.budget.clearings -= 1;
+                if let Some(fold) = state.fold.as_mut().filter(|_| store.keeps(Rule::AnswersEndWithLoss)) {
+                    fold.stored_on &= !state.lost;
+                }
+                (state.recent_losses, state.lost) = (0, 0);
             }
             Action::Recover(step) => self.recover(state, step),
         }
@@ -249,6 +274,9 @@ impl Model for Objects {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         self.gateway_actions(state, actions);
+        if state.lost != 0 && self.is_repaired(state) {
+            actions.push(Action::ClearLosses);
+        }
         for holder in 0..self.scenario.holders {
             self.holder_actions(state, holder, actions);
             self.recovery_actions(state, holder, actions);

@@ -63,7 +63,7 @@ impl Objects {
             let elsewhere = store.write_back(0, state.committed);
             return copies.into_iter().all(|copy| serves_all(store, state, &store.fetch(&copy, &elsewhere)));
         }
-        let more = COPIES - 1 - u32::from(self.scenario.budget.losses - state.budget.losses);
+        let more = COPIES - 1 - u32::from(state.recent_losses);
         (0u8..1 << self.scenario.holders).filter(|lost| lost.count_ones() == more).all(|lost| {
             let left = || {
                 copies.clone().enumerate().filter(move |(at, _)| lost >> at & 1 == 0).map(|(_, copy)| copy)

@@ -18,6 +18,8 @@ pub enum Rule {
     LaterFloorMeansGone,
     /// A checkpoint waits for two holders.
     WriteBackOnThree,
+    /// A holder's answer still counts once the gateway has an epoch that shows its loss.
+    AnswersEndWithLoss,
     /// Retain also works on a copy whose version is below a pin.
     RetainWaitsForVersion,
     /// Retain also discards blocks from after its checkpoint.

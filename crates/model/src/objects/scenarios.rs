@@ -31,6 +31,8 @@ pub struct Budget {
     pub tears: u8,
     /// Holders emptied or rolled back. At most two.
     pub losses: u8,
+    /// Returns of health to ok, after which earlier losses no longer count among the two.
+    pub clearings: u8,
     pub backups: u8,
     pub fetches: u8,
     pub drops: u8,
@@ -63,7 +65,15 @@ pub struct Scenario {
 impl Scenario {
     /// The first holder is the only home. There are no faults, until the methods below add them.
     const fn finished(name: &'static str, holders: usize, histories: Histories) -> Self {
-        let budget = Budget { gateway_crashes: 0, tears: 0, losses: 0, backups: 0, fetches: 0, drops: 0 };
+        let budget = Budget {
+            gateway_crashes: 0,
+            tears: 0,
+            losses: 0,
+            clearings: 0,
+            backups: 0,
+            fetches: 0,
+            drops: 0,
+        };
         Self { name, histories, gateway: Gateway::Finished, holders, homes: &[&[0]], budget, reaches: &[] }
     }
 
@@ -88,6 +98,11 @@ impl Scenario {
 
     const fn losses(mut self, count: u8) -> Self {
         self.budget.losses = count;
+        self
+    }
+
+    const fn clearings(mut self, count: u8) -> Self {
+        self.budget.clearings = count;
         self
     }
 
@@ -155,6 +170,13 @@ const SNAPSHOT_WRITE_BACK: Scenario =
         .backups(1)
         .reaching(&[AheadOfSuccessor]);
 
+/// A holder that has answered is lost and repaired, and health is ok again, before the others answer.
+const LOSS_DURING_WRITE_BACK: Scenario =
+    Scenario::running("loss_during_write_back", Just(&[Write(0), Write(1)]))
+        .losses(1)
+        .clearings(1)
+        .fetches(1);
+
 /// Two nodes in different epochs each take the other for a home.
 const CROSSED_DROPS: Scenario = Scenario::running("crossed_drops", Just(&[Write(0)]))
     .homes(&[&[0, 1, 2], &[0, 1, 3]])
@@ -220,6 +242,7 @@ pub const QUICK: &[Scenario] = &[
     WRITE_BACK,
     TORN_WRITE_BACK,
     SNAPSHOT_WRITE_BACK,
+    LOSS_DURING_WRITE_BACK,
     CROSSED_DROPS,
     DROP_DURING_WRITES,
 ];
@@ -237,6 +260,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::PatchReadChecksGaps, ONE_COPY),
     (Rule::LaterFloorMeansGone, ONE_COPY),
     (Rule::WriteBackOnThree, WRITE_BACK),
+    (Rule::AnswersEndWithLoss, LOSS_DURING_WRITE_BACK),
     (Rule::RetainSparesNewerBlocks, ONE_COPY),
     (Rule::RetainSparesOlderBlocks, RANGES),
     (Rule::RemovalJudgesBirth, RANGES),
