@@ -149,6 +149,15 @@ pub enum Refusal {
     Migrating { from: String, to: String },
     #[error("that export has been ended, or is not served at this node")]
     ExportEnded,
+    #[error("another QEMU has been served since this one was; stop this one")]
+    DeviceReplaced,
+    #[error(
+        "the node that the guest left has not handed it over, so it may have arrived without pages or answers; \
+         stop this QEMU, and resume the guest at its source or boot it again"
+    )]
+    NotHandedOver,
+    #[error("the guest had lost cached writes before it came here; boot it again in a new QEMU")]
+    ArrivedWithLoss,
     #[error("node {node} does not answer, and its VM may still be running; if it is not, add --force")]
     NodeSilent { node: String },
     #[error(

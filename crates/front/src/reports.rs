@@ -42,6 +42,8 @@ pub struct DiskDetails {
     /// The node that has a client on it.
     pub attached_to: Option<String>,
     pub reservation: Option<ReservationInfo>,
+    /// The node at which a vhost-user guest arrived without a hand-over from its source, and so was served nothing.
+    pub stranded_at: Option<String>,
     pub snapshots: u64,
     pub limits: Limits,
 }

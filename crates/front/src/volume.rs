@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{CacheMode, Error, OutagePolicy};
+use crate::{CacheMode, DeviceChange, Error, OutagePolicy};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
@@ -106,5 +106,9 @@ pub trait Exports: 'static {
     /// connection. It can't be deceived by the loss of one, so a reservation that has lost some serves again.
     async fn open_flushed(&self, export: &str) -> Result<Self::Volume, Error> {
         self.open(export).await
+    }
+    /// Commits a change to which vhost-user device a disk serves. It needs no volume. Without a log, nothing is let in.
+    async fn change_device(&self, _export: &str, _change: DeviceChange) -> Result<(), Error> {
+        Err(Error::Unavailable)
     }
 }

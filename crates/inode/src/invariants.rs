@@ -22,6 +22,7 @@ impl Action {
                 check_name(name).is_ok()
             }
             Self::Reservation(change) => change.is_well_formed(),
+            Self::Device(record) => check_name(&record.node).is_ok(),
             Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
             _ => true,
         }
@@ -45,6 +46,7 @@ impl Meta {
             Action::Snapshot { name, .. } => !self.deleted && self.snapshot(name).is_none(),
             Action::Rollback { name } => self.snapshot(name).is_some(),
             Action::Reservation(change) => change.vet(self.reservation.as_ref()) == Ok(Verdict::Append),
+            Action::Device(record) => self.device.vet(record) == Ok(true),
             Action::Hold { snapshot, .. } => self.visible_snapshots().any(|held| held.position == *snapshot),
             _ => true,
         }

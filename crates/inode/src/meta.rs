@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_front::{CacheMode, Limits, Refusal};
+use kelpie_front::{CacheMode, DeviceState, Limits, Refusal};
 use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub struct Meta {
     pub snapshot_lists: Vec<SnapshotList>,
     pub attached: Option<Attached>,
     pub reservation: Option<Reservation>,
+    /// It outlasts a reservation, so that a saved VM can be restored on another host.
+    pub device: DeviceState,
     pub recent: Recent,
     pub deleted: bool,
     /// It has had objects of its own.
@@ -104,6 +106,7 @@ impl Meta {
             snapshot_lists: Vec::new(),
             attached: None,
             reservation: None,
+            device: DeviceState::default(),
             recent: Recent::default(),
             deleted: false,
             written: false,
@@ -190,6 +193,7 @@ impl Meta {
             Action::Reservation(change) if change.vet(self.reservation.as_ref())? == Verdict::AlreadyDone => {
                 return Ok(Verdict::AlreadyDone);
             }
+            Action::Device(record) if !self.device.vet(record)? => return Ok(Verdict::AlreadyDone),
             Action::Resize { size } if *size < self.size => {
                 return Err(Refusal::WouldShrink { size: self.size });
             }
@@ -343,8 +347,11 @@ impl Meta {
                 self.set_reservation(None);
             }
             Action::Reservation(change) => {
-                self.set_reservation(change.apply(self.reservation.clone(), position))
+                self.set_reservation(change.apply(self.reservation.clone(), position));
+                let nodes = self.reserved_at();
+                self.device.stranded_at.take_if(|node| !nodes.contains(node));
             }
+            Action::Device(record) => self.device.apply(record),
             Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }

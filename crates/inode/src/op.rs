@@ -1,7 +1,7 @@
 //! The records of a disk's log.
 
 use bytes::Bytes;
-use kelpie_front::Limits;
+use kelpie_front::{DeviceRecord, Limits};
 use kelpie_types::{BLOCK_SIZE, DiskId, Life, NodeId, ObjectId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +96,7 @@ pub enum Action {
     Reservation(ReservationChange),
     /// The live inode's patches become stored pages.
     StoreInode,
+    Device(DeviceRecord),
 }
 
 /// One record, decoded.
@@ -182,7 +183,12 @@ impl Action {
             Self::Reservation(_) => Some("reservation".into()),
             Self::Refused { intent } => Some(format!("refused {intent}")),
             Self::Stopped => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),
-            Self::Flattened | Self::Listed(_) | Self::Freeze | Self::Salvaged | Self::StoreInode => None,
+            Self::Flattened
+            | Self::Listed(_)
+            | Self::Freeze
+            | Self::Salvaged
+            | Self::StoreInode
+            | Self::Device(_) => None,
         }
     }
 }

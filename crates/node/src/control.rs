@@ -2,9 +2,10 @@
 
 use kelpie_env::Instant;
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DriveCommand,
-    Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
-    ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo, check_name, check_size, is_reserved,
+    CheckOptions, CheckReport, ClusterCommand, Control, DeviceChange, DiskCommand, DiskDetails, DiskSummary,
+    DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal,
+    ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo, check_name,
+    check_size, is_reserved,
 };
 use kelpie_gateway::{Handle, Settle};
 use kelpie_inode::{Action, Inode, Reservation};
@@ -152,6 +153,7 @@ impl Control for Node {
                 shared: bytes(allocation.inherited),
                 attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
                 reservation: meta.reservation.as_ref().map(Reservation::info),
+                stranded_at: meta.device.stranded_at.clone(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
             });
@@ -252,5 +254,15 @@ impl Exports for Node {
             Some(export) => self.open_reserved(export, true).await,
             None => self.open(export).await,
         }
+    }
+
+    async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
+        let deadline = self.deadline();
+        if is_reserved(export) {
+            let export = parse_reserved(export)?;
+            return self.gateway.change_device(export.disk, Some(export), change, deadline).await;
+        }
+        let disk = DiskId(self.find(export, deadline).await?.id);
+        self.gateway.change_device(disk, None, change, deadline).await
     }
 }

@@ -65,6 +65,7 @@ impl Control for Pretend {
                 shared: 0,
                 attached_to: (disk.clients > 0).then(|| "n0".into()),
                 reservation: None,
+                stranded_at: None,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
             }

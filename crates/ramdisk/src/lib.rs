@@ -12,8 +12,8 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use kelpie_front::{
-    BLOCK_SIZE, CacheMode, Error, Exports, Extent, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX,
-    Refusal, Volume, VolumeInfo,
+    BLOCK_SIZE, CacheMode, DeviceChange, DeviceRecord, DeviceState, Error, Exports, Extent, IoError,
+    OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
 };
 use tokio::sync::watch;
 
@@ -77,6 +77,17 @@ impl Exports for RamDisks {
         volume.0.failure.borrow_mut().take_if(|(_, error)| *error == IoError::WritesLost);
         Ok(volume)
     }
+
+    async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
+        self.describe(export).await?;
+        let disk = self.find(export)?;
+        let mut device = disk.device.borrow_mut();
+        let record = DeviceRecord { change, node: "ram".into(), seen: device.run() };
+        if device.vet(&record)? {
+            device.apply(&record);
+        }
+        Ok(())
+    }
 }
 
 #[derive(Default)]
@@ -94,6 +105,7 @@ pub struct RamDisk {
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
     refusal: RefCell<Option<Error>>,
+    device: RefCell<DeviceState>,
     is_out: Cell<bool>,
     is_yielding: Cell<bool>,
     /// Each [`Lent`] has a clone.
@@ -169,6 +181,11 @@ impl RamDisk {
     /// How many reads' buffers are being kept alive. In a gateway, each could be far larger than its read.
     pub fn buffers_lent(&self) -> usize {
         Arc::strong_count(&self.loans) - 1
+    }
+
+    /// Whether a vhost-user guest has arrived without a hand-over.
+    pub fn has_stranded_guest(&self) -> bool {
+        self.device.borrow().stranded_at.is_some()
     }
 
     pub fn clients(&self) -> usize {

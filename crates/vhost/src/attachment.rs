@@ -1,23 +1,28 @@
 //! When a QEMU counts as the disk's client.
 //!
 //! Not on connecting: a migration's destination connects while the source is still running. It attaches
-//! when it starts a ring, and stays attached through pauses and reboots, until it leaves or migrates away.
+//! when its guest runs, and stays attached through pauses and reboots, until it leaves or migrates away.
+//! But each start of its rings must be let in by the disk's log before it is served.
 
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use kelpie_front::{Error, Exports, Refusal};
+use kelpie_front::{DeviceChange, Error, Exports, Origin, Refusal, is_snapshot};
 use tokio::time::{Instant, sleep};
-use tracing::warn;
+use tracing::{error, warn};
 
 use crate::Target;
+use crate::mark::{Mark, Standing};
 
 /// Ample for a migration's source to let go. Any longer, and a VM started twice by mistake would lie
 /// in wait to snatch the disk.
 const IN_USE_WAIT_MAX: Duration = Duration::from_secs(3);
-const RETRY: Duration = Duration::from_millis(50);
+/// A hand-over that takes longer is reported as missing, though it is still waited for.
+const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
+pub const RETRY: Duration = Duration::from_millis(50);
+const STRANDED_RETRY: Duration = Duration::from_secs(1);
 
 /// What is known of the writes that the guest made before this attachment.
 #[derive(Clone, Copy)]
@@ -26,64 +31,167 @@ pub enum Earlier {
     Unknown,
 }
 
-pub enum Attachment<V> {
-    Detached,
+/// Gives nothing if the guest is refused.
+pub type Opening<V> = LocalBoxFuture<'static, Option<Rc<V>>>;
+
+pub struct Attachment<V> {
+    volume: Option<Rc<V>>,
+    state: State<V>,
+}
+
+enum State<V> {
+    Stopped,
     /// Until the guest's first request.
     Deferred,
-    Opening(LocalBoxFuture<'static, Option<V>>),
-    Open(Rc<V>),
+    Opening(Opening<V>),
+    Open,
     /// Requests fail until the device is started again.
     Refused,
 }
 
 impl<V: 'static> Attachment<V> {
-    pub fn may_open(&self) -> bool {
-        matches!(self, Self::Detached | Self::Deferred | Self::Refused)
+    pub fn new() -> Self {
+        Self { volume: None, state: State::Stopped }
     }
 
     pub fn is_deferred(&self) -> bool {
-        matches!(self, Self::Deferred)
+        matches!(self.state, State::Deferred)
     }
 
-    pub fn open<E: Exports<Volume = V>>(&mut self, exports: &Rc<E>, target: &Target, earlier: Earlier) {
-        if self.may_open() {
-            *self = Self::Opening(Box::pin(open(exports.clone(), target.clone(), earlier)));
+    pub fn is_refused(&self) -> bool {
+        matches!(self.state, State::Refused)
+    }
+
+    pub fn defer(&mut self) {
+        self.state = State::Deferred;
+    }
+
+    pub fn refuse(&mut self) {
+        *self = Self { volume: None, state: State::Refused };
+    }
+
+    pub fn open<E: Exports<Volume = V>>(&mut self, application: Application<E>) {
+        self.state = State::Opening(Box::pin(application.pursue(self.volume.clone())));
+    }
+
+    /// The rings have stopped. Returns the opening, if that has yet to end.
+    pub fn stop(&mut self) -> Option<Opening<V>> {
+        match std::mem::replace(&mut self.state, State::Stopped) {
+            State::Opening(opening) => Some(opening),
+            _ => None,
         }
+    }
+
+    pub fn let_go(&mut self) {
+        self.volume = None;
     }
 
     /// Whether requests can be given an answer, good or bad.
     pub fn poll_settled(&mut self, cx: &mut Context<'_>) -> bool {
-        if let Self::Opening(opening) = self
+        if let State::Opening(opening) = &mut self.state
             && let Poll::Ready(volume) = opening.as_mut().poll(cx)
         {
-            *self = volume.map_or(Self::Refused, |volume| Self::Open(Rc::new(volume)));
+            self.state = if volume.is_some() { State::Open } else { State::Refused };
+            self.volume = volume;
         }
-        matches!(self, Self::Open(_) | Self::Refused)
+        matches!(self.state, State::Open | State::Refused)
     }
 
+    /// What the session holds, whether or not its guest may use it now.
     pub fn volume(&self) -> Option<&Rc<V>> {
-        if let Self::Open(volume) = self { Some(volume) } else { None }
+        self.volume.as_ref()
+    }
+
+    pub fn volume_for_requests(&self) -> Option<&Rc<V>> {
+        self.volume().filter(|_| matches!(self.state, State::Open))
     }
 }
 
-async fn open<E: Exports>(exports: Rc<E>, target: Target, earlier: Earlier) -> Option<E::Volume> {
-    let mut first_in_use = None;
-    loop {
-        let opened = match earlier {
-            Earlier::Flushed => exports.open_flushed(&target.export).await,
-            Earlier::Unknown => exports.open(&target.export).await,
-        };
-        match opened {
-            Ok(volume) => return Some(volume),
-            Err(Error::Refused(Refusal::InUse { .. }))
-                if first_in_use.get_or_insert_with(Instant::now).elapsed() < IN_USE_WAIT_MAX => {}
-            Err(Error::Refused(refusal)) => {
-                warn!(disk = &*target.name, %refusal, "cannot attach a guest's disk, so its requests will fail");
-                return None;
+/// A device's request to be served, for one start of its rings.
+pub struct Application<E> {
+    pub exports: Rc<E>,
+    pub target: Target,
+    pub mark: Mark,
+    pub origin: Origin,
+    pub earlier: Earlier,
+}
+
+impl<E: Exports> Application<E> {
+    async fn pursue(self, held: Option<Rc<E::Volume>>) -> Option<Rc<E::Volume>> {
+        let volume = async { if let Some(held) = held { Ok(held) } else { self.open().await.map(Rc::new) } };
+        let served = async {
+            if matches!(self.origin, Origin::Boot | Origin::Reset) {
+                // A guest that finds the disk in use must not have displaced the one that is using it.
+                let volume = volume.await?;
+                self.start().await.map(|()| volume)
+            } else {
+                // Nor may an old QEMU hold the disk, even for a moment, or vouch for its successor's writes.
+                self.start().await?;
+                volume.await
             }
-            // Its requests time out one by one, but later ones should work once the outage is over.
-            Err(Error::Unavailable | Error::Unknown) => {}
+        };
+        let disk = &*self.target.name;
+        let warn =
+            |refusal: &Refusal| warn!(disk, %refusal, "cannot attach a guest's disk, so it isn't served");
+        served.await.inspect_err(warn).ok()
+    }
+
+    async fn open(&self) -> Result<E::Volume, Refusal> {
+        let mut first_in_use = None;
+        // After a hand-over the disk is this guest's, however long the source keeps it.
+        let is_heir = matches!(self.origin, Origin::Arrival { .. });
+        loop {
+            let opened = match self.earlier {
+                Earlier::Flushed => self.exports.open_flushed(&self.target.export).await,
+                Earlier::Unknown => self.exports.open(&self.target.export).await,
+            };
+            match opened {
+                Ok(volume) => return Ok(volume),
+                Err(Error::Refused(Refusal::InUse { .. }))
+                    if is_heir
+                        || first_in_use.get_or_insert_with(Instant::now).elapsed() < IN_USE_WAIT_MAX => {}
+                Err(Error::Refused(refusal)) => return Err(refusal),
+                // Its requests time out one by one, but later ones should work once the outage is over.
+                Err(Error::Unavailable | Error::Unknown) => {}
+            }
+            sleep(RETRY).await;
         }
-        sleep(RETRY).await;
+    }
+
+    /// Has the log let this run in.
+    async fn start(&self) -> Result<(), Refusal> {
+        let (run, export, began) = (self.mark.run(), &*self.target.export, Instant::now());
+        if is_snapshot(export) {
+            // It has no log to take a hand-over, and for that reason QEMU isn't offered migration.
+            if matches!(self.origin, Origin::Arrival { .. }) {
+                return Err(Refusal::NotHandedOver);
+            }
+            self.mark.set_standing(Standing::Admitted);
+            return Ok(());
+        }
+        let (mut is_logged, mut is_recorded) = (false, false);
+        loop {
+            match self.exports.change_device(export, DeviceChange::Start(run, self.origin)).await {
+                Ok(()) => break,
+                Err(Error::Refused(cause @ Refusal::NotHandedOver)) if began.elapsed() >= HAND_OVER_WAIT => {
+                    if !std::mem::replace(&mut is_logged, true) {
+                        error!(disk = &*self.target.name, %cause, "serving nothing to a guest that has arrived");
+                    }
+                    is_recorded = is_recorded
+                        || self.exports.change_device(export, DeviceChange::Strand(run)).await.is_ok();
+                    sleep(STRANDED_RETRY).await;
+                }
+                Err(Error::Refused(refusal @ Refusal::ArrivedWithLoss)) => {
+                    // Its rings are whole, so it can be given errors. The log will refuse it from now on.
+                    self.mark.set_standing(Standing::Admitted);
+                    return Err(refusal);
+                }
+                Err(Error::Refused(Refusal::NotHandedOver | Refusal::Superseded))
+                | Err(Error::Unavailable | Error::Unknown) => sleep(RETRY).await,
+                Err(Error::Refused(refusal)) => return Err(refusal),
+            }
+        }
+        self.mark.set_standing(Standing::Admitted);
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@
 //! | moving the used index | an intent, and another used index  | forgotten               |
 //! | `answered`            | no number                          | forgotten               |
 //!
-//! After the last queue's record comes one more word, the mark that `unsaved` keeps.
+//! After the last queue's record comes the device's `mark`.
 
 use std::fs::File;
 use std::io;
@@ -25,6 +25,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vhost::vhost_user::message::VhostUserInflight;
 use vm_memory::{MmapRegion, VolatileMemory};
 
+use crate::mark::{MARK_SIZE, Mark};
 use crate::{Hangup, memory};
 
 const WORD_SIZE: usize = size_of::<u64>();
@@ -32,7 +33,7 @@ const WORD_SIZE: usize = size_of::<u64>();
 const INTENT: u64 = 1 << 32;
 
 fn size_for(shape: &VhostUserInflight) -> u64 {
-    (u64::from(shape.num_queues) * (1 + u64::from(shape.queue_size)) + 1) * WORD_SIZE as u64
+    u64::from(shape.num_queues) * (1 + u64::from(shape.queue_size)) * WORD_SIZE as u64 + MARK_SIZE as u64
 }
 
 pub fn create(shape: &VhostUserInflight) -> io::Result<(VhostUserInflight, File)> {
@@ -56,7 +57,7 @@ impl Records {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark(self.region.clone())
+        Mark::at_end_of(self.region.clone())
     }
 
     pub fn of_queue(&self, index: usize, size: u16) -> Result<Record, Hangup> {
@@ -65,35 +66,6 @@ impl Records {
         }
         let start = index * (1 + usize::from(self.shape.queue_size));
         Ok(Record { region: self.region.clone(), start, size, last_number: 0 })
-    }
-}
-
-pub struct Mark(Rc<MmapRegion>);
-
-/// What a mark says of the writes that its guest has been told of.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Writes {
-    /// The mark is blank: the guest has just reset the device, or has migrated here.
-    Unknown = 0,
-    Unsaved = 1,
-    Saved = 2,
-}
-
-impl Mark {
-    pub fn get(&self) -> Writes {
-        match self.word().load(Acquire) {
-            0 => Writes::Unknown,
-            2 => Writes::Saved,
-            _ => Writes::Unsaved,
-        }
-    }
-
-    pub fn set(&self, writes: Writes) {
-        self.word().store(writes as u64, Release);
-    }
-
-    fn word(&self) -> &AtomicU64 {
-        self.0.get_atomic_ref(self.0.size() - WORD_SIZE).expect("the region's size was checked")
     }
 }
 

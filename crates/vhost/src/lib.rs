@@ -5,6 +5,7 @@
 //! decodes the set-up messages for a task (`session`), which takes `request`s from the `ring`s and runs them.
 //! `inflight` lets a restarted node pick up exactly the requests that its last life left unanswered,
 //! and `unsaved` tells it whether that life may have lost writes that it did answer.
+//! A guest passes to another QEMU only through the disk's log: see `session::history` and `session::handover`.
 
 mod accept;
 mod attachment;
@@ -13,6 +14,7 @@ mod config;
 mod control;
 mod folder;
 mod inflight;
+mod mark;
 mod memory;
 mod note;
 mod queued;

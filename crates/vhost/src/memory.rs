@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
 use vhost::vhost_user::message::{VhostUserLog, VhostUserMemoryRegion};
 use vm_memory::{
@@ -21,6 +21,20 @@ pub struct Memory {
     /// A bit for each guest page.
     log: Option<MmapRegion>,
     pub logging: bool,
+}
+
+/// QEMU clears each bit as it reads it, all in one pass. So one page stands for the rest.
+pub struct UnreadLog {
+    log: MmapRegion,
+    page: u64,
+}
+
+impl UnreadLog {
+    pub fn has_been_read(&self) -> bool {
+        let byte =
+            self.log.get_atomic_ref::<AtomicU8>((self.page / 8) as usize).expect("the page is in the log");
+        byte.load(Ordering::SeqCst) & 1 << (self.page % 8) == 0
+    }
 }
 
 /// Checks the file's length, since touching a mapping beyond it would kill the node.
@@ -47,8 +61,27 @@ impl Memory {
     }
 
     pub fn set_log(&mut self, log: VhostUserLog, file: File) -> Result<(), Hangup> {
+        let is_late = self.awaits_log();
         self.log = Some(map(file, log.mmap_offset, log.mmap_size)?);
+        // On a hang-up QEMU drops the last log unread, and nothing says which pages were in that.
+        if is_late {
+            self.table
+                .iter()
+                .for_each(|at| self.mark_written(GuestAddress(at.guest_phys_addr), at.memory_size));
+        }
         Ok(())
+    }
+
+    /// During a migration, QEMU starts the rings before it sends the log.
+    pub fn awaits_log(&self) -> bool {
+        self.logging && self.log.is_none()
+    }
+
+    /// For when the rings have stopped, since QEMU then reads the log once more and frees it.
+    pub fn close_log(&mut self, used_ring: u64) -> Option<UnreadLog> {
+        self.mark_written(GuestAddress(used_ring), 1);
+        let (log, page) = (self.log.take().filter(|_| self.logging)?, used_ring / LOG_PAGE_SIZE);
+        (page / 64 < log.size() as u64 / 8).then_some(UnreadLog { log, page })
     }
 
     /// Rings are named by where they are in QEMU's own address space.
@@ -69,9 +102,14 @@ impl Memory {
     /// Must follow the write: QEMU clears a page's bit and then copies the page.
     pub fn mark_written(&self, address: GuestAddress, length: u64) {
         let Some(log) = self.log.as_ref().filter(|_| self.logging) else { return };
-        for page in address.0 / LOG_PAGE_SIZE..address.0.saturating_add(length).div_ceil(LOG_PAGE_SIZE) {
-            let Ok(byte) = log.get_atomic_ref::<AtomicU8>((page / 8) as usize) else { return };
-            byte.fetch_or(1 << (page % 8), Ordering::SeqCst);
+        let (mut page, end) =
+            (address.0 / LOG_PAGE_SIZE, address.0.saturating_add(length).div_ceil(LOG_PAGE_SIZE));
+        // A word at a time, since this may be all of the guest's memory.
+        while page < end {
+            let Ok(word) = log.get_atomic_ref::<AtomicU64>((page / 64 * 8) as usize) else { return };
+            let count = (64 - page % 64).min(end - page);
+            word.fetch_or((u64::MAX >> (64 - count) << (page % 64)).to_le(), Ordering::SeqCst);
+            page += count;
         }
     }
 }

@@ -71,11 +71,46 @@ impl Ring {
 
     /// Whether a request has been answered on it, here or on another host, since the device was reset.
     pub fn has_been_used(&self, memory: &Memory) -> bool {
-        const FIRST_ENTRY: u64 = 4;
         // The index wraps round to zero, but an entry always has the length of a status byte at least.
-        let first_entry = GuestAddress(self.queue.used_ring().wrapping_add(FIRST_ENTRY));
-        let is_blank = || memory.guest.read_obj::<u64>(first_entry).is_ok_and(|entry| entry == 0);
-        self.is_started() && (self.queue.next_used() != 0 || !is_blank())
+        self.is_started() && (self.queue.next_used() != 0 || self.used_entry(memory, 0) != [0; 2])
+    }
+
+    /// Of how far it has got, and of its [stamp](Self::stamp). A device's is the sum of its rings'.
+    pub fn digest(&self, memory: &Memory, index: usize) -> u64 {
+        if !self.has_been_used(memory) {
+            return 0;
+        }
+        let next = self.queue.next_used();
+        let words = [index as u32, next.into()].into_iter().chain(self.used_entry(memory, next));
+        // FNV-1a, which is the same in every release.
+        let step = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+        words.flat_map(u32::to_le_bytes).fold(0xcbf2_9ce4_8422_2325, step)
+    }
+
+    /// Puts `nonce` where the next answer will go, unless the guest may have yet to read what is there.
+    pub fn stamp(&self, memory: &Memory, nonce: u32) {
+        let (next, size) = (self.queue.next_used(), self.queue.size());
+        let [head, length] = self.used_entry(memory, next);
+        // A guest reads answers in order, and doesn't use a head again until it has read that one's.
+        let is_head_reused = || (1..size).any(|on| self.used_entry(memory, next.wrapping_add(on))[0] == head);
+        if !self.broken && (length == 0 || head >= size.into() || is_head_reused()) {
+            let entry = [u32::MAX, nonce].map(u32::to_le_bytes);
+            // The ring was found to be within the guest's memory when it started.
+            let _ = memory.write(self.used_entry_address(next), entry.as_flattened());
+        }
+    }
+
+    /// A head and a length.
+    fn used_entry(&self, memory: &Memory, index: u16) -> [u32; 2] {
+        memory
+            .guest
+            .read_obj::<[u32; 2]>(self.used_entry_address(index))
+            .unwrap_or_default()
+            .map(u32::from_le)
+    }
+
+    fn used_entry_address(&self, index: u16) -> GuestAddress {
+        GuestAddress(self.queue.used_ring().wrapping_add(4 + 8 * u64::from(index % self.queue.size())))
     }
 
     pub fn start(

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 
 use kelpie_front::{CacheMode, IoError, Volume};
 
-use crate::inflight::{Mark, Writes};
+use crate::mark::{Mark, Writes};
 
 #[derive(Default)]
 pub struct Unsaved {
@@ -22,7 +22,7 @@ impl Unsaved {
     /// QEMU brings a blank one when the guest resets the device.
     pub fn keep_in(&self, mark: Mark) {
         if self.any() {
-            mark.set(Writes::Unsaved);
+            mark.set_writes(Writes::Unsaved);
         }
         self.mark.replace(Some(mark));
     }
@@ -37,7 +37,7 @@ impl Unsaved {
     }
 
     pub fn marked(&self) -> Writes {
-        self.mark.borrow().as_ref().map_or(Writes::Unknown, Mark::get)
+        self.mark.borrow().as_ref().map_or(Writes::Unknown, Mark::writes)
     }
 
     /// Counts the guest as having unsaved writes until a flush succeeds.
@@ -46,7 +46,7 @@ impl Unsaved {
         self.publish();
     }
 
-    /// The disk has said so, and no flush will succeed until the guest starts afresh.
+    /// The disk has said so, and no flush will succeed in this session.
     pub fn are_lost(&self) -> bool {
         self.are_lost.get()
     }
@@ -76,7 +76,7 @@ impl Unsaved {
 
     pub fn publish(&self) {
         if let Some(mark) = &*self.mark.borrow() {
-            mark.set(if self.any() { Writes::Unsaved } else { Writes::Saved });
+            mark.set_writes(if self.any() { Writes::Unsaved } else { Writes::Saved });
         }
     }
 }

@@ -220,6 +220,10 @@ impl Session {
         action: &Action,
         verdict: Result<Verdict, Refusal>,
     ) -> Result<Verdict, Refusal> {
+        // It has no ticket, and an arrival that is refused is meant to get in once its hand-over has.
+        if matches!(action, Action::Device(_)) {
+            return verdict;
+        }
         let was_refused = self.head.borrow().has_refused(ticket, seen, action);
         match verdict {
             Ok(Verdict::Append) if was_refused => return Err(Refusal::Superseded),

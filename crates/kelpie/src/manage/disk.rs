@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use kelpie_api::Client;
-use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, check_size};
+use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, Refusal, check_size};
 
 use super::snapshot::SnapshotName;
 use super::{export, import, limit, reserve, tree};
@@ -202,7 +202,10 @@ fn show(disk: &DiskDetails) -> String {
         ("Snapshots", disk.snapshots.to_string()),
         ("Limits", limit::describe(&disk.limits)),
     ];
-    table(rows.map(|(label, value)| [label.into(), value]))
+    let stranded = disk.stranded_at.as_ref();
+    let stranded =
+        stranded.map(|node| ("Not served", format!("a guest at {node}: {}", Refusal::NotHandedOver)));
+    table(rows.into_iter().chain(stranded).map(|(label, value)| [label.into(), value]))
 }
 
 fn mode(cache: CacheMode) -> String {

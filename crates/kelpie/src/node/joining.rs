@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use kelpie_front::{Error, Exports, PATIENCE, VolumeInfo};
+use kelpie_front::{DeviceChange, Error, Exports, PATIENCE, VolumeInfo};
 use kelpie_node::{Handle, Node};
 use tokio::sync::SetOnce;
 
@@ -44,5 +44,9 @@ impl Exports for Joining {
 
     async fn open_flushed(&self, export: &str) -> Result<Handle, Error> {
         self.joined().await?.open_flushed(export).await
+    }
+
+    async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
+        self.joined().await?.change_device(export, change).await
     }
 }

@@ -4,16 +4,13 @@ use std::fs::File;
 use std::pin::pin;
 use std::task::Poll;
 
-use futures::future::Fuse;
 use kelpie_front::Exports;
-use tracing::warn;
 use vhost::vhost_user::message::VhostUserVirtioFeatures;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::QueueT;
 
 use super::Session;
 use crate::Hangup;
-use crate::attachment::Attachment;
 use crate::config::QUEUES_MAX;
 use crate::control::{Command, RingCommand};
 use crate::inflight::Records;
@@ -42,6 +39,7 @@ impl<E: Exports> Session<E> {
 
     /// QEMU asks when it starts and when it is sent a notice, but not when it reconnects.
     async fn tell_size(&mut self) -> Result<u64, Hangup> {
+        self.history.note_question_of_size();
         let bytes = match self.size.known() {
             Some(bytes) => bytes,
             None => {
@@ -88,33 +86,30 @@ impl<E: Exports> Session<E> {
         let is_first = !self.rings.iter().any(Ring::is_started);
         let ring = &mut self.rings[index];
         ring.set_kick(kick)?;
-        if !ring.is_started() {
-            let record = self.records.as_ref().map(|all| all.of_queue(index, ring.queue.size()));
-            ring.start(&self.memory.borrow(), event_index, record.transpose()?)?;
+        if ring.is_started() {
+            return Ok(());
         }
-        if is_first || self.attachment.is_deferred() {
-            self.attach();
+        let record = self.records.as_ref().map(|all| all.of_queue(index, ring.queue.size()));
+        ring.start(&self.memory.borrow(), event_index, record.transpose()?)?;
+        if is_first {
+            self.begin_run();
         }
+        self.note_started(index);
         Ok(())
     }
 
     async fn stop_ring(&mut self, index: usize) -> Result<u16, Hangup> {
+        if !self.rings[index].is_idle() && self.memory.borrow().awaits_log() {
+            return Err(Hangup::Protocol("a ring was stopped with requests that wait for the log"));
+        }
         self.rings[index].enabled = false;
         self.serve_until(|this, _| if this.rings[index].is_idle() { Poll::Ready(()) } else { Poll::Pending })
             .await?;
-        let base = self.rings[index].stop();
-
-        // Stopping while pages are being logged is a migration's last step. The destination can't start
-        // before this is answered, so there are never two writers. If it fails, the rings start again here.
-        if self.memory.borrow().logging && !self.rings.iter().any(Ring::is_started) {
-            self.saving = Fuse::terminated();
-            if let Some(volume) = self.attachment.volume()
-                && let Err(error) = self.unsaved.flush(&**volume).await
-            {
-                warn!(disk = &*self.target.name, %error, "cannot save a migrating guest's writes; keeping its disk");
-            } else {
-                self.attachment = Attachment::Detached;
-            }
+        let ring = &mut self.rings[index];
+        self.stopped_rings = self.stopped_rings.wrapping_add(ring.digest(&self.memory.borrow(), index));
+        let (was_started, used_ring, base) = (ring.is_started(), ring.queue.used_ring(), ring.stop());
+        if was_started && !self.rings.iter().any(Ring::is_started) {
+            self.end_run(used_ring).await;
         }
         Ok(base)
     }

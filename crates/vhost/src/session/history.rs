@@ -1,69 +1,134 @@
-//! When a session attaches its disk, given what may have become of its guest's earlier writes.
+//! Where a guest whose rings start has come from, and what may have become of its earlier writes.
+//!
+//! | The mark                | The rings | So the guest                 | And is served                       |
+//! |-------------------------|-----------|------------------------------|-------------------------------------|
+//! | admitted                | any       | was paused, or lost its node | unless another has been since       |
+//! | blank                   | used      | was migrated or restored     | on a hand-over of exactly its rings |
+//! | blank, in a new QEMU    | unused    | is booting                   | even if writes were lost            |
+//! | blank, in any other     | unused    | has rebooted, or woken       | unless writes were lost             |
 //!
 //! A guest must never carry on without writes that were answered and then lost. For a disk that is opened by
 //! name, only the mark in QEMU's memory knows. A reservation remembers a loss itself, even through a
 //! migration. But it has to assume one after every crash of its node, unless the session vouches for the guest.
 
-use kelpie_front::{Exports, is_reserved};
+use kelpie_front::{Exports, Origin, is_reserved};
 use tokio::time::Instant;
 use tracing::error;
 
 use super::Session;
-use crate::attachment::{Attachment, Earlier};
-use crate::inflight::{Mark, Writes};
+use crate::attachment::{Application, Earlier};
+use crate::mark::{Mark, Standing, Writes, random};
 use crate::ring::Ring;
 
+#[derive(Default)]
+pub(super) struct History {
+    has_started_rings: bool,
+    /// QEMU has only just made the device, and no guest has used it yet.
+    is_new_qemu: bool,
+    /// Since the rings last started, they have been judged to be unused.
+    is_taken_for_unused: bool,
+}
+
+impl History {
+    /// QEMU asks for the size before it starts a ring only when it makes the device, and not when it reconnects.
+    pub fn note_question_of_size(&mut self) {
+        self.is_new_qemu |= !self.has_started_rings;
+    }
+}
+
 impl<E: Exports> Session<E> {
-    /// QEMU brings a blank mark when the guest resets the device, as it does in a reboot.
+    /// QEMU brings a blank mark when the guest resets the device, which Linux also does to suspend.
     pub(super) fn keep_mark(&mut self, mark: Mark) {
-        if mark.get() == Writes::Unknown && self.unsaved.are_lost() {
-            (self.attachment, self.unsaved) = (Attachment::Detached, Default::default());
-        }
-        self.unsaved.keep_in(mark);
+        self.unsaved.keep_in(mark.clone());
+        self.mark = mark;
         // This session has been serving the guest, so it knows what to put there.
-        if !self.attachment.may_open() {
+        if self.attachment.volume().is_some() {
             self.unsaved.publish();
         }
     }
 
-    /// For when the first ring starts, and for each other while the attachment is deferred.
-    pub(super) fn attach(&mut self) {
-        if is_reserved(&self.target.export) {
-            self.attach_reserved();
-        } else if self.unsaved.inherited() {
-            error!(
-                disk = &*self.target.name,
-                "a guest's unflushed writes may have been lost, so its requests will fail until it reboots"
-            );
-            self.attachment = Attachment::Refused;
-        } else {
-            self.attachment.open(&self.exports, &self.target, Earlier::Unknown);
+    /// Comes before [`Self::note_started`] for the first ring.
+    pub(super) fn begin_run(&mut self) {
+        self.handover = None;
+        self.stopped_rings = 0;
+        (self.history.has_started_rings, self.history.is_taken_for_unused) = (true, false);
+        self.mark.begin_run();
+        match self.mark.standing() {
+            Standing::Blank | Standing::New => {
+                if self.history.is_new_qemu {
+                    self.mark.set_standing(Standing::New);
+                }
+                self.attachment.defer();
+            }
+            Standing::Booted => self.apply(Origin::Boot),
+            Standing::Reset => self.apply(Origin::Reset),
+            Standing::Admitted => self.apply(Origin::Resume),
         }
     }
 
-    fn attach_reserved(&mut self) {
-        if !self.attachment.may_open() {
+    /// Nothing says which ring is the last to start. So each that has been used renews an arrival's application.
+    pub(super) fn note_started(&mut self, index: usize) {
+        if !self.rings[index].has_been_used(&self.memory.borrow()) {
             return;
         }
-        let has_run_before = self.rings.iter().any(|ring| ring.has_been_used(&self.memory.borrow()));
-        match self.unsaved.marked() {
-            Writes::Saved => self.attachment.open(&self.exports, &self.target, Earlier::Flushed),
-            // It is booting, unless a ring that has yet to start shows that it has migrated here.
-            Writes::Unknown if !has_run_before => self.attachment = Attachment::Deferred,
-            Writes::Unknown | Writes::Unsaved => {
-                self.unsaved.doubt();
-                self.attachment.open(&self.exports, &self.target, Earlier::Unknown);
-            }
+        if std::mem::take(&mut self.history.is_taken_for_unused) {
+            self.mark.renew_device();
+            self.mark.set_standing(Standing::Blank);
+        }
+        if self.is_undecided() {
+            self.mark.set_standing(Standing::Blank);
+            let memory = self.memory.borrow();
+            let digests = self.rings.iter().enumerate().map(|(index, ring)| ring.digest(&memory, index));
+            let rings = digests.fold(0, u64::wrapping_add);
+            drop(memory);
+            self.apply(Origin::Arrival { rings });
+        } else {
+            // A copy of the guest may have left while its node was away, and must not fit a later hand-over.
+            self.rings[index].stamp(&self.memory.borrow(), random() as u32);
         }
     }
 
-    /// By its first request, a guest has started every ring that it had used before.
-    pub(super) fn attach_if_booting(&mut self) {
+    /// While this is so, the rings may hold requests that have been answered, so not even an error is safe.
+    pub(super) fn is_undecided(&self) -> bool {
+        matches!(self.mark.standing(), Standing::Blank | Standing::New)
+    }
+
+    /// By its first request, a guest has almost surely started every ring that it had used before.
+    pub(super) fn apply_if_booting(&mut self) {
         let now = Instant::now();
         self.rings.iter_mut().for_each(|ring| ring.note_queue(&self.memory.borrow(), now));
-        if self.rings.iter().filter_map(Ring::queued_since).next().is_some() {
-            self.unsaved.publish();
-            self.attachment.open(&self.exports, &self.target, Earlier::Flushed);
+        if self.rings.iter().filter_map(Ring::queued_since).next().is_none() {
+            return;
         }
+        self.history.is_taken_for_unused = true;
+        if self.mark.standing() == Standing::New {
+            self.unsaved.publish();
+            self.mark.set_standing(Standing::Booted);
+            self.apply(Origin::Boot);
+        } else {
+            self.mark.set_standing(Standing::Reset);
+            self.apply(Origin::Reset);
+        }
+    }
+
+    fn apply(&mut self, origin: Origin) {
+        self.history.is_new_qemu = false;
+        let earlier = if !is_reserved(&self.target.export) {
+            if self.unsaved.inherited() {
+                error!(
+                    disk = &*self.target.name,
+                    "a guest's unflushed writes may have been lost, so its requests will fail until it reboots"
+                );
+                return self.attachment.refuse();
+            }
+            Earlier::Unknown
+        } else if self.unsaved.marked() == Writes::Saved {
+            Earlier::Flushed
+        } else {
+            self.unsaved.doubt();
+            Earlier::Unknown
+        };
+        let (exports, target, mark) = (self.exports.clone(), self.target.clone(), self.mark.clone());
+        self.attachment.open(Application { exports, target, mark, origin, earlier });
     }
 }

@@ -1,6 +1,7 @@
 //! One QEMU's connection: serves its guest's rings, and between turns obeys its `commands`.
 
 mod commands;
+mod handover;
 mod history;
 
 use std::cell::RefCell;
@@ -19,9 +20,12 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 use tracing::warn;
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 
+use self::handover::Handover;
+use self::history::History;
 use crate::attachment::Attachment;
 use crate::control::Control;
 use crate::inflight::Records;
+use crate::mark::Mark;
 use crate::memory::Memory;
 use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::resize::DiskSize;
@@ -56,7 +60,12 @@ struct Session<E: Exports> {
     features: u64,
     memory: Rc<RefCell<Memory>>,
     records: Option<Records>,
+    mark: Mark,
+    history: History,
     rings: Vec<Ring>,
+    /// The sum of the digests of those that have stopped since the first last started.
+    stopped_rings: u64,
+    handover: Option<Handover>,
     /// Rings take turns, so that a busy one can't use up the allowance.
     next_ring: usize,
     running: FuturesUnordered<LocalBoxFuture<'static, Finished>>,
@@ -84,11 +93,15 @@ pub async fn run<E: Exports>(
     let mut session = Session {
         exports,
         target,
-        attachment: Attachment::Detached,
+        attachment: Attachment::new(),
         features: 0,
         memory: Rc::default(),
         records: None,
+        mark: Mark::private()?,
+        history: History::default(),
         rings: Vec::new(),
+        stopped_rings: 0,
+        handover: None,
         next_ring: 0,
         running: FuturesUnordered::new(),
         cost: Account::new(BUDGET.with(Rc::clone)),
@@ -106,15 +119,21 @@ pub async fn run<E: Exports>(
         }
         Ok(())
     };
-    let end = tokio::select! {
-        end = serving => end,
-        _ = stop => Ok(()),
+    let (end, is_node_stopping) = tokio::select! {
+        end = serving => (end, false),
+        _ = stop => (Ok(()), true),
     };
     // Whatever is still unanswered is left to the next session.
     session.running.clear();
     session.saving = Fuse::terminated();
     // Even a disk whose requests wait for ever mustn't keep the node from stopping.
-    let _ = timeout(PATIENCE, session.save()).await;
+    let saved = timeout(PATIENCE, session.save());
+    // Nor may a hand-over keep the socket from the next QEMU, which may be the one that waits for it.
+    let handover = session.handover.take().map(|handover| tokio::task::spawn_local(handover.finish()));
+    let _ = saved.await;
+    if let Some(handover) = handover.filter(|_| is_node_stopping) {
+        let _ = handover.await;
+    }
     end.map(|()| !session.rings.iter().any(Ring::is_started))
 }
 
@@ -144,11 +163,15 @@ impl<E: Exports> Session<E> {
             }
         }
         let _ = self.saving.poll_unpin(cx);
+        self.handover.take_if(|handover| handover.poll(cx).is_ready());
         if self.attachment.is_deferred() {
             self.rings.iter_mut().try_for_each(|ring| ring.await_kick(cx))?;
-            self.attach_if_booting();
+            self.apply_if_booting();
         }
-        let drained = if self.attachment.poll_settled(cx) {
+        let is_settled = self.attachment.poll_settled(cx);
+        let drained = if self.is_undecided() || self.memory.borrow().awaits_log() {
+            true
+        } else if is_settled {
             self.rings.iter_mut().try_for_each(|ring| ring.await_kick(cx))?;
             self.take_requests()
         } else {
@@ -239,7 +262,7 @@ impl<E: Exports> Session<E> {
         self.cost.take(cost);
         let request = Request {
             chain,
-            volume: self.attachment.volume().cloned(),
+            volume: self.attachment.volume_for_requests().cloned(),
             memory: self.memory.clone(),
             disk_name: self.target.name.clone(),
             unsaved: self.unsaved.clone(),

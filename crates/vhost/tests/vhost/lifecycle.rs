@@ -1,7 +1,6 @@
 //! Restarts, pauses, migration, and the folder of sockets.
 
 use std::fs;
-use std::io::Read;
 
 use kelpie_front::{Error, IoError, Refusal};
 use kelpie_ramdisk::Call;
@@ -90,9 +89,9 @@ fn a_node_that_is_shutting_down_leaves_requests_to_its_next_life() {
     run(async |node, disk| {
         let socket = node.socket("disk").await;
         let mut driver = Driver::start(&socket).await;
-        disk.until_clients(1).await;
         disk.fail(0..1, IoError::ShuttingDown);
         driver.submit(0, OUT, 0, 512);
+        disk.until_calls(|calls| calls.len() == 1).await;
         disk.until_clients(0).await;
         assert_eq!(driver.used_index(), 0);
         disk.fail(0..0, IoError::ShuttingDown);
@@ -122,9 +121,7 @@ fn a_guest_that_may_have_lost_writes_gets_errors_until_it_reboots() {
         }
         node.stop().await;
         node.restart(&socket).await;
-        driver.reset();
-        driver.connect(&socket).await;
-        driver.start_ring().await;
+        let mut driver = Driver::start(&socket).await;
         assert_eq!(driver.ask(IN, 8, 512).await, OK);
     });
 }
@@ -184,16 +181,10 @@ fn migration_logs_written_pages_then_saves_and_lets_go() {
         driver.stop_ring().await;
         assert_eq!((disk.clients(), disk.calls().last()), (0, Some(&Call::Flush)));
 
-        let mut bits = Vec::new();
-        (&*log).read_to_end(&mut bits).unwrap();
-        let pages = (0..bits.len() * 8).filter(|page| bits[page / 8] >> (page % 8) & 1 == 1);
-        assert_eq!(
-            pages.map(|page| page as u64 * 4096).collect::<Vec<_>>(),
-            [USED, STATUSES, DATA, DATA + 4096]
-        );
+        assert_eq!(log.read(), [USED, STATUSES, DATA, DATA + 4096]);
 
         // The migration failed, and the guest carries on here.
-        driver.start_ring().await;
+        driver.resume().await;
         assert_eq!(driver.ask(OUT, 0, 512).await, OK);
     });
 }

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -171,7 +172,8 @@ impl Device {
             }
             queue.in_flight().for_each(|request| journal.log(Event::Shelving(Shelving { request, at })));
         }
-        Ok(())
+        // QEMU clears the log as it reads it, once the rings have stopped.
+        log.write_all_at(&vec![0; DIRTY_LOG_BYTES as usize], 0)
     }
 
     pub fn submit(&self, id: Id, op: Op) -> io::Result<()> {

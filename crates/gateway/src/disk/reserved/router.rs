@@ -277,7 +277,7 @@ impl Router {
     }
 
     fn end_for_lost_writes(&self) {
-        let cause = "cached writes may have been lost; restart the VM after `kelpie disk attach --force`";
+        let cause = "cached writes may have been lost; restart the VM's QEMU, over NBD after `kelpie disk attach --force`";
         self.end_because(IoError::WritesLost, cause);
     }
 }

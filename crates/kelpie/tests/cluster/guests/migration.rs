@@ -135,3 +135,26 @@ fn a_writeback_migration_over_nbd_sockets_survives_a_restart_of_each_node_at_eac
 fn a_migration_over_vhost_survives_a_crash_of_the_source_at_each_step() {
     survives_restarts_at_each_step(Vhost, "writethrough", |cluster, node| cluster.kill(&[node]));
 }
+
+#[test]
+fn a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.begin_migration(&destination);
+    cluster.kill(&[0]);
+    source.finish_migration(&destination);
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
+    cluster.revive(&[0]);
+    let attached_to = || cluster.run("disk show vm")["attached_to"].clone();
+    source.command("cont", json!({}));
+    files::await_progress(&source);
+    assert_eq!(attached_to(), "n0");
+    assert_eq!(cluster.metric(1, "guest_written_bytes_total"), 0);
+    assert!(cluster.log(1).contains("has not handed it over"));
+
+    drop(destination);
+    cluster.run("disk detach vm --node n1");
+    assert!(cluster.run("disk show vm")["stranded_at"].is_null());
+    files::finish(&cluster, source);
+}

@@ -156,11 +156,16 @@ fn a_qemu_that_reconnects_over_nbd_never_gets_a_flush_answered_over_a_lost_write
 }
 
 #[test]
-fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_reboots() {
+fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_its_qemu_is_restarted() {
     let (mut cluster, _sockets) = start("writeback");
     let (vm, disk) = outlives_a_restart_but_not_a_loss(&mut cluster, Vhost);
     let works = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct conv=fsync";
+    // To the node, this is no different from suspending and waking.
     vm.reboot();
+    vm.run(ALL_FAIL);
+    drop(vm);
+    until("the guest to have left", || cluster.run("disk show vm"), |disk| disk["attached_to"].is_null());
+    let vm = Vm::boot(&disk);
     vm.run(works);
 
     lose_writes(&mut cluster, &vm);

@@ -1,0 +1,177 @@
+//! Which vhost-user device a disk may serve, and how that passes from one QEMU to the next.
+//!
+//! QEMU migrates a guest whether or not its back end is there. If it isn't, the rings may have answers out of
+//! order, and pages that the node wrote are left behind. Nothing in the guest shows that. So a guest whose rings
+//! are in use is served by another QEMU only on a hand-over in the disk's log. The source's node commits one after a
+//! clean stop of the rings, and any later start voids it. After an arrival, the old QEMU's starts are refused.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+/// One turn of a device, from a start of its rings to their stop or a hang-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceRun {
+    /// Random. It lasts until the guest resets the device or leaves that QEMU.
+    pub device: u64,
+    /// Counts the device's starts, so that a delayed message about an earlier one changes nothing.
+    pub number: u64,
+}
+
+/// Where a device whose rings have started has come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Its QEMU is new, and its rings are unused.
+    Boot,
+    /// Its rings are unused, but its guest may have run before, and only been suspended.
+    Reset,
+    /// It has been served, and was then paused or lost its node.
+    Resume,
+    /// It was migrated or restored, with rings that have this digest.
+    Arrival { rings: u64 },
+}
+
+/// The state in which a device stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parting {
+    /// Their digest.
+    pub rings: u64,
+    /// If not, all that the guest wrote is saved.
+    pub has_lost_writes: bool,
+}
+
+/// Each is harmless to repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceChange {
+    /// Must be committed before the run is served.
+    Start(DeviceRun, Origin),
+    /// The run's requests are all answered, and QEMU knows of every page that it wrote.
+    HandOver(DeviceRun, Parting),
+    /// Tells the operator that this arrival has found no hand-over.
+    Strand(DeviceRun),
+}
+
+/// A change as it goes into the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceRecord {
+    pub change: DeviceChange,
+    /// The node that the device is connected to.
+    pub node: String,
+    /// [`DeviceState::run`] when the record was made. A boot that was held up must not displace a later one.
+    pub seen: Option<DeviceRun>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceState {
+    served: Option<Served>,
+    /// The node at which a guest has arrived and isn't served.
+    pub stranded_at: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Served {
+    run: DeviceRun,
+    node: String,
+    handed_over: Option<Parting>,
+}
+
+impl DeviceState {
+    /// The latest that was let in.
+    pub fn run(&self) -> Option<DeviceRun> {
+        self.served.as_ref().map(|served| served.run)
+    }
+
+    /// Whether the record changes anything, unless it is refused.
+    pub fn vet(&self, record: &DeviceRecord) -> Result<bool, Refusal> {
+        let served = self.served.as_ref();
+        let same_device = |run: DeviceRun| served.filter(|served| served.run.device == run.device);
+        match record.change {
+            DeviceChange::Start(run, origin) => match (same_device(run), origin) {
+                (Some(served), _) => Ok(run.number > served.run.number),
+                (None, Origin::Resume) => Err(Refusal::DeviceReplaced),
+                // It is a migration's old QEMU, or a guest that was stranded here and may not have rebooted.
+                (None, Origin::Reset) if served.is_some_and(|served| served.node != record.node) => {
+                    Err(Refusal::DeviceReplaced)
+                }
+                (None, Origin::Boot | Origin::Reset) if record.seen == self.run() => Ok(true),
+                (None, Origin::Boot | Origin::Reset) => Err(Refusal::Superseded),
+                (None, Origin::Arrival { rings }) => {
+                    match served.and_then(|served| served.handed_over).filter(|left| left.rings == rings) {
+                        None => Err(Refusal::NotHandedOver),
+                        Some(left) if left.has_lost_writes => Err(Refusal::ArrivedWithLoss),
+                        Some(_) => Ok(true),
+                    }
+                }
+            },
+            DeviceChange::HandOver(run, _) => {
+                Ok(served.is_some_and(|served| served.run == run && served.handed_over.is_none()))
+            }
+            DeviceChange::Strand(run) => {
+                Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
+            }
+        }
+    }
+
+    /// For a record that [`Self::vet`] has found to change something.
+    pub fn apply(&mut self, record: &DeviceRecord) {
+        let node = record.node.clone();
+        match record.change {
+            DeviceChange::Start(run, origin) => {
+                // A source whose QEMU only reconnects leaves the guest at the destination as it was.
+                self.stranded_at.take_if(|_| origin != Origin::Resume);
+                self.served = Some(Served { run, node, handed_over: None });
+            }
+            DeviceChange::HandOver(_, parting) => {
+                self.served.as_mut().expect("a hand-over is vetted").handed_over = Some(parting);
+            }
+            DeviceChange::Strand(_) => self.stranded_at = Some(node),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DeviceChange::*;
+    use super::*;
+
+    const WHOLE: Parting = Parting { rings: 7, has_lost_writes: false };
+
+    fn run(device: u64, number: u64) -> DeviceRun {
+        DeviceRun { device, number }
+    }
+
+    fn change(state: &mut DeviceState, node: &str, change: DeviceChange) -> Result<(), Refusal> {
+        let record = DeviceRecord { change, node: node.into(), seen: state.run() };
+        state.vet(&record).map(|is_news| is_news.then(|| state.apply(&record))).map(drop)
+    }
+
+    fn booted() -> DeviceState {
+        let mut state = DeviceState::default();
+        change(&mut state, "a", Start(run(1, 1), Origin::Boot)).unwrap();
+        state
+    }
+
+    #[test]
+    fn a_delayed_record_changes_nothing() {
+        let mut state = booted();
+        let late_boot = DeviceRecord { change: Start(run(9, 1), Origin::Boot), node: "b".into(), seen: None };
+        assert_eq!(state.vet(&late_boot), Err(Refusal::Superseded));
+
+        change(&mut state, "a", Start(run(1, 2), Origin::Resume)).unwrap();
+        let before = state.clone();
+        change(&mut state, "a", HandOver(run(1, 1), WHOLE)).unwrap();
+        change(&mut state, "a", Start(run(1, 1), Origin::Boot)).unwrap();
+        change(&mut state, "a", Strand(run(1, 1))).unwrap();
+        assert_eq!(state, before);
+    }
+
+    #[test]
+    fn a_reset_gets_a_guest_in_only_at_the_node_that_served_the_last() {
+        let mut state = booted();
+        assert_eq!(change(&mut state, "b", Start(run(2, 1), Origin::Reset)), Err(Refusal::DeviceReplaced));
+        change(&mut state, "a", HandOver(run(1, 1), WHOLE)).unwrap();
+        change(&mut state, "b", Start(run(3, 1), Origin::Arrival { rings: 7 })).unwrap();
+        assert_eq!(change(&mut state, "a", Start(run(4, 1), Origin::Reset)), Err(Refusal::DeviceReplaced));
+        assert_eq!(change(&mut state, "b", Start(run(5, 1), Origin::Reset)), Ok(()));
+    }
+}

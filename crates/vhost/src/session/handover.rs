@@ -1,0 +1,113 @@
+//! What follows a clean stop of all the rings: recording that another QEMU may have the guest.
+//!
+//! Every such stop counts, since a guest that is paused can be saved or migrated without another word to its node.
+//! It can't be recorded before the stop is answered: if the node died in between, QEMU would drop its log of
+//! written pages unread, and finish the migration all the same. So a destination waits for the record.
+
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
+use kelpie_front::{DeviceChange, Error, Exports, PATIENCE, Parting, is_snapshot};
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+use super::Session;
+use crate::attachment::RETRY;
+use crate::mark::Standing;
+use crate::memory::UnreadLog;
+
+const LOOK_AFTER_MIN: Duration = Duration::from_millis(1);
+/// QEMU reads the log as soon as its last vhost-user device has stopped.
+const LAST_LOOK: Duration = Duration::from_secs(1);
+
+/// Dropping it is safe: a record that is on its way is voided by the next start, or refused after it.
+pub(super) struct Handover {
+    log_read: Fuse<LocalBoxFuture<'static, ()>>,
+    recorded: Fuse<LocalBoxFuture<'static, ()>>,
+}
+
+impl Handover {
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if !self.log_read.is_terminated() {
+            std::task::ready!(self.log_read.poll_unpin(cx));
+        }
+        self.recorded.poll_unpin(cx)
+    }
+
+    /// For when the session has ended.
+    pub async fn finish(self) {
+        if self.log_read.is_terminated() || timeout(LAST_LOOK, self.log_read).await.is_ok() {
+            let _ = timeout(PATIENCE, self.recorded).await;
+        }
+    }
+}
+
+impl<E: Exports> Session<E> {
+    /// The last ring has stopped, with every request that was taken answered. `used_ring` is where that one is.
+    pub(super) async fn end_run(&mut self, used_ring: u64) {
+        let is_logging = self.memory.borrow().logging;
+        let log = self.memory.borrow_mut().close_log(used_ring);
+        let is_whole = self.mark.standing() == Standing::Admitted
+            && !self.attachment.is_refused()
+            && (log.is_some() || !is_logging);
+        let opening = self.attachment.stop();
+        if is_logging {
+            self.save_and_let_go().await;
+        }
+        if !is_whole || is_snapshot(&self.target.export) {
+            return;
+        }
+
+        let (exports, target, unsaved) = (self.exports.clone(), self.target.clone(), self.unsaved.clone());
+        let mut volume = self.attachment.volume().cloned();
+        let (run, rings) = (self.mark.run(), self.stopped_rings);
+        let record = async move {
+            if let Some(opening) = opening {
+                let Some(opened) = opening.await else { return };
+                volume = Some(opened);
+            }
+            while let Some(volume) = volume.as_ref().filter(|_| unsaved.any() && !unsaved.are_lost()) {
+                match unsaved.flush(&**volume).await {
+                    Err(error) if !error.is_timeout() && !unsaved.are_lost() => {
+                        return warn!(disk = &*target.name, %error, "cannot hand over a guest that has stopped");
+                    }
+                    _ => {}
+                }
+            }
+            drop(volume);
+            let change = DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() });
+            while let Err(Error::Unavailable | Error::Unknown) =
+                exports.change_device(&target.export, change).await
+            {
+                sleep(RETRY).await;
+            }
+        };
+        self.handover = Some(Handover {
+            log_read: until_read(log).boxed_local().fuse(),
+            recorded: record.boxed_local().fuse(),
+        });
+    }
+
+    /// Stopping while pages are being logged is a migration's last step. The destination can't start
+    /// before this is answered, so there are never two writers. If it fails, the rings start again here.
+    async fn save_and_let_go(&mut self) {
+        self.saving = Fuse::terminated();
+        if let Some(volume) = self.attachment.volume()
+            && let Err(error) = self.unsaved.flush(&**volume).await
+        {
+            warn!(disk = &*self.target.name, %error, "cannot save a migrating guest's writes; keeping its disk");
+        } else {
+            self.attachment.let_go();
+        }
+    }
+}
+
+async fn until_read(log: Option<UnreadLog>) {
+    let mut pause = LOOK_AFTER_MIN;
+    while log.as_ref().is_some_and(|log| !log.has_been_read()) {
+        sleep(pause).await;
+        pause = (2 * pause).min(RETRY);
+    }
+}

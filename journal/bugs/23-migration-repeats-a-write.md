@@ -1,0 +1,38 @@
+# Bug 23: a vhost-user migration that ends while the source's node is away repeats a saved write
+
+Status: fixed.
+
+## How it showed
+
+A short write was answered before a long one, the source's node stopped, and the migration ended. The destination made the short write again, from a buffer that the guest had reused, and never answered the long one.
+
+## Cause
+
+Answers go out of order. The in-flight records say which requests are left, but QEMU doesn't migrate them. Without its back end, it tells the destination to carry on from the used index, and the node believed it.
+
+## Fix
+
+A guest whose rings are in use is served by another QEMU only on a hand-over in the disk's log ([the rule](../../docs/reservations.md#handing-over-a-vhost-user-guest); `front/device.rs`, `vhost/session/`).
+The source's node commits one after each clean stop of all the rings, and any later start voids it. That covers pauses, `virsh save` and bare names too. Without one the destination answers nothing,
+since even an error could be a second answer, and says why in its log and in `disk show` (`stranded_at`).
+
+Answering in ring order would have cured this bug, but not 24 or 25.
+
+The hand-over is committed after the stop is answered, and only once QEMU has cleared its log of pages. Committed before, it would be false if the node died before answering: QEMU then drops that log.
+
+Not tried: offering `VHOST_USER_PROTOCOL_F_STATUS`. QEMU would then wait for an answer after starting the rings, so a stranded guest could be kept from running at all. As it is, that guest runs, and could carry wrong pages to its other disks or its network.
+
+## Cost
+
+- Availability: if the source's node is away when the guest stops, or dies in the moment before the hand-over is committed, the guest must be resumed at the source or booted again. Its requests at the destination wait without limit, as they do in an outage before it has been let in.
+- A saved VM can be restored only once, and not if it was paused while its node was away.
+- A snapshot has no log, so QEMU refuses to migrate or save a VM that has one over vhost-user.
+- Each start and stop of the rings commits a record. A booting guest attaches a bare name at its first request, and no longer when its rings start.
+- Formats: a new record, a new field in checkpoints, and 24 more bytes in the memory that QEMU keeps.
+
+## Tests
+
+In `vhost/tests/vhost/migration.rs`, whose driver now reconnects and migrates as QEMU 7.2 does: `a_migration_that_ends_while_the_sources_node_is_away_runs_no_request_again`, `a_saved_guest_is_restored_unless_it_has_been_served_since` and
+`a_guest_with_a_snapshot_is_not_offered_migration_nor_served_if_it_moves_all_the_same`. Each fails without the fix. With real QEMU and nodes: `a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source`.
+
+In the original case, with the node stopped or dead, the destination answers nothing, `disk show` names it, and the block keeps its saved data. With the node back in time the migration finishes, and each request is answered once.

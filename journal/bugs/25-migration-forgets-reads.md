@@ -1,0 +1,28 @@
+# Bug 25: a restart of the source's node leaves the reads that it had answered out of the migration
+
+Status: fixed.
+
+## How it showed
+
+A guest read a file during a migration, and its node then restarted. At the destination the cached file held other pages' old bytes, which the guest wrote back.
+
+## Cause
+
+On a hang-up QEMU drops the log of written pages unread, and gives the next session a blank one.
+
+## Fix
+
+- A log that comes after logging has begun gets all of the guest's memory marked (`vhost/memory.rs`).
+- If the node isn't back by the end, there is no hand-over, and the destination serves nothing ([bug 23](23-migration-repeats-a-write.md)). A hand-over waits until QEMU has cleared the log.
+- An idle guest's rings would look the same at a later hand-over. So each start puts a random number in a spare entry of each used ring, which the hand-over covers. A ring whose entries all have different heads has no spare one, and goes without.
+
+## Cost
+
+After a restart QEMU sends all memory again: 464 MiB in the original case, against 244. A stranded guest still has the wrong pages in its memory, but can't write them to this disk.
+
+## Tests
+
+`a_page_that_was_written_before_a_restart_is_in_the_log_that_follows`, `a_guest_is_handed_over_only_once_qemu_has_read_the_log_of_pages` and `a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` fail without the fix.
+The last two also fail with only the wait for the log and the random number taken out.
+
+In the original case the file is right at the destination if the node is back. If it is away, the destination is served nothing, and the file is right when the guest is resumed at the source.

@@ -1,0 +1,27 @@
+# Bug 28: a guest's suspend is taken for a reboot, and its fsync succeeds over a lost write
+
+Status: fixed.
+
+## How it showed
+
+A node died with an answered `writeback` write. The guest suspended to RAM and woke, its `fsync` succeeded, and the block had its old contents.
+
+## Cause
+
+Linux resets the device to suspend. The node took a blank mark with unused rings for a reboot, and cleared the loss.
+
+## Fix
+
+A reset clears nothing. Only a guest that boots in a new QEMU is vouched for (`vhost/session/history.rs`). The node knows one by its asking for the disk's size before it starts a ring, which QEMU does only when it makes the device.
+A guest whose mark says that its writes are saved still reconnects as before. A hand-over records a loss, so it also follows a saved guest into a new reservation.
+
+Not covered: a guest that is moved to a new QEMU *while it is suspended* looks like one that boots there. That has not been tried.
+
+## Cost
+
+After a loss, a reboot is no longer enough: the VM's QEMU must be stopped and started (`virsh destroy`, `virsh start`). No `kelpie` command is needed.
+
+## Tests
+
+`a_loss_is_forgiven_to_a_new_qemu_but_not_for_a_reset_of_the_device` and `a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation` fail without the fix.
+`a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_its_qemu_is_restarted` has a real guest. In the original case, `fsync` and reads now fail after the guest wakes.
