@@ -8,6 +8,7 @@ use kelpie_front::{DriveState, DriveStatus};
 use super::RollCall;
 use super::problems::{SENTENCES_MAX, SLOW_FACTOR};
 use crate::drive_timing::SLOW_WRITE;
+use crate::report::NodeReport;
 
 impl RollCall<'_> {
     fn drives(&self) -> impl Iterator<Item = (&Member, &DriveStatus)> {
@@ -27,9 +28,15 @@ impl RollCall<'_> {
     }
 
     /// Even once a loss is accepted, nothing is declared gone while a drive that may have it is out of service.
-    pub fn drives_that_may_have_lost_data(&self) -> Vec<String> {
-        let hiding =
-            self.drives().filter(|(_, drive)| self.view.losses.accepted && drive.state.hides_copies());
+    /// That goes for the nodes that are out too, whose reports are given in the members' order.
+    pub fn drives_that_may_have_lost_data(&self, of_those_out: &[Option<NodeReport>]) -> Vec<String> {
+        let out = self.view.members.iter().zip(of_those_out).flat_map(|(member, report)| {
+            report.iter().flat_map(|report| &report.drives).map(move |drive| (member, drive))
+        });
+        let hiding = self
+            .drives()
+            .chain(out)
+            .filter(|(_, drive)| self.view.losses.accepted && drive.state.hides_copies());
         let advise = |(member, drive): (&Member, &DriveStatus)| {
             format!(
                 "{}, and may have data that is otherwise lost, so disks may wait for it; bring it back or, if it \

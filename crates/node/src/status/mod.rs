@@ -103,14 +103,17 @@ impl Node {
         let reports = self.reports(view, |member| member.state != State::Out, &[]);
         let (reports, awaited) = futures::join!(reports, self.membership.awaited_voters());
         let roll = RollCall { view, reports, awaited, suspects: self.membership.suspects() };
-        let (stranded, running) = futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll));
+        let of_those_out =
+            self.reports(view, |member| view.losses.accepted && member.state == State::Out, &[]);
+        let (stranded, running, of_those_out) =
+            futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll), of_those_out);
 
         let mut problems = roll.outages(&stranded);
         problems.extend(self.stopped_logs(&roll, deadline).await);
         let is_unavailable = !problems.is_empty();
         if scope == Scope::Everything && view.losses.is_grave() {
             problems.push(roll.loss());
-            problems.extend(roll.drives_that_may_have_lost_data());
+            problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));
         }
         problems.extend(roll.waits(&stranded, &running));
         problems.extend(roll.absences());

@@ -1,7 +1,7 @@
 //! A node with a drive out of service can't say what it lacks, so nothing is given up on its word.
 
 use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Refusal, Stakes,
+    CacheMode, ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, NodeState, Refusal, Stakes,
 };
 use kelpie_sim::{Cluster, Layout};
 
@@ -69,30 +69,61 @@ fn a_last_copy_on_a_stalled_drive_is_at_stake() {
     }
 }
 
-#[test]
-fn a_drive_that_never_returns_is_named_and_removing_it_lets_the_disk_go_on() {
-    Cluster::simulate(0, Layout { drives: 2, ..Layout::of(7) }, async |cluster| {
+/// Follows the advice of `status` about the drives that never return: that one, or all of its node's.
+fn give_up_drives(is_node_out: bool) {
+    Cluster::simulate(0, Layout { drives: 2, repair_after: secs(60), ..Layout::of(10) }, async |cluster| {
         let (homes, path) = strand_staged_write(&cluster).await;
+        let mut paths = vec![path];
+        if is_node_out {
+            paths = vec!["/drives/0".into(), "/drives/1".into()];
+            let drives = paths.iter().map(|path| cluster.machine(homes[2]).mounted(path).unwrap());
+            drives.for_each(|drive| {
+                drive.mend();
+                drive.die();
+            });
+            cluster.sleep(secs(120)).await;
+        }
         administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes[..2]) }).await;
         cluster.sleep(secs(30)).await;
-        let (server, name) = (cluster.server(homes[2]), cluster.member(homes[2]).name.clone());
-        let advice = format!("`kelpie drive remove {name} {path} --force`");
-        let problems = server.status().await.unwrap().problems;
-        assert!(problems.iter().any(|problem| problem.contains(&advice)), "no advice in {problems:?}");
-
-        let remove = server.call(async move |node| {
-            let revision = node.drives(&name).await?.revision;
-            let action = DriveAction::Remove { force: true };
-            node.change_drive(&name, DriveCommand { path, action, revision }).await
-        });
-        remove.await.unwrap().unwrap();
+        let server = cluster.server(cluster.nodes().find(|node| !homes.contains(node)).unwrap());
+        for path in paths {
+            let (name, status) = (cluster.member(homes[2]).name.clone(), server.status().await.unwrap());
+            let state = status.nodes.iter().find(|node| node.name == name).unwrap().state;
+            assert_eq!(state == NodeState::Out, is_node_out);
+            let advice = format!("`kelpie drive remove {name} {path} --force`");
+            assert!(
+                status.problems.iter().any(|it| it.contains(&advice)),
+                "no advice in {:?}",
+                status.problems
+            );
+            let remove = server.call(async move |node| {
+                let revision = node.drives(&name).await?.revision;
+                let action = DriveAction::Remove { force: true };
+                node.change_drive(&name, DriveCommand { path, action, revision }).await
+            });
+            remove.await.unwrap().unwrap();
+        }
         cluster.sleep(secs(30)).await;
-        let guest = open(&cluster, "disk").await;
+        let guest = server.open("disk").await.unwrap();
         assert!(guest.read(0, BLOCK).await.is_err(), "a write that is lost was read");
         guest.write(0, block(8).repeat(64)).await.unwrap();
+        if is_node_out {
+            // The wait for health expects every running node to be up, and this one has no drive left.
+            cluster.machine(homes[2]).kill();
+        }
         cluster.until_healthy(RECOVERY).await;
         assert!(guest.read(0, 64 * BLOCK).await.unwrap() == block(8).repeat(64));
     });
+}
+
+#[test]
+fn a_drive_that_never_returns_is_named_and_removing_it_lets_the_disk_go_on() {
+    give_up_drives(false);
+}
+
+#[test]
+fn so_are_the_drives_of_a_node_that_is_out() {
+    give_up_drives(true);
 }
 
 /// A node is draining when two others are lost, so it has a last copy. It restarts, and is then to be removed.
