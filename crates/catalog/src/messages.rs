@@ -25,7 +25,7 @@ impl Call for Request {
 
     fn is_well_formed(&self) -> bool {
         let is_valid = match &self.query {
-            Query::Change(Change::Salvaged) => false,
+            Query::Change(Change::Salvaged { .. }) => false,
             Query::Change(Change::Reserve(draft)) => {
                 let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
                 parent.chain([&draft.name]).all(|name| check_name(name).is_ok())
@@ -71,7 +71,9 @@ pub(crate) enum Change {
     },
     Unlist(DiskId),
     /// Records before this may have been lost. Only a shard's own writer logs it.
-    Salvaged,
+    Salvaged {
+        number: u16,
+    },
     /// The command with this ticket is refused, so no ticket taken before now may publish a disk of this name.
     Refuse {
         name: String,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Bound, Rt, Signal, race};
 use kelpie_epoch::{State, View};
-use kelpie_log::{Deposed, Payload, Replay, Unreplayable, Writer};
+use kelpie_log::{Deposed, Payload, Replay, Salvage, Unreplayable, Writer};
 use kelpie_types::{LogId, NodeId, Position, codec};
 
 use crate::messages::{Answer, Change, Query, Request};
@@ -124,11 +124,10 @@ impl Catalog {
             Claim::Takeover => self.logs.take_over(log, async || true).await.ok()?,
             Claim::Salvage => self.logs.salvage(log).await.ok()?,
         };
-        if claim == Claim::Salvage {
+        if let Some(Salvage { number, .. }) = contents.salvage {
             // As a record, so that it is there even for a release that can replay what this one can't.
-            let payload = Payload { head: codec::encode(&Change::Salvaged), body: Bytes::new() };
-            contents.records.push((writer.append(payload.clone()), payload));
-            writer.commit(writer.last()).await.ok()?;
+            let record = Payload { head: codec::encode(&Change::Salvaged { number }), body: Bytes::new() };
+            writer.record_salvage(record, &mut contents).await.ok()?;
         }
         let shard = match replay(log, contents, self.peers.rt()) {
             Ok(shard) => shard,

@@ -25,7 +25,7 @@ mod snapshot;
 mod volume;
 mod window;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -34,8 +34,8 @@ use disk::Disk;
 pub use disk::StagingPolicy;
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
-use kelpie_env::{Pacer, Rt};
-use kelpie_front::{DiskLoad, DiskRef, NodeMetrics, Traffic};
+use kelpie_env::{Local, Pacer, Rt};
+use kelpie_front::{DiskLoad, DiskRef, DiskSummary, NodeMetrics, Traffic};
 use kelpie_holder::Objects;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
@@ -44,10 +44,18 @@ pub use messages::{Description, ReservationOutcome, Settle};
 
 const CACHE_SIZE_MIN: u64 = 1 << 20;
 
+/// Finds every clone of a disk, even those whose names a salvage has lost. That takes the keepers of every node,
+/// which the gateway doesn't know, so it is handed in.
+pub trait CloneFinder {
+    /// `None` unless it is sure to have left none out.
+    fn find_clones(&self, parent: DiskId) -> Local<'_, Option<Vec<DiskSummary>>>;
+}
+
 pub struct Gateway {
     peers: Peers,
     logs: Logs,
     catalog: Rc<Catalog>,
+    clone_finder: OnceCell<Weak<dyn CloneFinder>>,
     objects: Objects,
     cache: Rc<cache::Cache>,
     /// Paces the written blocks that checkpoints put in the cache.
@@ -85,6 +93,7 @@ impl Gateway {
             peers: peers.clone(),
             logs,
             catalog,
+            clone_finder: OnceCell::new(),
             cache: Rc::new(cache::Cache::new(half, peers.rt().bounds().block_cache_bytes as u64)),
             cache_fill: Pacer::new(peers.rt().clone(), Duration::ZERO),
             budget: Rc::new(budget::Budget::new(half)),
@@ -106,6 +115,14 @@ impl Gateway {
         peers.serve(&gateway, Self::hand_over);
         peers.serve(&gateway, Self::has_client);
         gateway
+    }
+
+    pub fn find_clones_with(&self, finder: Weak<dyn CloneFinder>) {
+        self.clone_finder.get_or_init(|| finder);
+    }
+
+    async fn clones_of(&self, parent: DiskId) -> Option<Vec<DiskSummary>> {
+        self.clone_finder.get()?.upgrade()?.find_clones(parent).await
     }
 
     fn rt(&self) -> &Rt {

@@ -99,8 +99,9 @@ impl<P: Pages> Census<'_, P> {
     ) -> Result<Vec<Proof>, Unreadable> {
         let (mut proofs, mut needs) = (Vec::new(), BTreeMap::new());
         // An ancestor's objects are for that disk to judge.
-        for &Suspect { object, .. } in suspects.iter().filter(|suspect| suspect.object.disk == self.meta.disk)
-        {
+        let is_own = |object: &ObjectId| object.disk == self.meta.disk;
+        let is_held = |object| self.meta.salvaged.as_ref().is_some_and(|salvaged| salvaged.keeps(object));
+        for object in suspects.iter().map(|it| it.object).filter(|&it| is_own(&it) && !is_held(it)) {
             let is_dead = if object.is_staged() {
                 object.birth < self.meta.staging_horizon
             } else if object.birth > span.until {

@@ -12,6 +12,8 @@ use crate::{Action, Application, Meta, Op, ReservationChange, Step, Verdict};
 const RESERVATION_CHANGE_SIZE_MAX: usize = 2 << 10;
 /// Enough for a name and a few words.
 const INTENT_SIZE_MAX: usize = 256;
+/// Further than any salvage leaps, and far from overflowing a position.
+const LEAP_MAX: u64 = 1 << 48;
 
 impl Action {
     /// Whether its own fields are in range, whatever the disk's state.
@@ -24,6 +26,7 @@ impl Action {
             Self::Reservation(change) => change.is_well_formed(),
             Self::Device(record) => check_name(&record.node).is_ok(),
             Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
+            Self::Salvaged { leap } => *leap <= LEAP_MAX,
             _ => true,
         }
     }
@@ -57,14 +60,16 @@ impl Meta {
         let snapshots_are_in_order =
             self.snapshots.is_sorted_by(|older, newer| older.position < newer.position);
         let own_roots = self.roots().filter(|root| root.disk == self.disk).map(|root| root.birth);
-        let mut positions =
-            own_roots.chain(self.snapshots.last().map(|newest| newest.position)).chain(self.salvaged);
+        let mut positions = own_roots
+            .chain(self.snapshots.last().map(|newest| newest.position))
+            .chain(self.salvaged.as_ref().map(|it| it.position));
         let none_is_from_the_future = positions.all(|past| past <= position);
         let hidden_ones_are_held = self.snapshots.iter().all(|it| !it.hidden || !it.holds.is_empty());
         let deletion_hid_them = !self.deleted || self.visible_snapshots().next().is_none();
         let roots_are_roots = self.roots().all(|root| root.slot == Slot::ROOT);
         snapshots_are_in_order
             && none_is_from_the_future
+            && self.salvaged.as_ref().is_none_or(|it| it.leap <= LEAP_MAX)
             && hidden_ones_are_held
             && deletion_hid_them
             && roots_are_roots

@@ -20,6 +20,7 @@ mod op;
 mod page;
 mod reservation;
 mod retired;
+mod salvaged;
 pub mod stored;
 
 use std::rc::Rc;
@@ -37,6 +38,7 @@ pub use op::{Action, Op, Step};
 pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};
 pub use reservation::{Application, LastWrite, Part, Reservation, ReservationChange, Server};
 pub use retired::{Retired, Walk};
+pub use salvaged::Salvaged;
 
 /// An inode page could not be read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

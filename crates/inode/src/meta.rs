@@ -8,7 +8,7 @@ use kelpie_front::{CacheMode, DeviceState, Limits, Refusal};
 use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, SnapshotList};
+use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, Salvaged, SnapshotList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -31,8 +31,8 @@ pub struct Meta {
     pub rolled_back: Position,
     /// Nor do objects born before this, because some are lost in part or whole, and can never be complete.
     pub frozen: Position,
-    /// When its log was last salvaged, if ever.
-    pub salvaged: Option<Position>,
+    /// The last salvage of its log, if any.
+    pub salvaged: Option<Salvaged>,
     /// Oldest first, hidden ones included.
     pub snapshots: Rc<Vec<Snapshot>>,
     /// The objects that have the older ones. The writer sets them at each checkpoint.
@@ -155,7 +155,18 @@ impl Meta {
     }
 
     pub fn needs_parent(&self) -> bool {
-        self.inherits || self.snapshots.iter().any(|snapshot| snapshot.inherits)
+        // A snapshot that a salvage has lost may have inherited, and so may its clones.
+        let may_have_lost_heirs = self.parent.is_some() && self.is_held_since_salvage();
+        self.inherits || may_have_lost_heirs || self.snapshots.iter().any(|snapshot| snapshot.inherits)
+    }
+
+    fn is_held_since_salvage(&self) -> bool {
+        self.salvaged.as_ref().is_some_and(Salvaged::is_held)
+    }
+
+    /// Whether a salvage may have lost holds that are yet to be recovered.
+    pub fn may_lack_holds(&self) -> bool {
+        self.salvaged.as_ref().is_some_and(|salvaged| salvaged.may_lack_holds)
     }
 
     /// The nodes that its reservation is served at.
@@ -165,12 +176,17 @@ impl Meta {
 
     /// Nothing is left of it that anybody needs.
     pub fn is_dead(&self) -> bool {
-        self.deleted && self.snapshots.is_empty()
+        self.deleted && self.snapshots.is_empty() && !self.is_held_since_salvage()
     }
 
     /// Whether the catalog has yet to hear of a change to it, or to bury it.
-    pub fn has_chores(&self) -> bool {
+    pub fn has_news(&self) -> bool {
         self.unlisted.is_some() || self.is_dead()
+    }
+
+    /// Whether it must not be left without a writer.
+    pub fn has_chores(&self) -> bool {
+        self.has_news() || self.may_lack_holds()
     }
 
     /// Judges a command against this state. `ticket` and `seen` are as for [`Recent`].
@@ -333,19 +349,30 @@ impl Meta {
                     Rc::make_mut(&mut self.snapshots).iter_mut().find(|held| held.position == *snapshot);
                 held.expect("a hold is vetted before it is appended").holds.insert(*clone);
             }
-            Action::Release { clone } => Rc::make_mut(&mut self.snapshots)
-                .iter_mut()
-                .for_each(|s| s.holds.retain(|hold| hold != clone)),
+            Action::Release { clone } => {
+                let of_snapshots = Rc::make_mut(&mut self.snapshots).iter_mut().map(|it| &mut it.holds);
+                for holds in of_snapshots.chain(self.salvaged.as_mut().map(|it| &mut it.holds)) {
+                    holds.remove(clone);
+                }
+            }
             Action::Flattened => {
                 self.inherits = false;
                 self.root.take_if(|root| root.disk != self.disk);
             }
             Action::Freeze => self.frozen = position,
-            Action::Salvaged => {
-                (self.frozen, self.salvaged) = (position, Some(position));
+            &Action::Salvaged { leap } => {
+                // A deleted disk gives no holds, so none can have been lost after that.
+                let may_lack_holds = !self.deleted || self.may_lack_holds();
+                let holds = self.salvaged.take().map(|earlier| earlier.holds).unwrap_or_default();
+                self.salvaged = Some(Salvaged { position, leap, may_lack_holds, holds });
+                self.frozen = position;
                 // A lost record may have ended it, and its VM mustn't carry on over lost writes.
                 self.set_reservation(None);
             }
+            Action::RecoverHold { clone } => {
+                self.salvaged.iter_mut().for_each(|it| it.holds.extend([*clone]))
+            }
+            Action::HoldsRecovered => self.salvaged.iter_mut().for_each(|it| it.may_lack_holds = false),
             Action::Reservation(change) => {
                 self.set_reservation(change.apply(self.reservation.clone(), position));
                 let nodes = self.reserved_at();

@@ -90,7 +90,16 @@ pub enum Action {
     /// Later writes go to new objects.
     Freeze,
     /// The log was salvaged, so objects may have blocks from records that are lost. It also freezes.
-    Salvaged,
+    Salvaged {
+        /// How many positions the log is to skip.
+        leap: u64,
+    },
+    /// The catalog knows of this clone, whose hold the salvage has lost.
+    RecoverHold {
+        clone: DiskId,
+    },
+    /// No other clone lacks its hold.
+    HoldsRecovered,
     /// A writer couldn't replay the log, and so refused every command. It ends all older tickets.
     Stopped,
     Reservation(ReservationChange),
@@ -186,7 +195,9 @@ impl Action {
             Self::Flattened
             | Self::Listed(_)
             | Self::Freeze
-            | Self::Salvaged
+            | Self::Salvaged { .. }
+            | Self::RecoverHold { .. }
+            | Self::HoldsRecovered
             | Self::StoreInode
             | Self::Device(_) => None,
         }

@@ -17,6 +17,7 @@ mod poll;
 mod recalls;
 mod record;
 mod roster;
+mod salvage;
 mod stopped;
 mod takeover;
 #[cfg(test)]
@@ -40,6 +41,7 @@ pub use owner::Unanswered;
 use recalls::Recalls;
 use record::Generation;
 pub use record::{Mark, Payload};
+pub use salvage::Salvage;
 pub use stopped::{Stopped, Unreplayable};
 use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};

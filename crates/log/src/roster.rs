@@ -5,6 +5,7 @@ use kelpie_types::{COPIES, Incarnation, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Generation;
+use crate::salvage::Salvage;
 
 /// No keeper ever draws this tenure.
 const VACANT: u64 = 0;
@@ -56,6 +57,10 @@ pub(crate) struct Roster {
     pub provisional: bool,
     /// The gateway whose keepers the log belongs on. With none, it belongs on its homes.
     pub follows: Option<NodeId>,
+    /// Oldest first.
+    pub salvages: Vec<Salvage>,
+    /// The log's user has yet to commit a record of the last salvage. Whoever takes the log over must do that.
+    pub is_salvage_unrecorded: bool,
 }
 
 /// Where a log belongs in some epoch.
@@ -79,7 +84,15 @@ impl Placement {
 impl Roster {
     /// A log's first.
     pub fn new(stamp: Stamp, seats: Vec<Seat>) -> Self {
-        Self { stamp, seats, next: None, provisional: false, follows: None }
+        Self {
+            stamp,
+            seats,
+            next: None,
+            provisional: false,
+            follows: None,
+            salvages: Vec::new(),
+            is_salvage_unrecorded: false,
+        }
     }
 
     pub fn sets(&self) -> impl Iterator<Item = &[Seat]> {

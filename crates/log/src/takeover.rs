@@ -13,6 +13,7 @@ use crate::answers::{Answers, Obstacle, Trust, Verdict};
 use crate::messages::{Dismiss, Held, ReadMark, Recall, is_storable_mark, is_storable_record};
 use crate::record::{Generation, Mark, Payload, Record};
 use crate::roster::{Roster, Seat, Stamp};
+use crate::salvage::Salvage;
 use crate::writer::{Inheritance, Writer};
 use crate::{Logs, PATIENCE};
 
@@ -37,6 +38,8 @@ pub struct Replay {
     /// The checkpoint that covers the log up to `through`.
     pub state: Bytes,
     pub records: Vec<(Position, Payload)>,
+    /// Records were lost, and none says so yet. The writer must call [`Writer::record_salvage`] before anything else.
+    pub salvage: Option<Salvage>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -271,6 +274,8 @@ fn restamp(answers: &Answers, generation: Generation, verdict: Verdict) -> Optio
             must_store.extend(survivors.filter(|seat| !seat.is_given_up(&answers.view)));
             must_store.sort();
             (roster.seats, roster.next) = (must_store.clone(), None);
+            roster.salvages.push(Salvage::of(answers));
+            roster.is_salvage_unrecorded = true;
         }
     }
     (!roster.seats.is_empty()).then_some((roster, must_store))

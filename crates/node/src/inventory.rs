@@ -58,10 +58,11 @@ impl Node {
         let mut found = None;
         // The disk is live, so they count only if its inodes still name the same blocks afterwards.
         loop {
-            let Inventory { meta, as_of, named, is_whole, .. } = self.inventory(disk, region).await?;
-            let Some(salvaged) = meta.salvaged.filter(|_| is_whole) else { return Ok(Vec::new()) };
+            let Inventory { mut meta, as_of, named, is_whole, .. } = self.inventory(disk, region).await?;
+            // Taken out, since a census says nothing of the objects that a salvage keeps.
+            let Some(salvaged) = meta.salvaged.take().filter(|_| is_whole) else { return Ok(Vec::new()) };
             let is_suspect = |object: &ObjectId| {
-                object.birth <= salvaged
+                object.birth <= salvaged.position
                     && !object.slot.is_inode()
                     && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(object))
             };

@@ -160,6 +160,7 @@ impl Node {
             check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),
             balance_due: Default::default(),
         });
+        node.gateway.find_clones_with(Rc::<Self>::downgrade(&node));
         peers.serve(&node, Self::report);
         peers.serve(&node, Self::check_for_peer);
         peers.serve(&node, Self::find_leaks);

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_catalog::{Fate, Listing};
+use kelpie_env::Local;
 use kelpie_epoch::View;
 use kelpie_front::{DiskSummary, Error, Parent, Refusal};
-use kelpie_gateway::Settle;
+use kelpie_gateway::{CloneFinder, Settle};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,15 @@ pub(crate) struct FindNameless(Vec<Range<DiskId>>);
 impl Call for FindNameless {
     const KIND: Kind = Kind::FindNameless;
     type Reply = Vec<DiskId>;
+}
+
+impl CloneFinder for Node {
+    fn find_clones(&self, parent: DiskId) -> Local<'_, Option<Vec<DiskSummary>>> {
+        Box::pin(async move {
+            self.list_nameless_disks(&self.peers.view()).await.then_some(())?;
+            self.catalog.clones(parent, self.deadline()).await.ok()
+        })
+    }
 }
 
 impl Node {
@@ -83,10 +93,7 @@ impl Node {
         if self.catalog.fate(disk, self.deadline()).await.map_err(|_| Error::Unavailable)? == Fate::Dead {
             return Err(Refusal::NoSuchDisk.into());
         }
-        if !self.list_nameless_disks(&self.peers.view()).await {
-            return Err(Error::Unavailable);
-        }
-        let clones = self.catalog.clones(disk, self.deadline()).await.map_err(|_| Error::Unavailable)?;
+        let clones = self.find_clones(disk).await.ok_or(Error::Unavailable)?;
         if let Some(clone) = clones.first() {
             let why = format!("{name} has lost its log, and its clone {} may still read from it", clone.name);
             return Err(Refusal::Unsafe { why }.into());

@@ -21,7 +21,7 @@ use crate::messages::{Answer, Change, Fate, Listing, Query};
 
 /// The step from one of a shard's ids to its next, so that the remainder of an id names its shard.
 pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
-/// How many ids a salvage skips: more than lost records can have handed out.
+/// How many ids a first salvage skips: more than lost records can have handed out.
 const IDS_SKIPPED: u64 = 1 << 24;
 
 /// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
@@ -161,7 +161,7 @@ impl Shard {
             Change::Refuse { ref name, ticket, seen } => {
                 return Answer::Published(self.refuse(name, ticket, seen));
             }
-            Change::Salvaged => self.skip_ids(),
+            Change::Salvaged { number } => self.skip_ids(number),
             Change::Abandon(disk) => self.abandon(disk),
             Change::Update(disk, ref listing) => self.update(disk, listing),
             Change::Bury(disk) => self.bury(disk),
@@ -283,9 +283,11 @@ impl Shard {
         }
     }
 
-    /// Moves on past any id that lost records may have handed out.
-    fn skip_ids(&mut self) {
-        let skipped = self.next..DiskId(self.next.0 + IDS_SKIPPED * ID_STRIDE);
+    /// Moves on past any id that lost records may have handed out. They may include an earlier salvage's skip, so
+    /// each goes further than the one before.
+    fn skip_ids(&mut self, salvage: u16) {
+        let count = IDS_SKIPPED * u64::from(salvage.max(1));
+        let skipped = self.next..DiskId(self.next.0 + count * ID_STRIDE);
         self.next = skipped.end;
         self.in_doubt.push(skipped);
         // A lost record may have published any of these, so they mustn't be abandoned and freed.

@@ -122,7 +122,7 @@ fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
     shard.apply(&reserve("a", false));
     shard.apply(&Change::Abandon(dead));
     shard.apply(&reserve("b", false));
-    shard.skip_ids();
+    shard.skip_ids(1);
 
     let of_another_shard = DiskId(unheard_of.0 + 1);
     for disk in [dead, reserved, unheard_of, unheard_of, of_another_shard] {
@@ -190,4 +190,13 @@ fn a_late_try_of_a_refused_create_does_not_bar_the_next_one() {
     let [first, next] = [(); 2].map(|()| shard.reserve(&draft));
     assert_eq!(shard.publish(first, "a", 1, 0), Err(Refusal::Superseded.into()));
     assert_eq!(shard.publish(next, "a", 2, seen), Ok(true));
+}
+
+#[test]
+fn a_salvage_that_missed_an_earlier_one_hands_out_none_of_its_ids_again() {
+    let [mut first, mut second] = [0, 0].map(|log| Shard::new(LogId(log)));
+    first.apply(&Change::Salvaged { number: 1 });
+    let Answer::Reserved(lost) = first.apply(&reserve("a", false)) else { panic!("it is a reservation") };
+    second.apply(&Change::Salvaged { number: 2 });
+    assert!(second.in_doubt.iter().any(|ids| is_among(lost, ids)));
 }

@@ -34,9 +34,9 @@ impl Disk {
     pub(super) async fn do_chores(&self, session: &Session) {
         let (catalog, rt) = (&self.gateway.catalog, self.gateway.rt());
         loop {
-            let with_chores =
-                || Some(session.head.borrow()).filter(|head| head.has_chores()).map(|head| head.clone());
-            let meta = session.commanded.until(with_chores).await;
+            let with_news =
+                || Some(session.head.borrow()).filter(|head| head.has_news()).map(|head| head.clone());
+            let meta = session.commanded.until(with_news).await;
             if session.commit_commands().await.is_err() {
                 return;
             }

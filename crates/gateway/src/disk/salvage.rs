@@ -3,25 +3,32 @@
 //! Holders may have blocks and pages from those. So the objects that exist take no more writes, and
 //! the log leaps past every position that was lost before it takes any.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use kelpie_front::PATIENCE;
 use kelpie_inode::{Action, Op, fold};
 use kelpie_log::{Deposed, Payload, Replay, Writer};
-use kelpie_types::codec;
+use kelpie_types::{DiskId, codec};
 
 use super::session::Session;
-use crate::Gateway;
+use crate::{Gateway, Settle};
+
+const CLONES_RETRY: Duration = Duration::from_secs(2);
 
 /// On record, so that whoever is the writer next knows too, even if this one can't replay the log.
-pub(super) fn note_salvage(writer: &Writer, replay: &mut Replay) {
-    let payload = Payload { head: codec::encode(&Op::act(0, Action::Salvaged)), body: Bytes::new() };
-    replay.records.push((writer.append(payload.clone()), payload));
+pub(super) async fn record_salvage(writer: &Writer, replay: &mut Replay) -> Result<(), Deposed> {
+    let Some(salvage) = replay.salvage else { return Ok(()) };
+    let op = Op::act(0, Action::Salvaged { leap: salvage.leap() });
+    writer.record_salvage(Payload { head: codec::encode(&op), body: Bytes::new() }, replay).await
 }
 
 impl Session {
     /// Until it has, the disk can be read and commanded, but not written.
     pub fn must_leap(&self) -> bool {
         let head = self.head.borrow();
-        head.salvaged.is_some_and(|position| !self.writer.has_leapt_since(position)) && !head.is_dead()
+        head.salvaged.as_ref().is_some_and(|it| self.writer.last() < it.first_new_position())
+            && !head.is_dead()
     }
 
     /// Makes a checkpoint and leaps, unless the checkpoint needs something that can't be read. That
@@ -36,6 +43,45 @@ impl Session {
         while !self.writer.is_trimmed() {
             self.while_writer(self.checkpoint(gateway)).await??;
         }
-        self.writer.leap().await
+        let distance = self.head.borrow().salvaged.as_ref().expect("only a salvaged log leaps").leap;
+        self.writer.leap(distance).await
+    }
+
+    /// Gives the clones whose holds a salvage has lost new ones. Until then the disk frees nothing that it had.
+    /// It never returns.
+    pub async fn recover_holds(&self, gateway: &Gateway) {
+        while self.head.borrow().may_lack_holds() {
+            let commands = self.head.borrow().recent.count();
+            // A clone that let go meanwhile would never do so again.
+            match self.clones_without_holds(gateway).await {
+                Some(clones) if self.head.borrow().recent.count() == commands => {
+                    clones.into_iter().for_each(|clone| self.append_action(Action::RecoverHold { clone }));
+                    self.append_action(Action::HoldsRecovered);
+                }
+                _ => self.rt.sleep(self.rt.jitter(CLONES_RETRY)).await,
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn clones_without_holds(&self, gateway: &Gateway) -> Option<Vec<DiskId>> {
+        let (disk, mut found) = (self.head.borrow().disk, Vec::new());
+        for summary in gateway.clones_of(disk).await? {
+            let clone = DiskId(summary.id);
+            if self.head.borrow().snapshots.iter().any(|it| it.holds.contains(&clone)) {
+                continue;
+            }
+            let has_let_go = summary.parent.is_none() && gateway.has_let_go(clone).await;
+            found.extend((!has_let_go).then_some(clone));
+        }
+        Some(found)
+    }
+}
+
+impl Gateway {
+    /// Whether a flattened clone is known to need nothing of its parent, even for a replay of its log.
+    async fn has_let_go(&self, clone: DiskId) -> bool {
+        let description = self.describe_log(clone, Settle::IfPossible, self.rt().now() + PATIENCE).await;
+        description.is_ok_and(|it| !it.meta.needs_parent() && it.meta.unlisted.is_none())
     }
 }

@@ -113,8 +113,7 @@ impl Disk {
             return Some(Err(Reply::Refused(refusal(stopped))));
         };
         // The holds can't be read. But a clone is in the catalog before it gets one, and none is given now.
-        let deadline = self.gateway.rt().now() + CATALOG_TIMEOUT;
-        let clones = self.gateway.catalog.clones(self.id, deadline).await.ok()?;
+        let clones = self.gateway.clones_of(self.id).await?;
         // Whether it is refused or not, this ends every ticket so far, at no cost to a log that can't be trimmed.
         if seen != seen_now(stopped) {
             return Some(Err(Reply::Forgotten));

@@ -9,7 +9,7 @@ use kelpie_front::Refusal;
 use kelpie_log::TakeoverError;
 use kelpie_types::{DiskId, NodeId};
 
-use super::salvage::note_salvage;
+use super::salvage::record_salvage;
 use super::session::Session;
 use super::stopped::{Contents, refusal};
 use super::{DEPARTURE_WAIT, Disk, RETRY, RETRY_MAX};
@@ -83,9 +83,7 @@ impl Disk {
         };
         let (writer, mut replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
         self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
-        if takeover == Takeover::Salvage {
-            note_salvage(&writer, &mut replay);
-        }
+        record_salvage(&writer, &mut replay).await.map_err(|_| TakeoverError::Unavailable)?;
         let session = match Contents::load(self.id, replay, &self.gateway).await {
             Some(Ok(contents)) => Session::new(&self.gateway, writer, contents).await,
             None => {
@@ -115,6 +113,7 @@ impl Disk {
     async fn run(self: Rc<Self>, session: Rc<Session>) {
         let work = race(Box::pin(session.write_back(&self.gateway)), Box::pin(session.sweep(&self.gateway)));
         let ending = race(Box::pin(self.do_chores(&session)), self.until_idle(&session));
+        let work = race(work, Box::pin(session.recover_holds(&self.gateway)));
         race(session.writer.deposed(), race(ending, work)).await;
         session.writer.close().await;
         if session.told.buried.get() {

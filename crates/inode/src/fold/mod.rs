@@ -111,7 +111,7 @@ impl<'a, P: Pages> Folder<'a, P> {
         let action = step.op.action();
         let ends_live_inode = matches!(action, Some(Action::Rollback { .. } | Action::Delete { .. }));
         let stores = matches!(action, Some(Action::Snapshot { .. } | Action::Flattened | Action::StoreInode));
-        let freezes = matches!(action, Some(Action::Freeze | Action::Salvaged));
+        let freezes = matches!(action, Some(Action::Freeze | Action::Salvaged { .. }));
         if ends_live_inode || stores || freezes {
             self.close().await;
         }

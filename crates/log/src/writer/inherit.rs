@@ -88,7 +88,26 @@ impl Writer {
             through: state.mark.through(),
             state: state.mark.state.clone(),
             records: data.map(|record| (record.position, record.payload.clone())).collect(),
+            salvage: state.roster.salvages.last().copied().filter(|_| state.roster.is_salvage_unrecorded),
         }
+    }
+
+    /// Commits the user's record of a salvage, and adds it to `replay`. Only then does the roster stop asking for
+    /// one, so a salvage that fails halfway is still a salvage to whoever takes the log over next.
+    pub async fn record_salvage(&self, record: Payload, replay: &mut Replay) -> Result<(), Deposed> {
+        assert!(replay.salvage.take().is_some(), "there is a salvage to record");
+        let shared = &self.shared;
+        replay.records.push((self.append(record.clone()), record));
+        self.commit_steadily(self.last()).await?;
+        {
+            let state = &mut *shared.state.borrow_mut();
+            state.roster.is_salvage_unrecorded = false;
+            shared.restamp(state);
+        }
+        // Or a successor would record it again, and so end a reservation that was made in between.
+        let is_stored =
+            |state: &State| state.quorum.is_met_in_each_set(state.members.briefed_on(state.roster.stamp));
+        self.unless_stalled(shared.until(&shared.seating, is_stored)).await
     }
 
     /// A long tail may take any time, as long as it keeps moving.

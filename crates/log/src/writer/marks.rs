@@ -7,9 +7,6 @@ use super::tail::Tail;
 use super::{Deposed, Shared, State, Writer};
 use crate::record::{Mark, MarkHead, Payload, Record, RecordKind};
 
-/// How far a salvage skips ahead: further than any lost tail can have gone.
-const LEAP: u64 = 1 << 32;
-
 impl Writer {
     /// Commits `state` as the outcome of the committed records up to `through`, and trims them.
     /// With `chores`, the keepers will see to it that the log doesn't stay without a writer.
@@ -33,9 +30,9 @@ impl Writer {
 
     /// Skips far ahead in a trimmed log. After a salvage, holders may have blocks from records that
     /// were lost, and their positions must never be used again.
-    pub async fn leap(&self) -> Result<(), Deposed> {
+    pub async fn leap(&self, distance: u64) -> Result<(), Deposed> {
         assert!(self.is_trimmed(), "a leap would drop records");
-        let through = Position(self.last().0 + LEAP);
+        let through = Position(self.last().0 + distance);
         {
             let mut state = self.shared.state.borrow_mut();
             state.mark.head.through = through;
@@ -44,11 +41,6 @@ impl Writer {
         self.shared.seating.notify();
         let stored = |state: &State| state.quorum.is_met(state.members.with_mark(through), &state.members);
         self.shared.until(&self.shared.seating, stored).await
-    }
-
-    /// Whether there has been a [`leap`](Self::leap) since this position.
-    pub fn has_leapt_since(&self, position: Position) -> bool {
-        self.last().0 >= position.0 + LEAP
     }
 }
 

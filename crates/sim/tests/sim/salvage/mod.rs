@@ -1,6 +1,8 @@
 //! `accept-loss` and its aftermath. Beyond two losses there may be errors, but no wrong data and no further loss.
 
 mod given_up;
+mod holds;
+mod unfinished;
 
 use kelpie_front::{ClusterCommand, Control, Stakes};
 use kelpie_sim::Cluster;

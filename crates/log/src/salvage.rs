@@ -1,0 +1,62 @@
+//! What a log remembers of having lost committed records.
+
+use kelpie_types::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::answers::Answers;
+
+/// More positions than any lost tail can have taken.
+const LOST_TAIL_MAX: u64 = 1 << 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salvage {
+    /// Higher than that of any earlier salvage of the log, even one that no keeper which is left has heard of.
+    pub number: u16,
+    /// The mark that it began from. Lost records may have had any later position, even those of the records
+    /// that it took up: the keepers that are left can't tell whether those were ever committed.
+    pub intact_through: Position,
+}
+
+impl Salvage {
+    pub(crate) fn of(answers: &Answers) -> Self {
+        let previous = answers.roster.iter().flat_map(|roster| roster.salvages.last()).map(|it| it.number);
+        let accepted = u16::try_from(answers.view.losses_accepted).unwrap_or(u16::MAX);
+        let marks = answers.by_node.values().filter_map(|standing| standing.holdings.as_ref()?.mark);
+        Self {
+            number: previous.max().unwrap_or(0).saturating_add(1).max(accepted),
+            intact_through: marks.max().unwrap_or_default(),
+        }
+    }
+
+    /// How many positions to skip. It grows with each salvage, since the keepers that are left may have missed
+    /// the leap of an earlier one, and all that was written after that.
+    pub fn leap(self) -> u64 {
+        u64::from(self.number) * LOST_TAIL_MAX
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_epoch::{Epoch, View};
+    use kelpie_types::LogId;
+
+    use super::*;
+    use crate::roster::{Roster, Stamp};
+
+    fn salvage(losses_accepted: u64, heard_of: &[Salvage]) -> Salvage {
+        let mut answers =
+            Answers::new(LogId(256), View::new(Epoch { losses_accepted, ..Epoch::default() }), true);
+        answers.roster =
+            Some(Roster { salvages: heard_of.to_vec(), ..Roster::new(Stamp::default(), Vec::new()) });
+        Salvage::of(&answers)
+    }
+
+    #[test]
+    fn a_second_salvage_leaps_past_all_that_followed_a_leap_which_its_keepers_missed() {
+        let first = salvage(1, &[]);
+        // Keepers that were rolled back have heard of none, and one command may salvage a log twice.
+        for second in [salvage(2, &[]), salvage(1, &[first])] {
+            assert!(second.leap() >= first.leap() + LOST_TAIL_MAX);
+        }
+    }
+}
