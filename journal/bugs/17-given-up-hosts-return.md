@@ -12,7 +12,7 @@ Three hosts behind a dead switch were given up, and every disk saved a write. Wh
 
 ## Fix
 
-`accept-loss` removes them, as `member remove` does, so they stop when they hear of it and need `--rejoin`. No node takes a call from one that is removed (`Peers::handle`):
+`accept-loss` removes them, as `member remove` does, so they stop when they hear of it and need `--rejoin`. No node takes a call from one that had been removed by then (`Peers::handle`):
 until they hear, they may be writing logs of their own, and would fence keepers, write back and free objects on that basis.
 Naming a node that `accept-loss` has removed, in that command or in `member remove`, is no error, so both can be repeated.
 
@@ -20,7 +20,7 @@ Two sides that were each told to give the other up no longer exchange heartbeats
 
 ## Cost
 
-A host that was given up needs `--rejoin`. A node that is removed while it runs can't save its guests' unflushed writes or release its logs as it stops; keepers take those over as after a crash.
+A host that was given up needs `--rejoin`. Format: the epoch lists the nodes whose calls are refused. At first those of every removed node were, which kept a drained one from saving its guests' cached writes as it stopped.
 
 ## Tests
 

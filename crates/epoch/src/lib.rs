@@ -154,6 +154,9 @@ pub struct Epoch {
     pub losses_accepted: u64,
     /// The names of the nodes that were removed by that, so that a command which names them can be repeated.
     pub given_up: BTreeSet<String>,
+    /// The nodes that had been removed when a loss was last accepted. Logs have been salvaged without them, so
+    /// their calls are refused. One that is removed later may still save its guests' writes as it stops.
+    pub barred: BTreeSet<NodeId>,
 }
 
 impl Epoch {

@@ -169,7 +169,9 @@ impl Ledger {
         replaced.extend(&delta.gone);
         replaced.retain(|id| !removed.contains(id) && !next.changed.contains_key(id));
         let (mut losses_accepted, mut given_up) = (self.losses_accepted, self.given_up.clone());
+        let mut barred = self.barred.clone();
         if let Some((_, Request::AcceptLoss { .. })) = delta.receipt {
+            barred.clone_from(&removed);
             losses_accepted = losses_accepted.saturating_add(1);
             given_up.extend(delta.removed.iter().map(|&node| self.name_of(node)));
         }
@@ -191,6 +193,7 @@ impl Ledger {
             replaced,
             losses_accepted,
             given_up,
+            barred,
         });
         next
     }

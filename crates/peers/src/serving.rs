@@ -115,7 +115,7 @@ impl Peers {
             return envelope::reject(Rejection::WrongNode);
         }
         // Nodes that were given up together may have gone on with logs of their own, and not yet heard of it.
-        if view.is_removed(header.from) {
+        if view.barred.contains(&header.from) {
             return envelope::reject(Rejection::WrongNode);
         }
         self.notice_epoch(header.epoch, header.from);
