@@ -5,7 +5,8 @@
 //! length. A restart whose marker matches changes nothing that is modelled, so it needs no action.
 //!
 //! The faults are worse than real ones. A rollback may land on any state that a voter could have had.
-//! A node that is removed, or whose name an empty data directory has taken, may go on voting too.
+//! A node that is removed, or whose name an empty data directory has taken, may go on voting too. Once
+//! the others have made up for it, it is **retired**: it is no loss any more, and may still not know.
 //!
 //! A round's probe is one step, which notes the incarnations that exist at that moment. A real probe
 //! hears them at different times, but only those that last until it has ended can go on to vote.
@@ -46,7 +47,7 @@ enum Directory {
     #[default]
     Intact,
     RolledBack,
-    /// Emptied or removed. A removed one is an emptied one that is never repaired.
+    /// Emptied, removed or replaced, and not yet made up for.
     Gone,
 }
 
@@ -68,6 +69,7 @@ struct Host {
     promised: Option<Ballot>,
     accepted: Option<Ballot>,
     directory: Directory,
+    is_retired: bool,
     /// If it is lost, the first epoch in which it has forgotten nothing.
     repaired_in: u8,
     /// Whether each round has counted it in its present phase.
@@ -98,6 +100,8 @@ struct State {
     hosts: [Host; HOSTS],
     rounds: [Round; ROUNDS],
     tallies: [Tally; ROUNDS],
+    /// Whether each round has an operator's word, truly given, that none of its voters is retired.
+    is_confirmed: [bool; ROUNDS],
     /// What each epoch's voters decided first.
     decided: [Option<Ballot>; EPOCHS],
 }
@@ -107,7 +111,7 @@ impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut hosts = self.hosts;
         hosts.sort_unstable();
-        (hosts, self.rounds, self.tallies, self.decided).hash(hasher);
+        (hosts, self.rounds, self.tallies, self.is_confirmed, self.decided).hash(hasher);
     }
 }
 
@@ -143,6 +147,10 @@ enum Action {
     },
     /// A host that is lost catches up with the newest epoch.
     Repair {
+        host: usize,
+    },
+    /// The others make up for a host that is gone, and its data directory stays as it was.
+    Retire {
         host: usize,
     },
 }
@@ -206,8 +214,8 @@ impl Model for Epochs {
             Host { is_voter, is_seated: [is_voter[0], false], ..Host::default() }
         };
         let rounds = [Round::Unstarted; ROUNDS];
-        let (tallies, decided) = Default::default();
-        vec![State { hosts: std::array::from_fn(host), rounds, tallies, decided }]
+        let (tallies, is_confirmed, decided) = Default::default();
+        vec![State { hosts: std::array::from_fn(host), rounds, tallies, is_confirmed, decided }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -238,6 +246,9 @@ impl Model for Epochs {
             }
         }
         actions.extend((0..HOSTS).map(|host| Repair { host }));
+        if state.hosts.iter().filter(|host| host.is_retired).count() < self.scenario.retirements {
+            actions.extend((0..HOSTS).map(|host| Retire { host }));
+        }
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {

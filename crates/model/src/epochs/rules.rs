@@ -12,6 +12,10 @@ pub enum Rule {
     ThreeEvenOfThree,
     /// A sole voter is "everybody", in whatever incarnation.
     SoleVoterMustBeSeated,
+    /// Three or four voters are "everybody" without an operator's word, however few of them are seated.
+    FewVotersNeedConfirmation,
+    /// Two of three voters are given up together, and both run on. The code can only assume this rule: bug 90.
+    OneOfTwoGoneIsSwitchedOff,
     /// Any number of voters may be excused for being emptied or removed.
     AtMostTwoGone,
     /// Answers count from incarnations, and empty data directories, that began after the round did.

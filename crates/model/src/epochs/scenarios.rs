@@ -15,6 +15,8 @@ pub struct Scenario {
     pub rollbacks: bool,
     /// Whether data directories may be emptied, and nodes removed.
     pub departures: bool,
+    /// How many hosts that were removed or replaced may go on voting after the others have made up for them.
+    pub retirements: usize,
 }
 
 const THREE: Scenario = Scenario {
@@ -25,6 +27,7 @@ const THREE: Scenario = Scenario {
     reboots: true,
     rollbacks: true,
     departures: true,
+    retirements: 0,
 };
 const FOUR: Scenario = Scenario { name: "four_voters", voters: [0b1111, 0], ..THREE };
 const FIVE: Scenario = Scenario { name: "five_voters", voters: [0b11111, 0], ..THREE };
@@ -63,12 +66,38 @@ const UP_FROM_ONE: Scenario = Scenario {
     departures: false,
     ..THREE
 };
+const THREE_TWO_RETIRED: Scenario = Scenario { name: "three_voters_two_retired", retirements: 2, ..THREE };
+const FOUR_TWO_RETIRED: Scenario = Scenario { name: "four_voters_two_retired", retirements: 2, ..FOUR };
+const FOUR_EMPTIED_TWO_RETIRED: Scenario =
+    Scenario { name: "four_voters_emptied_two_retired", retirements: 2, ..FOUR_EMPTIED };
+/// Five need no operator's word.
+const FIVE_TWO_RETIRED: Scenario =
+    Scenario { name: "five_voters_two_retired", retirements: 2, reboots: false, ..FIVE };
 
 /// Checked by the tests.
-pub const QUICK: &[Scenario] =
-    &[DOWN_TO_ONE, UP_FROM_ONE, THREE, FOUR_EMPTIED, FIVE_ROLLED_BACK, THREE_GONE, NEW_VOTERS_ROLLED_BACK];
+pub const QUICK: &[Scenario] = &[
+    DOWN_TO_ONE,
+    UP_FROM_ONE,
+    THREE,
+    FOUR_EMPTIED,
+    FIVE_ROLLED_BACK,
+    THREE_GONE,
+    NEW_VOTERS_ROLLED_BACK,
+    THREE_TWO_RETIRED,
+    FOUR_EMPTIED_TWO_RETIRED,
+];
 
-pub const DEEP: &[Scenario] = &[FOUR, FIVE, THREE_ROUNDS, NEW_VOTERS, OLD_VOTERS, GROWTH, SHRINKAGE];
+pub const DEEP: &[Scenario] = &[
+    FOUR,
+    FIVE,
+    THREE_ROUNDS,
+    NEW_VOTERS,
+    OLD_VOTERS,
+    GROWTH,
+    SHRINKAGE,
+    FOUR_TWO_RETIRED,
+    FIVE_TWO_RETIRED,
+];
 
 /// Each rule, with a scenario that is safe with it and unsafe without.
 pub const NEEDED: &[(Rule, Scenario)] = &[
@@ -78,6 +107,9 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::ThreeEvenOfThree, THREE),
     (Rule::SoleVoterMustBeSeated, DOWN_TO_ONE),
     (Rule::SoleVoterMustBeSeated, UP_FROM_ONE),
+    (Rule::FewVotersNeedConfirmation, THREE_TWO_RETIRED),
+    (Rule::FewVotersNeedConfirmation, FOUR_EMPTIED_TWO_RETIRED),
+    (Rule::OneOfTwoGoneIsSwitchedOff, THREE_TWO_RETIRED),
     (Rule::AtMostTwoGone, THREE_GONE),
     (Rule::OnlyProbedIncarnations, THREE),
     (Rule::VoteOnlyInOwnEpoch, THREE),

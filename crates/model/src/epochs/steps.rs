@@ -33,6 +33,8 @@ impl Epochs {
         match action {
             Action::Probe { round } => {
                 state.rounds[round] = Round::Preparing { highest_accepted: None };
+                let is_retired_voter = |host: &Host| host.is_retired && host.is_voter[self.epoch_of(round)];
+                state.is_confirmed[round] = !state.hosts.iter().any(is_retired_voter);
                 for voter in state.hosts.iter_mut().filter(|host| host.is_voter[self.epoch_of(round)]) {
                     (voter.was_met[round], voter.was_gone[round]) =
                         (true, voter.directory == Directory::Gone);
@@ -61,6 +63,15 @@ impl Epochs {
                 *host.is_seated.get_mut(usize::from(host.epoch))? = true;
             }
             Action::Repair { host } => Self::repair(&mut state.hosts[host], newest)?,
+            Action::Retire { host } => {
+                let gone = state.hosts.iter().filter(|host| host.directory == Directory::Gone).count();
+                let host = &mut state.hosts[host];
+                (host.directory == Directory::Gone && newest >= host.repaired_in).then_some(())?;
+                if (gone, self.voter_count(0)) == (2, 3) && self.keeps(Rule::OneOfTwoGoneIsSwitchedOff) {
+                    host.end_incarnation();
+                }
+                (host.directory, host.repaired_in, host.is_retired) = (Directory::Intact, 0, true);
+            }
         }
         let lost = state.hosts.iter().filter(|host| host.directory != Directory::Intact).count();
         (lost <= self.scenario.losses).then_some(())
@@ -135,7 +146,10 @@ impl Epochs {
         let everybody_answered =
             self.silent(state, round) <= usize::from(!self.keeps(Rule::SilenceExcusesNobody));
         let few_are_gone = gone < QUORUM.min(voters) || !self.keeps(Rule::AtMostTwoGone);
-        seated >= needed || (everybody_answered && few_are_gone)
+        // Among three or four, two voters can have been the only ones to store a decision.
+        let may_be_superseded = (3..5).contains(&voters) && voters - seated >= 2;
+        let is_confirmed = state.is_confirmed[round] || !self.keeps(Rule::FewVotersNeedConfirmation);
+        seated >= needed || (everybody_answered && few_are_gone && (is_confirmed || !may_be_superseded))
     }
 
     fn end_phase(&self, state: &mut State, round: usize) {
@@ -159,6 +173,7 @@ impl Epochs {
         let epoch = self.epoch_of(round);
         let is_news = state.decided[epoch].is_none();
         state.decided[epoch].get_or_insert(value);
+        state.is_confirmed[round] = false;
         for host in &mut state.hosts {
             (host.was_met[round], host.was_gone[round]) = (false, false);
             // A real epoch names incarnations that are no newer than these, which can only trust fewer.
