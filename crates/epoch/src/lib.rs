@@ -105,6 +105,9 @@ pub struct Losses {
     pub accepted: bool,
     /// An operator has chosen to live with a loss, and no survey has found everything sound since.
     pub dismissed: bool,
+    /// The operator did so after the last change. The hosts stay listed until repair has ended, so that a
+    /// further loss is added to theirs.
+    pub is_dismissal_current: bool,
 }
 
 impl Losses {
@@ -116,9 +119,18 @@ impl Losses {
         self.folders.values().chain(&self.suspects).collect()
     }
 
-    /// Whether something may have no copy left.
+    /// Whether something may have no copy left, and no operator has chosen to live with that.
     pub fn is_grave(&self) -> bool {
-        self.found || self.accepted || self.hosts().len() >= COPIES
+        self.found || self.accepted || (self.hosts().len() >= COPIES && !self.is_dismissal_current)
+    }
+
+    /// Makes a grave list an ordinary one, until the next loss. It forgets no host.
+    pub fn dismiss(&mut self) {
+        if self.is_grave() {
+            self.note_change();
+            (self.found, self.accepted) = (false, false);
+            (self.dismissed, self.is_dismissal_current) = (true, true);
+        }
     }
 
     pub fn suspect(&mut self, host: &str) {
@@ -132,6 +144,7 @@ impl Losses {
     /// Serials are only ever tested for equality, so one that a peer made absurdly high may wrap.
     pub fn note_change(&mut self) {
         self.serial = self.serial.wrapping_add(1);
+        self.is_dismissal_current = false;
     }
 }
 

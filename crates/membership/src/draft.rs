@@ -183,10 +183,7 @@ impl<'a> Draft<'a> {
                 let dismissed = self.losses.dismissed && !self.losses.is_grave();
                 self.losses = Losses { serial: serial.wrapping_add(1), dismissed, ..Losses::default() }
             }
-            Request::DismissLosses { serial } => {
-                let dismissed = self.losses.dismissed || self.losses.is_grave();
-                self.losses = Losses { serial: serial.wrapping_add(1), dismissed, ..Losses::default() }
-            }
+            Request::DismissLosses { .. } => self.losses.dismiss(),
         }
         self.receipt = Some((id, request.clone()));
         Ok(())
@@ -282,7 +279,7 @@ mod tests {
     fn no_serial_that_a_peer_puts_in_an_epoch_overflows() {
         let sample = Ledger::sample(7, 1);
         let (mut delta, serial) = (Draft::new(&sample).finish(|_| false), u64::MAX);
-        delta.losses.serial = serial;
+        (delta.losses.serial, delta.losses.found) = (serial, true);
         let ledger = sample.apply(&delta);
         for request in [
             Request::ReportLoss,

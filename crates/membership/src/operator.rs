@@ -60,7 +60,7 @@ pub enum Request {
     ClearLosses {
         serial: u64,
     },
-    /// The same on an operator's word, although something may still be lost.
+    /// On the same condition, stops holding them against health, although something may still be lost.
     DismissLosses {
         serial: u64,
     },

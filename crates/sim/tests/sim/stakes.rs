@@ -198,3 +198,44 @@ fn a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_be
         assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2, "wrong answer");
     });
 }
+
+/// Two holders of an object are emptied, and recovery is paused. Gives the third.
+async fn leave_one_copy(cluster: &Cluster) -> usize {
+    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+    cluster.sleep(2 * QUIET).await;
+    cluster.until_healthy(RECOVERY).await;
+    let (_, holders) = locate(cluster, "disk").await;
+    administer(cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+    for &node in &holders[..2] {
+        cluster.destroy(node);
+        cluster.start(node);
+    }
+    cluster.sleep(secs(20)).await;
+    holders[2]
+}
+
+#[test]
+fn a_dismissal_forgets_no_loss_that_is_still_being_repaired() {
+    // A third host's restart makes the list grave, which is when there is something to dismiss.
+    for (dismisses, is_grave) in [(false, false), (true, false), (true, true)] {
+        Cluster::simulate(1, Layout::of(12), async |cluster| {
+            let last = leave_one_copy(&cluster).await;
+            if is_grave {
+                cluster.start(last);
+                cluster.sleep(secs(10)).await;
+            }
+            if dismisses {
+                administer(&cluster, ClusterCommand::DismissLoss).await;
+            }
+            cluster.machine(last).kill();
+            cluster.sleep(secs(10)).await;
+            assert!(is_refused_without_yes(&cluster, &[last]).await, "the last copy went without a word");
+
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[last]), yes: true }).await;
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+            cluster.sleep(RECOVERY).await;
+            let problems = cluster.any_server().await.status().await.unwrap().problems;
+            assert!(problems.iter().any(|it| it.contains("out of reach in: disk;")), "{problems:?}");
+        });
+    }
+}
