@@ -161,7 +161,7 @@ pub struct Epoch {
     pub losses: Losses,
     /// The data directories that an operator has given up for good. None is ever a member again.
     pub removed: BTreeSet<NodeId>,
-    /// The data directories whose name another has taken, and that haven't come back for it.
+    /// The data directories whose name another has taken. None is ever a member again either.
     pub replaced: BTreeSet<NodeId>,
     /// How many times an operator has accepted a loss.
     pub losses_accepted: u64,
@@ -214,6 +214,11 @@ impl Epoch {
         self.replaced.contains(&id)
     }
 
+    /// Whether the node was removed or replaced. The cluster has gone on without its promises, so it never counts again.
+    pub fn is_former(&self, id: NodeId) -> bool {
+        self.is_removed(id) || self.is_replaced(id)
+    }
+
     pub fn sickness(&self, id: NodeId) -> Option<Sickness> {
         self.member(id)?.sickness
     }
@@ -221,6 +226,19 @@ impl Epoch {
     /// The member's name, or its id if it is no longer listed.
     pub fn name_of(&self, id: NodeId) -> String {
         self.member(id).map_or_else(|| id.to_string(), |member| member.name.clone())
+    }
+}
+
+/// Whether an epoch may have been followed by another, unknown to all its `voters` who answer, if so many of
+/// them are `unproven`: rebooted, rolled back or emptied.
+///
+/// Two voters at most are left out of a decision that gives them up. With fewer than five, the rest are so few that
+/// they may all be lost later, and then a removed voter takes the old epoch for the newest.
+pub fn may_be_superseded(voters: usize, unproven: usize) -> bool {
+    match voters {
+        ..3 => unproven > 0,
+        3..5 => unproven >= 2,
+        5.. => false,
     }
 }
 

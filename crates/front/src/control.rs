@@ -99,7 +99,7 @@ pub enum ClusterCommand {
     },
     /// Stops holding against health that data is or may be lost. It brings nothing back.
     DismissLoss,
-    /// The operator's word that the only voter, which has restarted, isn't running on an older copy of its data.
+    /// The operator's word, to fewer than five voters, that their epoch lists the cluster's present members.
     ConfirmVoter,
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::View;
+use kelpie_epoch::{View, may_be_superseded};
 use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::messages::Standing;
@@ -108,7 +108,18 @@ impl Answers {
         // Two hosts may both have been rolled back, to an epoch that had no others. Restamped on their word, an
         // old roster would outrank the real one. Nothing could commit without a third anyway.
         let is_corroborated = placement_is_current && self.hosts() >= COPIES;
-        if is_corroborated && nobody_refused && is_clear { Verdict::Weak } else { Verdict::TooFew }
+        if is_corroborated && !self.is_epoch_in_doubt() && nobody_refused && is_clear {
+            Verdict::Weak
+        } else {
+            Verdict::TooFew
+        }
+    }
+
+    /// Whether the cluster may have gone on without some of these nodes, and the others been rolled back to before
+    /// that. The voters wait for an operator then, and list the new incarnations only on the operator's word.
+    fn is_epoch_in_doubt(&self) -> bool {
+        let unlisted = self.by_node.values().filter(|standing| standing.is_unlisted).count();
+        may_be_superseded(self.view.voters.len(), unlisted)
     }
 
     /// Whether a weak takeover would go on without some keeper. That one may have destroyed the log, even if it

@@ -64,6 +64,8 @@ pub(crate) struct Standing {
     pub seat: Option<Seat>,
     /// The number of the newest epoch that it knows.
     pub epoch: u64,
+    /// That epoch doesn't list it in its present incarnation.
+    pub is_unlisted: bool,
     /// The node that it made that promise to, unless that has given the log up.
     pub writer: Option<NodeId>,
     /// Present if the fence was accepted.

@@ -154,7 +154,7 @@ impl Agenda {
     fn announce(&self, draft: &mut Draft, ledger: &Ledger, entry: &Member, seen: u64, now: Instant) {
         let namesake = draft.named(&entry.name).map(|member| member.id);
         let stale = |node| draft.has_touched(node) || ledger.changed(node) > seen;
-        if stale(entry.id) || namesake.is_some_and(stale) || ledger.is_removed(entry.id) {
+        if stale(entry.id) || namesake.is_some_and(stale) || ledger.is_former(entry.id) {
             return;
         }
         let state = match (ledger.member(entry.id).map(|listed| listed.state), entry.state) {

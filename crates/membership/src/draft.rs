@@ -151,7 +151,7 @@ impl<'a> Draft<'a> {
             }
             Request::Remove { ref nodes } => self.remove(nodes)?,
             // Every epoch seats the incarnations in which its voters were met.
-            Request::ConfirmVoter { .. } => {}
+            Request::ConfirmVoters { .. } => {}
             Request::Reweigh(ref weights) => {
                 for &(node, weight) in weights {
                     self.edit(node, |member| member.auto_weight = weight);

@@ -167,7 +167,7 @@ impl Ledger {
         removed.extend(&delta.removed);
         let mut replaced = self.replaced.clone();
         replaced.extend(&delta.gone);
-        replaced.retain(|id| !removed.contains(id) && !next.changed.contains_key(id));
+        replaced.retain(|id| !removed.contains(id));
         let (mut losses_accepted, mut given_up) = (self.losses_accepted, self.given_up.clone());
         let mut barred = self.barred.clone();
         if let Some((_, Request::AcceptLoss { .. })) = delta.receipt {
@@ -240,7 +240,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_epoch_records_who_was_replaced_until_it_returns() {
+    fn an_epoch_records_who_was_replaced_for_ever() {
         let admit = |ledger: &Ledger, id| {
             let mut draft = crate::draft::Draft::new(ledger);
             draft.admit(Member { id: NodeId(id), ..ledger.named("n0").expect("it is listed").clone() });
@@ -249,8 +249,8 @@ mod tests {
         let emptied = admit(&Ledger::sample(4, 1), 9);
         assert!(emptied.is_replaced(NodeId(0)) && !emptied.is_removed(NodeId(0)));
         assert!(!emptied.is_replaced(NodeId(9)) && !emptied.is_replaced(NodeId(77)));
-        let returned = admit(&emptied, 0);
-        assert!(returned.is_replaced(NodeId(9)) && !returned.is_replaced(NodeId(0)));
+        let again = admit(&emptied, 10);
+        assert!(again.is_replaced(NodeId(9)) && again.is_replaced(NodeId(0)));
     }
 
     #[test]

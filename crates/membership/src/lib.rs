@@ -70,7 +70,8 @@ pub struct Membership(Rc<Node>);
 impl Membership {
     /// Loads or creates the folder's identity, and begins a new life. Sends nothing.
     ///
-    /// `erase_logs` runs only if the last process [gave up its cluster](Self::until_abandoned).
+    /// `erase_logs` runs only if the last process [gave up its cluster](Self::until_abandoned), or
+    /// [its identity](StartError::IdentityGivenUp).
     pub async fn open(
         env: Env,
         config: Config,
@@ -108,6 +109,11 @@ impl Membership {
     /// started again, and will join the real cluster as a new node.
     pub async fn until_abandoned(&self, holds_nothing: impl AsyncFn() -> bool) {
         self.0.until_abandoned(holds_nothing).await
+    }
+
+    /// Returns if this node has been removed or replaced, with what a start would now say. The process must then end.
+    pub async fn until_former(&self) -> StartError {
+        self.0.until_former().await
     }
 
     pub fn identity(&self) -> &Identity {

@@ -38,9 +38,9 @@ pub enum Request {
     Remove {
         nodes: Vec<NodeId>,
     },
-    /// The operator's word that the sole voter wasn't rolled back before it took this incarnation.
-    ConfirmVoter {
-        incarnation: Incarnation,
+    /// The operator's word that the epoch which the voters have, in these incarnations, lists the present members.
+    ConfirmVoters {
+        incarnations: Vec<(NodeId, Incarnation)>,
     },
     /// Sets the automatic weights of those of the nodes that are still members.
     Reweigh(Vec<(NodeId, u32)>),
@@ -88,7 +88,7 @@ impl Request {
 
     /// Whether voters that wait might be able to decide, given what it says.
     pub(crate) fn speaks_for_voters(&self) -> bool {
-        matches!(self, Self::ConfirmVoter { .. }) || !self.given_up().is_empty()
+        matches!(self, Self::ConfirmVoters { .. }) || !self.given_up().is_empty()
     }
 }
 
@@ -109,7 +109,9 @@ fn names(ledger: &Ledger, nodes: &[NodeId]) -> String {
 }
 
 fn unconfirmed() -> RequestError {
-    RequestError::Refused("the only voter has restarted; see `kelpie cluster confirm-voter`".into())
+    RequestError::Refused(
+        "the voters can't tell that their epoch is the newest; see `kelpie cluster confirm-voter`".into(),
+    )
 }
 
 impl Node {
@@ -218,9 +220,20 @@ impl Node {
             }
             Err(RoundError::NoQuorum(_)) if self.ledger().stamp() == ledger.stamp() => {
                 ledger.check_order_is_fresh(&request, seen)?;
-                self.force(&ledger, id, &request, &present).await
+                self.force(&ledger, id, &request, &present).await?;
+                self.confirm_forced_voters().await;
+                Ok(())
             }
             _ => self.order(id, seen, &request).await,
+        }
+    }
+
+    /// They may have been rebooted since the epoch listed them, and the operator has just spoken for them. If this
+    /// fails, the status asks for that word again.
+    async fn confirm_forced_voters(self: &Rc<Self>) {
+        if let Some(Awaited { unconfirmed: Some(incarnations), .. }) = self.awaited_voters(None).await {
+            let (id, seen) = (self.env.rt.random(), self.ledger().number);
+            let _ = self.order(id, seen, &Request::ConfirmVoters { incarnations }).await;
         }
     }
 

@@ -62,10 +62,10 @@ impl Node {
     /// This node's entry as it ought to read, if it doesn't.
     fn correction(&self, ledger: &Ledger) -> Option<Member> {
         let Some(listed) = ledger.member(self.identity.node) else {
-            // It was replaced while it couldn't be reached. Taking the name back from a node that
-            // is up would start a tug of war.
+            // It may have been admitted only by an epoch that a rival has outrun. Taking the name from a node
+            // that is up would start a tug of war.
             let taken = ledger.named(&self.config.name).is_some_and(|other| other.state == State::Up);
-            let barred = taken || ledger.is_removed(self.identity.node);
+            let barred = taken || ledger.is_former(self.identity.node);
             return (!barred).then(|| self.entry(State::Up));
         };
         let is_still_blocked =

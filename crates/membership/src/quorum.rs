@@ -4,9 +4,11 @@
 //! each other, because there are five voters at most. And any three include one that isn't lost, which a
 //! quorum of everybody has to hear. No lapse of time makes a quorum.
 //!
-//! A sole voter has nobody to remember for it, so only its seated incarnation will do. The exception is a
-//! cluster that has never had three hosts, and so has no data to lose.
+//! With fewer than five voters, a decision that gives some up is stored by fewer than three, who may all be lost
+//! once the cluster has grown again. Those that were given up know nothing of it. So there a quorum of everybody
+//! may need an operator's word too.
 
+use kelpie_epoch::may_be_superseded;
 use kelpie_types::COPIES;
 
 pub const QUORUM: usize = COPIES;
@@ -32,12 +34,12 @@ pub fn could_be_quorum(votes: &[Vote]) -> bool {
     count(votes, Vote::Gone) < QUORUM.min(votes.len())
 }
 
-pub fn is_quorum(votes: &[Vote], is_established: bool) -> bool {
-    if is_established && votes.len() < QUORUM {
-        return count(votes, Vote::Seated) == votes.len();
-    }
-    let everybody_answered = count(votes, Vote::Silent) == 0;
-    count(votes, Vote::Seated) >= QUORUM || (everybody_answered && could_be_quorum(votes))
+/// `is_confirmed` says that the epoch is known to be the newest that these voters had, or that it doesn't matter.
+pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
+    let seated = count(votes, Vote::Seated);
+    let everybody_answered = count(votes, Vote::Silent) == 0 && could_be_quorum(votes);
+    let is_in_doubt = !is_confirmed && may_be_superseded(votes.len(), votes.len() - seated);
+    seated >= QUORUM || (everybody_answered && !is_in_doubt)
 }
 
 #[cfg(test)]
@@ -51,11 +53,11 @@ mod tests {
             &[Seated, Seated, Seated, Silent, Silent],
             &[Unproven; 5],
             &[Unproven, Unproven, Unproven, Gone, Gone],
-            &[Seated, Unproven, Gone, Gone],
-            &[Unproven, Gone, Gone],
+            &[Seated, Seated, Unproven],
+            &[Seated, Seated, Gone],
             &[Seated],
         ];
-        enough.iter().for_each(|votes| assert!(is_quorum(votes, true), "{votes:?}"));
+        enough.iter().for_each(|votes| assert!(is_quorum(votes, false), "{votes:?}"));
         let too_few: [&[Vote]; 5] = [
             &[Seated, Seated, Unproven, Unproven, Silent],
             &[Seated, Seated, Gone, Gone, Gone],
@@ -67,8 +69,19 @@ mod tests {
     }
 
     #[test]
-    fn a_sole_voter_may_be_unproven_only_until_the_cluster_has_had_three_hosts() {
-        assert!(is_quorum(&[Unproven], false) && !is_quorum(&[Unproven], true));
-        assert!(!is_quorum(&[Gone], false));
+    fn fewer_than_five_need_confirmation_if_all_who_gave_some_up_may_have_forgotten_it() {
+        let in_doubt: [&[Vote]; 8] = [
+            &[Unproven],
+            &[Unproven, Gone, Gone],
+            &[Seated, Gone, Gone],
+            &[Seated, Unproven, Gone],
+            &[Seated, Unproven, Unproven],
+            &[Unproven; 3],
+            &[Seated, Seated, Gone, Gone],
+            &[Seated, Unproven, Gone, Gone],
+        ];
+        for votes in in_doubt {
+            assert!(is_quorum(votes, true) && !is_quorum(votes, false), "{votes:?}");
+        }
     }
 }

@@ -12,22 +12,28 @@ use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Env, FileError};
 use kelpie_epoch::State;
 
-use crate::StartError;
 use crate::folder::{Record, Saver};
 use crate::node::{CALL_LIMIT, Node, Rival};
+use crate::rejoin::{has_successors_place, take_new_id};
 use crate::wire::{Answer, Ask};
+use crate::{Config, StartError};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const GREET_EVERY: Duration = Duration::from_secs(3);
 
-/// Opens the folder, as a new node's if its last process gave up its cluster.
+/// Opens the folder, as a new node's if its last process gave up its cluster or its identity.
 ///
-/// `erase_logs` runs first, so a crash can't leave that cluster's catalog under the new identity.
+/// `erase_logs` runs first, so a crash can't leave the old logs under the new identity.
 pub async fn open_folder(
     env: &Env,
+    config: &Config,
     erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
 ) -> Result<(Saver, Record), StartError> {
     let (saver, record) = Saver::open(env).await?;
+    if has_successors_place(&record.ledger, record.node, config) {
+        take_new_id(env, saver, record, erase_logs).await?;
+        return Saver::open(env).await;
+    }
     if record.abandoned_for.is_none() || record.ledger.number == 0 {
         return Ok((saver, record));
     }

@@ -30,8 +30,8 @@ pub struct Awaited {
     pub voters: Vec<NodeId>,
     /// If not, more than two would be gone, and only accepting the loss would let agreement go on.
     pub can_be_removed: bool,
-    /// The sole voter answers, but in this incarnation, which the epoch didn't seat.
-    pub unconfirmed: Option<Incarnation>,
+    /// Nobody is silent, but the voters that answer, in these incarnations, can't tell that the epoch is the newest.
+    pub unconfirmed: Option<Vec<(NodeId, Incarnation)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +71,8 @@ pub struct Round {
     node: Rc<Node>,
     ledger: Rc<Ledger>,
     voters: Vec<Voter>,
+    /// The incarnations for which an operator has confirmed the epoch.
+    confirmed: Vec<(NodeId, Incarnation)>,
     highest_promised: Ballot,
     highest_accepted: Option<Proposal>,
 }
@@ -98,10 +100,7 @@ impl Round {
         let ledger = node.ledger();
         let given_up = order.map_or(&[][..], Request::given_up);
         let voter = |&id| {
-            let mut member = ledger.member(id).expect("voters are members").clone();
-            if let (Some(&Request::ConfirmVoter { incarnation }), [_]) = (order, &ledger.voters[..]) {
-                member.voter_incarnation = incarnation;
-            }
+            let member = ledger.member(id).expect("voters are members").clone();
             let mut addresses = vec![node.address_of(&member)];
             addresses.extend(node.agenda.borrow().claimant(&member));
             addresses.dedup();
@@ -115,7 +114,11 @@ impl Round {
         };
         let voters = ledger.voters.iter().map(voter).collect();
         let highest_promised = node.acceptor.borrow().promised;
-        Self { node: node.clone(), ledger, voters, highest_promised, highest_accepted: None }
+        let confirmed = match order {
+            Some(Request::ConfirmVoters { incarnations }) => incarnations.clone(),
+            _ => Vec::new(),
+        };
+        Self { node: node.clone(), ledger, voters, confirmed, highest_promised, highest_accepted: None }
     }
 
     /// Whether the voters could decide something now. Any node may ask.
@@ -157,6 +160,14 @@ impl Round {
         self.voters.iter().map(|voter| voter.vote).collect()
     }
 
+    /// An operator who gives up one of the voters speaks for the rest too. And a cluster that has never had three
+    /// hosts needs nobody's word, since it has no data to lose.
+    fn is_confirmed(&self) -> bool {
+        let is_one_given_up = self.voters.iter().any(|voter| voter.is_given_up);
+        let are_all_confirmed = self.incarnations().iter().all(|met| self.confirmed.contains(met));
+        !self.ledger.is_established || is_one_given_up || are_all_confirmed
+    }
+
     /// Ends at the first quorum. The timeout only ever ends a round without one.
     async fn ask_voters(&mut self, step: &Step, timeout: Duration) -> Result<(), RoundError> {
         let mut calls = FuturesUnordered::new();
@@ -181,7 +192,7 @@ impl Round {
                 Reply::NewerEpoch => return Err(RoundError::Overtaken),
                 Reply::Silent => {}
             }
-            if is_quorum(&self.votes(), self.ledger.is_established) {
+            if is_quorum(&self.votes(), self.is_confirmed()) {
                 return Ok(());
             }
         }
@@ -197,12 +208,8 @@ impl Round {
     fn awaited(&self) -> Awaited {
         let silent = self.voters.iter().filter(|voter| voter.vote == Vote::Silent);
         let if_removed = self.votes().into_iter().map(|it| if it == Vote::Silent { Vote::Gone } else { it });
-        let unconfirmed = match &self.voters[..] {
-            [sole] if sole.vote == Vote::Unproven => self.incarnations().pop().map(|(_, met)| met),
-            _ => None,
-        };
         Awaited {
-            unconfirmed,
+            unconfirmed: is_quorum(&self.votes(), true).then(|| self.incarnations()),
             voters: silent.map(|voter| voter.member.id).collect(),
             can_be_removed: could_be_quorum(&if_removed.collect::<Vec<_>>()),
         }

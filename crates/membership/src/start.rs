@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Env, FileError, NetError, Signal};
 use kelpie_epoch::{Identity, State};
@@ -58,6 +59,14 @@ pub enum StartError {
          with --rejoin, and it joins as a new node with its objects"
     )]
     Removed,
+    #[error(
+        "another data folder has replaced this one under its name. Keep it, since it may hold last copies: start \
+         once with --rejoin and a name that is not in use, and it joins as a new node with its objects"
+    )]
+    Replaced,
+    /// The process must be started again, and needs no other flags.
+    #[error("this node has given up its identity, and joins as a new one when it is started again")]
+    IdentityGivenUp,
     #[error("the data folder holds no cluster; give --join, or --bootstrap to found one")]
     NowhereToJoin,
 }
@@ -81,7 +90,8 @@ impl Node {
         mut config: Config,
         erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
     ) -> Result<(Rc<Self>, Heartbeats), StartError> {
-        let (saver, Record { node, ledger, acceptor, abandoned_for }) = open_folder(&env, erase_logs).await?;
+        let (saver, Record { node, ledger, acceptor, abandoned_for }) =
+            open_folder(&env, &config, erase_logs).await?;
         if let Some(address) = &abandoned_for {
             config.join.push(address.clone());
             config.bootstrap = false;
@@ -261,10 +271,10 @@ impl Node {
         let mut turn = 0;
         loop {
             let ledger = self.ledger();
-            if ledger.is_removed(self.identity.node) {
+            if ledger.is_former(self.identity.node) {
                 // Rejoining goes by the stored epoch.
                 self.saver.settled().await;
-                return Err(StartError::Removed);
+                return Err(self.until_former().await);
             }
             if let Some(address) = self.namesake(&ledger).await {
                 return Err(StartError::NameTaken { name: self.config.name.clone(), address });
@@ -277,9 +287,14 @@ impl Node {
             }
             if self.now() - complained >= COMPLAIN_EVERY {
                 complained = self.now();
-                tracing::warn!("waiting to be admitted: too few of the cluster's voters answer");
+                tracing::warn!(
+                    "waiting to be admitted; `kelpie status` on a member says what the voters wait for"
+                );
             }
-            self.wish(Wish::Announce(self.entry(State::Up)), turn).await;
+            // Voters that wait may need to know of two newcomers at once, and they soon forget a wish.
+            let count = if turn < ledger.voters.len() { 1 } else { ledger.voters.len() };
+            let announce = |turn| self.wish(Wish::Announce(self.entry(State::Up)), turn);
+            join_all((turn..turn + count).map(announce)).await;
             turn = self.next_turn(&ledger, turn);
         }
         self.saver.settled().await;

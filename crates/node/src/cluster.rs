@@ -63,7 +63,9 @@ impl Node {
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
             ClusterCommand::DismissLoss => Request::DismissLosses { serial: view.losses.serial },
             ClusterCommand::ConfirmVoter => match self.membership.awaited_voters().await {
-                Some(Awaited { unconfirmed: Some(incarnation), .. }) => Request::ConfirmVoter { incarnation },
+                Some(Awaited { unconfirmed: Some(incarnations), .. }) => {
+                    Request::ConfirmVoters { incarnations }
+                }
                 Some(_) => return Err(Error::Unavailable),
                 None => return Ok(()),
             },

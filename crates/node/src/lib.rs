@@ -106,13 +106,19 @@ pub struct Node {
 pub struct Opening(Rc<Node>);
 
 impl StartError {
-    pub fn is_removal(&self) -> bool {
-        matches!(self, Self::Membership(kelpie_membership::StartError::Removed))
+    /// Whether the node has only now learnt that it needs a new identity, which another start would give it.
+    pub fn calls_for_restart(&self, is_rejoining: bool) -> bool {
+        use kelpie_membership::StartError::{IdentityGivenUp, Removed, Replaced};
+        match self {
+            Self::Membership(IdentityGivenUp) => true,
+            Self::Membership(Removed | Replaced) => is_rejoining,
+            _ => false,
+        }
     }
 }
 
 impl Node {
-    /// Before [`open`](Self::open): turns a node that knows that it was removed, or whose identity is damaged, into
+    /// Before [`open`](Self::open): turns a node that knows that it was removed or replaced, or whose identity is damaged, into
     /// a new one that has only its objects.
     pub async fn prepare_to_rejoin(env: &Env) -> Result<(), StartError> {
         Ok(kelpie_membership::renew_identity(env, async || Wal::erase(&*env.folder).await).await?)
@@ -179,11 +185,12 @@ impl Node {
         Ok((Opening(node), heartbeats))
     }
 
-    /// Returns once an operator has removed this node. Nobody can call it any more, so it must then shut down,
+    /// Returns once this node has been removed or replaced. Nobody can call it any more, so it must then shut down,
     /// or the logs that it writes would be out of everybody's reach.
-    pub async fn until_removed(&self) {
-        let _ = self.peers.views().wait_for(|view| view.is_removed(self.peers.me())).await;
-        tracing::warn!("this node has been removed from the cluster, and is stopping");
+    pub async fn until_former(&self) -> StartError {
+        let reason = self.membership.until_former().await;
+        tracing::warn!("stopping, since {reason}");
+        reason.into()
     }
 
     /// Returns if this node's cluster was founded by mistake, and holds nothing. The process must then be

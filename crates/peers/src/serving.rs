@@ -115,7 +115,8 @@ impl Peers {
             return envelope::reject(Rejection::WrongNode);
         }
         // Nodes that were given up together may have gone on with logs of their own, and not yet heard of it.
-        if view.barred.contains(&header.from) {
+        // And one that was replaced takes its successor's reservations for its own, until it hears of that.
+        if view.barred.contains(&header.from) || view.is_replaced(header.from) {
             return envelope::reject(Rejection::WrongNode);
         }
         self.notice_epoch(header.epoch, header.from);

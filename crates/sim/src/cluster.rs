@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::abortable;
 use kelpie_env::{Bounds, Local, Message, Rt, Service};
 use kelpie_fake::{Drive, Machine, Process, Random, World};
-use kelpie_front::{Control, DiskCommand, DriveAction, DriveCommand, Error, Health, Status};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Error, Health, Status};
 use kelpie_node::{Config, DrivesConfig, Node, ShutdownError, StagingPolicy, StartError};
 
 use crate::logging;
@@ -135,6 +135,11 @@ impl Server {
         self.call(async |node| node.status().await).await
     }
 
+    pub async fn is_confirmation_advised(&self) -> bool {
+        let problems = self.status().await.map(|status| status.problems).unwrap_or_default();
+        problems.iter().any(|problem| problem.contains("run `kelpie cluster confirm-voter`"))
+    }
+
     /// Takes a ticket and carries the command out, once.
     ///
     /// # Panics
@@ -146,7 +151,7 @@ impl Server {
     }
 
     /// Gives a command on the cluster, as of the node's epoch. `None` if the node dies meanwhile.
-    pub async fn administer(&self, command: kelpie_front::ClusterCommand) -> Option<Result<(), Error>> {
+    pub async fn administer(&self, command: ClusterCommand) -> Option<Result<(), Error>> {
         self.call(async |node| node.administer(command, node.metrics().await.epoch).await).await
     }
 
@@ -292,7 +297,7 @@ impl Cluster {
             match joined {
                 Ok(node) => {
                     member.node.replace(Some(node.clone()));
-                    node.until_removed().await;
+                    node.until_former().await;
                     let outcome = node.shutdown().await;
                     process.rt().halt(&format!("removed, and shut down: {outcome:?}")).await
                 }
@@ -376,6 +381,25 @@ impl Cluster {
             }
             self.sleep(HEALTH_INTERVAL).await;
         }
+    }
+
+    /// Waits until the status asks for the operator's word on the voters, and gives it.
+    ///
+    /// # Panics
+    /// If it never asks, or the command fails.
+    pub async fn confirm_voters(&self) {
+        let advised = async {
+            loop {
+                self.sleep(4 * HEALTH_INTERVAL).await;
+                let server = self.any_server().await;
+                if server.is_confirmation_advised().await {
+                    return server;
+                }
+            }
+        };
+        let server =
+            self.rt().timeout(FORMING, advised).await.expect("the status never advises `confirm-voter`");
+        assert_eq!(server.administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
     }
 
     /// Waits until no node has an object, nor any log but the catalog's.

@@ -5,7 +5,7 @@ use super::cluster::{self, MACHINES};
 use super::nemesis::Nemesis;
 use crate::error::Result;
 use crate::history::{FaultKind, IncidentKind, SECOND};
-use crate::kelpie::COMMAND_TIMEOUT;
+use crate::kelpie::{COMMAND_TIMEOUT, Endpoint};
 
 /// Of each kind: those that end by themselves, and those that are killed.
 const FAILED_STARTS: usize = 40;
@@ -80,6 +80,33 @@ impl Nemesis<'_> {
             this.await_service(failing[0])?;
             this.start(dead)
         })
+    }
+
+    /// Follows the advice to confirm the voters, but only if they are three or four, and two may have forgotten
+    /// something. In any other case health must return without it.
+    pub(super) fn confirm_voters_if_due(&self) {
+        let doubted: Vec<_> = self.doubted.iter().chain(&self.rotten).map(|&it| cluster::name(it)).collect();
+        if doubted.len() < 2 {
+            return;
+        }
+        let kelpie = &self.recorder.kelpie;
+        // A node that has yet to join knows nothing of the voters.
+        let advice = |node: Endpoint| {
+            let status = kelpie.query(&node, "status")?;
+            let is_advised = status["problems"].to_string().contains("run `kelpie cluster confirm-voter`");
+            is_advised.then_some((status, node))
+        };
+        let Some((status, node)) = kelpie.members().into_iter().find_map(advice) else { return };
+        let voters = status["voters"].as_array().map_or(&[][..], Vec::as_slice);
+        let in_doubt = voters.iter().filter(|&voter| doubted.iter().any(|name| voter == name)).count();
+        if (3..5).contains(&voters.len()) && in_doubt >= 2 {
+            let outcome = kelpie.run(&node, "cluster confirm-voter", COMMAND_TIMEOUT);
+            self.recorder.tally(if outcome.exit == Some(0) {
+                "confirm-voter"
+            } else {
+                "confirm-voter, failed"
+            });
+        }
     }
 
     /// One command must do. It is repeated only if its outcome is unknown.

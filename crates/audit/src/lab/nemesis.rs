@@ -3,6 +3,7 @@
 //! The budget: between two truthful `health: ok`s, at most two nodes have their data lost, rolled back
 //! or damaged, on one drive or on all. A node that is silent counts for nothing, however long, and nor does a reboot.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub struct Nemesis<'a> {
     pub full: Vec<usize>,
     /// Nodes that are cut off while another fault runs.
     pub silent: Vec<usize>,
+    /// Nodes that have been rebooted, emptied or rolled back since the cluster was last healthy.
+    pub doubted: BTreeSet<usize>,
     /// How many rounds of the scenario are over.
     pub rounds: usize,
     /// Whether there has been no fault since the cluster was last healthy.
@@ -52,6 +55,7 @@ impl<'a> Nemesis<'a> {
             rotten: Vec::new(),
             full: Vec::new(),
             silent: Vec::new(),
+            doubted: BTreeSet::new(),
             rounds: 0,
             settled: true,
             stuck: false,
@@ -99,9 +103,11 @@ impl<'a> Nemesis<'a> {
                 if watched.is_ok() {
                     watched = self.watch();
                 }
+                self.confirm_voters_if_due();
             });
             watched?;
         }
+        self.doubted.clear();
         Ok(())
     }
 
@@ -154,11 +160,13 @@ impl<'a> Nemesis<'a> {
 
     pub fn reboot(&mut self, nodes: &[usize]) -> Result<()> {
         self.recorder.journal.log(Event::Tally("reboots".into(), nodes.len() as u64));
+        self.doubted.extend(nodes);
         self.cluster.reboot(nodes)
     }
 
     /// Empties one or all of a dead node's folders. Rot may be in any, so a rotten node loses all.
     pub fn empty(&mut self, node: usize) -> Result<()> {
+        self.doubted.insert(node);
         if self.rotten.contains(&node) {
             return self.cluster.drives[node].empty();
         }
@@ -167,6 +175,7 @@ impl<'a> Nemesis<'a> {
 
     /// Rolls back one or all of a dead node's folders.
     pub fn restore(&mut self, node: usize, in_place: bool) -> Result<()> {
+        self.doubted.insert(node);
         let folders = self.some_folders(node);
         self.cluster.drives[node].restore(&folders, in_place)
     }

@@ -20,7 +20,7 @@ pub enum Command {
     },
     /// Let health be ok again although data is lost; `kelpie check` still shows the loss
     DismissLoss,
-    /// In a cluster that has shrunk below three nodes: say that the voter, which was rebooted, has its latest data
+    /// With fewer than five voters, when `status` asks for it: say that the nodes it lists are the present members
     ConfirmVoter,
 }
 

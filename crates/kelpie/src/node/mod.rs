@@ -34,7 +34,7 @@ use crate::signals::stop_request;
 /// How a node is asked to stop serving.
 #[derive(PartialEq, Eq)]
 enum Ending {
-    /// SIGTERM, SIGINT or removal: dismiss the clients, save their writes, close the API, and exit.
+    /// SIGTERM, SIGINT, removal or replacement: dismiss the clients, save their writes, close the API, and exit.
     Stop,
     /// SIGUSR1: the same, but answer peers until told to stop. That lets a whole cluster stop safely.
     Retire,
@@ -83,8 +83,8 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
         peers.serve(&secret, Destination::new(&rt, opening.service()), holder_thread.destination());
         let node = match opening.join().await {
-            // It has only now heard of its removal, and is already running under its old identity.
-            Err(error) if settings.rejoin && error.is_removal() => return start_again(),
+            // It is already running under its old identity.
+            Err(error) if error.calls_for_restart(settings.rejoin) => return start_again(),
             outcome => outcome.doing("join the cluster")?,
         };
         exports.finish(node.clone());
@@ -95,7 +95,10 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         rt.spawn(calls.serve(node.clone()));
         tracing::info!(api = %settings.api, "serving");
         tokio::select! {
-            () = node.until_removed() => Ok(Ending::Stop),
+            reason = node.until_former() => match reason.calls_for_restart(false) {
+                true => start_again(),
+                false => Ok(Ending::Stop),
+            },
             () = node.until_abandoned() => start_again(),
         }
     };

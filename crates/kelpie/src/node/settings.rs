@@ -78,7 +78,7 @@ pub struct Flags {
     /// Found a cluster, unless the folder holds one or a --join address answers for one
     #[arg(long)]
     bootstrap: bool,
-    /// If this node was removed, join again as a new one: its objects come back, and its logs are erased
+    /// If this node was removed or replaced, join again as a new one: its objects come back, and its logs are erased
     #[arg(long)]
     rejoin: bool,
     /// No two copies share a host [default: the hostname]

@@ -76,6 +76,7 @@ fn drives_may_be_emptied_rolled_back_or_swapped_between_nodes() {
         cluster.cut_power(&[1, 2]);
         cluster.shell(change);
         cluster.revive(&[1, 2]);
+        cluster.confirm_voters();
         cluster.assert_heals(&[("vm", &image_then)]);
         image = image_then;
     }

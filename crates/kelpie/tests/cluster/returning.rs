@@ -165,3 +165,45 @@ fn reads_are_fresh_while_recovery_is_paused() {
     cluster.run("recovery resume");
     cluster.assert_heals(&[("vm", &image)]);
 }
+
+#[test]
+fn a_copy_from_before_the_folder_was_emptied_starts_with_the_same_command_line() {
+    let mut cluster = Cluster::start(6);
+    let mut image = cluster.fill("vm", 8 * MIB);
+    let node = cluster.holders("vm", 0)[0];
+    cluster.kill(&[node]);
+    cluster.shell(&format!("mv n{node} old"));
+    cluster.revive(&[node]);
+    image.scribble(&mut cluster.connect(node, "vm"), 0, MIB);
+    cluster.await_ok();
+
+    cluster.destroy(&[node]);
+    cluster.shell(&format!("mv old n{node}"));
+    cluster.revive(&[node]);
+    assert!(cluster.log(node).contains("rejoins as a new one"), "a folder that was replaced counts again");
+    cluster.assert_heals(&[("vm", &image)]);
+    assert_has_own_copy(&mut cluster, node, &image);
+}
+
+#[test]
+fn a_replaced_node_that_wakes_stops_and_comes_back_only_as_a_new_one() {
+    let mut cluster = Cluster::start(6);
+    let image = cluster.fill("vm", 8 * MIB);
+    cluster.freeze(&[5]);
+    cluster.await_state(5, "down");
+    let successor = cluster.plan_node();
+    cluster.set_flag(successor, "name", "n5");
+    cluster.revive(&[successor]);
+    // The name is there for the taking.
+    cluster.stop(successor);
+    cluster.await_state(5, "down");
+
+    cluster.thaw(&[5]);
+    assert_eq!(cluster.await_exit(5).code(), Some(0));
+    assert!(cluster.refused_start(5).contains("--rejoin"));
+    cluster.revive(&[successor]);
+    cluster.set_flag(5, "name", "n6");
+    cluster.rejoin(5);
+    assert_eq!(cluster.names("member list").len(), 7);
+    cluster.assert_heals(&[("vm", &image)]);
+}

@@ -84,13 +84,18 @@ fn a_dead_host_of_three_is_shown_down_and_can_be_replaced() {
 }
 
 #[test]
-fn two_emptied_voters_of_three_or_four_need_no_operator() {
+fn two_emptied_voters_of_three_or_four_are_admitted_on_the_operators_word() {
     for size in [3, 4] {
         let mut cluster = Cluster::start(size);
         let image = cluster.fill("vm", 8 * MIB);
         cluster.run("scrub pause");
         cluster.destroy(&[0, 1]);
-        cluster.revive(&[0, 1]);
+        let epoch_before = epoch(&cluster, 2);
+        [0, 1].into_iter().for_each(|node| cluster.spawn(node));
+        cluster.await_unconfirmed();
+        cluster.try_via(2, "scrub resume").exits(1).says("kelpie cluster confirm-voter");
+        assert_eq!(epoch(&cluster, 2), epoch_before, "it made an epoch, though it may have been removed");
+        cluster.confirm_voters();
         cluster.assert_heals(&[("vm", &image)]);
         assert_eq!(cluster.run("status")["recovery"]["scrub_rate_limit"], 0);
     }

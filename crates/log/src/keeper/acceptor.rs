@@ -31,8 +31,13 @@ impl Keeper {
 
     fn standing(&self, from: NodeId, ask: &Ask) -> Standing {
         let mut logs = self.logs.borrow_mut();
-        let epoch = self.peers.view().number;
-        let Some(kept) = logs.get_mut(&ask.log) else { return Standing { epoch, ..Standing::default() } };
+        let view = self.peers.view();
+        let epoch = view.number;
+        let is_unlisted =
+            view.member(self.peers.me()).is_none_or(|me| me.keeper_incarnation != self.incarnation);
+        let Some(kept) = logs.get_mut(&ask.log) else {
+            return Standing { epoch, is_unlisted, ..Standing::default() };
+        };
         let fence =
             ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
         let holdings = fence.map(|generation| {
@@ -51,6 +56,7 @@ impl Keeper {
             roster: kept.duty.roster.clone(),
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
             epoch,
+            is_unlisted,
             writer: kept.duty.writer,
             holdings,
         }

@@ -111,6 +111,29 @@ impl Storm {
         }
     }
 
+    /// With an operator, who confirms three or four voters when they ask for it.
+    fn settle(&mut self, limit: Duration) {
+        let cluster = &mut self.cluster;
+        let began = cluster.world.elapsed();
+        for tick in 1.. {
+            let is_settled = !cluster.restart_as_new() && cluster.is_settled();
+            if is_settled || cluster.world.elapsed() - began >= limit {
+                break;
+            }
+            let has_joined = |&index: &usize| cluster.outcome(index) == Some(Ok(()));
+            if let Some(via) = cluster.running().into_iter().find(has_joined).filter(|_| tick % 40 == 0) {
+                let (membership, process) = (cluster.membership(via), cluster.machine(via).process());
+                drop(process.expect("it runs").spawn(async move {
+                    let incarnations = membership.awaited_voters().await?.unconfirmed?;
+                    assert!(membership.views().borrow().voters.len() < 5, "five voters ask for an operator");
+                    membership.request(Request::ConfirmVoters { incarnations }).await.ok()
+                }));
+            }
+            cluster.run_for(Duration::from_millis(50));
+        }
+        cluster.settle(Duration::ZERO);
+    }
+
     fn revive(&mut self) {
         for index in 0..self.cluster.hosts.len() {
             match self.cluster.machine(index).process() {
@@ -143,11 +166,12 @@ fn weather_out(seed: u64, weather: Weather) {
             let longest = [20, 20, 200, 200, 2000, 2000, 6000, 6000, 30_000][storm.below(9)];
             let spell = Duration::from_millis(storm.below(longest) as u64);
             storm.cluster.run_for(spell);
+            storm.cluster.restart_as_new();
             storm.strike();
         }
         storm.cluster.world.heal();
         storm.revive();
-        storm.cluster.settle(secs(45));
+        storm.settle(secs(45));
         storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());
         assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");
         assert_eq!(check_seats(&storm.cluster), Ok(()), "seed {seed}");

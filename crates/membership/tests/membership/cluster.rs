@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Local, Message, Service};
+use kelpie_env::{Local, Message, Service, race};
 use kelpie_epoch::{State, View};
 use kelpie_fake::{Machine, World};
 use kelpie_membership::{Awaited, Config, Membership, Request, RequestError, StartError};
@@ -117,7 +117,11 @@ impl Cluster {
         let (history, world) = (self.history.clone(), self.world.clone());
         drop(process.clone().spawn(async move {
             let joining = async {
-                let erase_logs = async || process.env().folder.remove(LOG_FILE).await;
+                let erase_logs = async || {
+                    // Most tests never write it.
+                    process.env().folder.open(LOG_FILE).await?;
+                    process.env().folder.remove(LOG_FILE).await
+                };
                 let (membership, heartbeats) = Membership::open(process.env(), config, erase_logs).await?;
                 start.borrow_mut().membership = Some(membership.clone());
                 process.serve(Rc::new(Serve(membership.clone())));
@@ -130,8 +134,20 @@ impl Cluster {
             let Ok(mut views) = outcome else { return process.rt().halt("it couldn't join").await };
             let (membership, rt) = (start.borrow().membership.clone().expect("it has joined"), process.rt());
             process.rt().spawn(async move {
-                membership.until_abandoned(async || true).await;
-                rt.halt(ABANDONED).await
+                let abandoned = async {
+                    membership.until_abandoned(async || true).await;
+                    ABANDONED.to_owned()
+                };
+                let former = async {
+                    let reason = membership.until_former().await;
+                    // Tests stop those themselves, to show that the others take no notice of them meanwhile.
+                    if reason == StartError::Removed {
+                        std::future::pending::<()>().await;
+                    }
+                    start.borrow_mut().outcome = Some(Err(reason.clone()));
+                    reason.to_string()
+                };
+                rt.halt(&race(abandoned, former).await).await
             });
             let mut number = 0;
             loop {
@@ -221,6 +237,33 @@ impl Cluster {
     #[track_caller]
     pub fn settle(&self, limit: Duration) -> Duration {
         self.until(limit, Self::is_settled)
+    }
+
+    /// Gives the operator's word on the voters, if the node says that they wait for it.
+    pub fn confirm_voters(&self, via: usize) -> Option<Result<(), RequestError>> {
+        let incarnations = self.awaited_voters(via)?.unconfirmed?;
+        assert!(self.view(via).voters.len() < 5, "seed {}: five voters ask for an operator", self.seed);
+        Some(self.request(via, Request::ConfirmVoters { incarnations }))
+    }
+
+    /// Checks that the voters decide nothing for a while, that one word is enough, and that all then settles.
+    #[track_caller]
+    pub fn settle_once_confirmed(&self, via: usize, limit: Duration) {
+        // An epoch that was decided before may still spread.
+        self.run_for(secs(5));
+        let number = self.newest().number;
+        self.run_for(secs(20));
+        assert_eq!(self.newest().number, number, "seed {}: the voters went on unconfirmed", self.seed);
+        assert_eq!(self.confirm_voters(via), Some(Ok(())), "seed {}", self.seed);
+        self.settle(limit);
+    }
+
+    /// Starts again the nodes that have given up their identities, as the real ones do. Says whether there were any.
+    pub fn restart_as_new(&mut self) -> bool {
+        let has_given_up = |&index: &usize| self.outcome(index) == Some(Err(StartError::IdentityGivenUp));
+        let nodes: Vec<_> = (0..self.hosts.len()).filter(has_given_up).collect();
+        nodes.iter().for_each(|&index| self.start(index));
+        !nodes.is_empty()
     }
 
     /// Whether all running nodes share an epoch, in which they alone are up, in their present lives.

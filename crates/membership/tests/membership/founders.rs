@@ -45,6 +45,9 @@ fn emptied_nodes_that_founded_a_cluster_give_it_up_for_the_real_one() {
         }
         cluster.world.heal();
         (0..emptied).for_each(|index| cluster.start(index));
+        if count < 5 {
+            cluster.settle_once_confirmed(emptied, secs(15));
+        }
         cluster.settle(secs(15));
         assert_eq!((cluster.history.borrow().foundings, cluster.view(0).members.len()), (2, count));
         assert_eq!(cluster.machine(0).drive().read_file(LOG_FILE), None);

@@ -92,15 +92,19 @@ fn after_power_cut(seed: u64, count: usize, missing: usize) -> (Cluster, Vec<usi
 }
 
 #[test]
-fn a_power_cut_ends_by_itself_when_the_last_voter_is_back() {
+fn a_power_cut_ends_when_the_last_voter_is_back_and_by_itself_if_there_are_five() {
     for seed in 0..20 {
         let (mut cluster, missing) = after_power_cut(seed, 3 + seed as usize % 5, 1);
+        let settle = |cluster: &Cluster| match cluster.hosts.len() {
+            ..5 => cluster.settle_once_confirmed(0, secs(4)),
+            5.. => _ = cluster.settle(secs(4)),
+        };
         cluster.start(missing[0]);
-        cluster.settle(secs(4));
+        settle(&cluster);
 
         cluster.hosts.iter().for_each(|host| host.machine.power_cut());
         cluster.start_all();
-        cluster.settle(secs(4));
+        settle(&cluster);
     }
 }
 

@@ -3,6 +3,7 @@
 mod chaos;
 mod cluster;
 mod detection;
+mod former;
 mod founders;
 mod incarnations;
 mod joining;

@@ -88,8 +88,8 @@ fn a_sole_voter_that_was_rebooted_goes_on_once_that_incarnation_is_confirmed() {
             cluster.machine(voter).reboot();
             cluster.start(voter);
             cluster.run_for(secs(10));
-            let incarnation = cluster.awaited_voters(via).and_then(|awaited| awaited.unconfirmed);
-            Request::ConfirmVoter { incarnation: incarnation.expect("agreement waits") }
+            let incarnations = cluster.awaited_voters(via).and_then(|awaited| awaited.unconfirmed);
+            Request::ConfirmVoters { incarnations: incarnations.expect("agreement waits") }
         };
         let (outdated, confirmation) = (reboot(), reboot());
         add_nodes(&mut cluster, 2, voter);

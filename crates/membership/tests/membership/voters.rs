@@ -66,7 +66,7 @@ fn two_of_four_voters_may_come_back_empty() {
         [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
         cluster.run_for(secs(seed / 2));
         [1, 2].into_iter().for_each(|index| cluster.start(index));
-        cluster.settle(secs(10));
+        cluster.settle_once_confirmed(0, secs(10));
     }
 }
 
@@ -79,7 +79,7 @@ fn two_of_three_voters_may_come_back_empty_and_nothing_decided_is_lost() {
         cluster.machine(0).power_cut_losing_all();
         [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
         cluster.start_all();
-        cluster.settle(secs(10));
+        cluster.settle_once_confirmed(0, secs(10));
         assert_eq!(cluster.newest().settings.scrub_rate, Some(7));
     }
 }
@@ -93,7 +93,7 @@ fn empty_folders_may_replace_voters_from_other_addresses() {
             cluster.machine(index).set_address(format!("moved{index}:1").as_str());
             cluster.start(index);
         }
-        cluster.settle(secs(20));
+        cluster.settle_once_confirmed(0, secs(20));
     }
 }
 
@@ -139,6 +139,7 @@ fn two_of_three_voters_decide_nothing_behind_the_back_of_the_third() {
             [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
             cluster.world.heal();
             [1, 2].into_iter().for_each(|index| cluster.start(index));
+            cluster.settle_once_confirmed(0, secs(15));
         } else {
             assert_eq!(cluster.request(1, Request::Remove { nodes: silent }), Ok(()));
             cluster.machine(0).kill();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kelpie_catalog::SHARDS;
-use kelpie_epoch::{Member, RackLoss, State};
+use kelpie_epoch::{Member, RackLoss, State, may_be_superseded};
 use kelpie_types::{COPIES, NodeId};
 
 use super::{RollCall, Stranded};
@@ -17,6 +17,9 @@ pub(super) const SLOW_FACTOR: u32 = 4;
 const STARVED_DELAY: Duration = Duration::from_millis(5);
 /// The most sentences of a kind that every node may have one of.
 pub(super) const SENTENCES_MAX: usize = 10;
+/// What an operator vouches for, to voters that are too few to be sure of it.
+const LIST_IS_CURRENT: &str =
+    "no node that is listed here has been removed or replaced, and none that has joined is missing";
 
 impl RollCall<'_> {
     /// The problems that stop some disk or command from working at all.
@@ -30,6 +33,7 @@ impl RollCall<'_> {
             problems
                 .push(format!("only {hosts} of the {COPIES} hosts that a write needs are up and answering"));
         }
+        problems.extend(self.unconfirmed());
         problems.extend(self.stranded_logs(stranded));
         if unkept > 0 {
             problems.push(format!(
@@ -38,6 +42,16 @@ impl RollCall<'_> {
             ));
         }
         problems
+    }
+
+    fn unconfirmed(&self) -> Option<String> {
+        let voters = self.awaited.as_ref()?.unconfirmed.as_ref()?;
+        let names = name_some(voters.iter().filter_map(|&(voter, _)| self.view.member(voter)))?;
+        Some(format!(
+            "agreement on epochs and the disks wait: after reboots or lost folders, {names} can't tell whether the \
+             cluster has since gone on with other members. If {LIST_IS_CURRENT}, run `kelpie cluster confirm-voter`. \
+             If not, stop the nodes that had left, and start those that are missing"
+        ))
     }
 
     fn stranded_logs(&self, stranded: &Stranded) -> Option<String> {
@@ -105,12 +119,8 @@ impl RollCall<'_> {
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
     /// It names no node that is `running`.
     pub fn waits(&self, stranded: &Stranded, running: &[NodeId]) -> Vec<String> {
-        if self.awaited.as_ref().is_some_and(|awaited| awaited.unconfirmed.is_some()) {
-            return vec![
-                "agreement on epochs waits, since the only voter has restarted and can't prove that it forgot \
-                 nothing. If no node has joined since those that are listed, run `kelpie cluster confirm-voter`"
-                    .into(),
-            ];
+        if self.unconfirmed().is_some() {
+            return Vec::new();
         }
         // A voter whose drive has stalled still reports, but can't vote.
         let ailing =
@@ -124,6 +134,12 @@ impl RollCall<'_> {
         let remedy = (!names.is_empty()).then(|| {
             let command = match is_beyond_removal {
                 true => "see `kelpie cluster accept-loss`".into(),
+                false if may_be_superseded(self.view.voters.len(), self.view.voters.len()) => {
+                    format!(
+                        "check that {LIST_IS_CURRENT}, and run `kelpie member remove {}`",
+                        names.join(" ")
+                    )
+                }
                 false => format!("run `kelpie member remove {}`", names.join(" ")),
             };
             format!("bring back the nodes that are waited for or, if they are gone for good, {command}")

@@ -258,6 +258,7 @@ async fn tear_overwrites(cluster: &Cluster, counts: std::ops::Range<u64>, cut: f
 
     drives(cluster).for_each(|drive| drive.mend());
     restart_the_dead(cluster);
+    cluster.confirm_voters().await;
     // With no guest to take the disk up.
     cluster.until_healthy(RECOVERY).await;
     is_torn_everywhere

@@ -308,7 +308,13 @@ fn three_nodes_that_restart_across_a_lasting_cut_become_healthy() {
                 cluster.start(node);
             }
             cluster.sleep(secs(5)).await;
-            cluster.until_healthy(RECOVERY).await;
+            let operator = async {
+                if cluster.nodes().filter(|&node| cluster.machine(node).reboots() > 0).count() >= 2 {
+                    cluster.confirm_voters().await;
+                }
+                std::future::pending().await
+            };
+            kelpie_env::race(cluster.until_healthy(RECOVERY), operator).await;
         });
     }
 }

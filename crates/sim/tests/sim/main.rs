@@ -12,6 +12,7 @@ mod failover;
 mod filling;
 mod fleet;
 mod following;
+mod former_members;
 mod inodes;
 mod late_holders;
 mod lineage;

@@ -100,6 +100,20 @@ impl Cluster {
         status.json()
     }
 
+    /// Waits until some node's status asks for the operator's word on the voters, and gives that node.
+    #[track_caller]
+    pub fn await_unconfirmed(&self) -> usize {
+        let asks = |&node: &usize| {
+            self.try_via(node, "status").stdout.contains("run `kelpie cluster confirm-voter`")
+        };
+        eventually("the advice to confirm the voters", || self.awake().into_iter().find(asks).ok_or(()))
+    }
+
+    #[track_caller]
+    pub fn confirm_voters(&self) {
+        self.via(self.await_unconfirmed(), "cluster confirm-voter");
+    }
+
     /// Waits until health is ok, with exactly the nodes that are awake being up.
     #[track_caller]
     pub fn await_ok(&self) -> Value {

@@ -1,9 +1,11 @@
-//! The one case that needs an operator. The nemesis's faults must allow for it, and such a set must really exist.
+//! The two cases that need an operator. The nemesis's faults must allow for it, and such a set must really exist.
 //!
 //! A set of keepers or voters goes on by itself if three of them are known to have forgotten nothing, or once
 //! all have answered. So it can wait for ever only if one of them is gone for good, and fewer than three are
 //! above doubt. A set that has lost a keeper waits for every member, so then any node that is gone for good can
-//! hold it up. In every other case there is no operator, and health must return without one.
+//! hold it up. And three or four voters wait to be confirmed if two of them are in doubt.
+//!
+//! In every other case there is no operator, and health must return without one.
 
 use std::collections::BTreeSet;
 
@@ -61,14 +63,18 @@ impl Doubts {
 }
 
 impl Nemesis {
-    /// Whether some set that a node knows of does have fewer than three members that are above doubt.
-    async fn lacks_a_quorum(&self) -> bool {
+    /// The names of the nodes that are above doubt.
+    fn sound(&self) -> BTreeSet<String> {
         let (cluster, budget) = (&self.cluster, &self.budget);
         let is_sound = |&index: &usize| {
             !budget.is_harmed(index) && !budget.is_gone(index) && !self.doubts.fall_on(cluster, index)
         };
-        let sound: BTreeSet<_> =
-            cluster.nodes().filter(is_sound).map(|index| cluster.member(index).name.clone()).collect();
+        cluster.nodes().filter(is_sound).map(|index| cluster.member(index).name.clone()).collect()
+    }
+
+    /// Whether some set that a node knows of does have fewer than three members that are above doubt.
+    async fn lacks_a_quorum(&self) -> bool {
+        let (cluster, sound) = (&self.cluster, self.sound());
         for server in cluster.nodes().filter_map(|index| cluster.try_server(index)) {
             let sets = server.call(async |node| node.known_sets()).await.unwrap_or_default();
             if sets.iter().any(|set| set.iter().filter(|&name| sound.contains(name)).count() < QUORUM) {
@@ -86,8 +92,26 @@ impl Nemesis {
         self.budget.host_count().min(FULL_SET) < QUORUM + hosts.len()
     }
 
-    /// Runs the `member remove` that the status advises, if this is a case that may need it.
     pub(super) async fn call_operator_if_due(&self) {
+        self.confirm_if_due().await;
+        self.remove_if_due().await;
+    }
+
+    /// Runs the `confirm-voter` that the status advises, if this is a case that needs it. The word is true, since
+    /// the nemesis never starts a folder again that has been removed or replaced.
+    async fn confirm_if_due(&self) {
+        let (server, sound) = (self.cluster.any_server().await, self.sound());
+        let Some(status) = server.status().await else { return };
+        let doubted = status.voters.iter().filter(|&voter| !sound.contains(voter)).count();
+        let is_due = (QUORUM..FULL_SET).contains(&status.voters.len()) && doubted >= 2;
+        if is_due && server.is_confirmation_advised().await {
+            let outcome = server.administer(ClusterCommand::ConfirmVoter).await;
+            tracing::info!("confirming the voters ended with {outcome:?}");
+        }
+    }
+
+    /// Runs the `member remove` that the status advises, if this is a case that may need it.
+    async fn remove_if_due(&self) {
         let cluster = &self.cluster;
         // Whatever was on a node that went earlier had left it by the time that health was ok. So it is waited
         // for only by a set that has lost a keeper since.

@@ -1,0 +1,59 @@
+//! Nodes that were removed or replaced, and that run again.
+
+use kelpie_front::{CacheMode, ClusterCommand, Health};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+/// To n0, n1 and n2 this is just like a power cut on the day of the backup.
+#[test]
+fn a_removed_host_beside_two_that_were_rolled_back_serves_nothing_stale() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let backups = [0, 1].map(|node| cluster.machine(node).drive().copy());
+        cluster.machine(2).power_cut();
+        administer(&cluster, ClusterCommand::Remove { nodes: vec!["n2".into()], yes: true }).await;
+        (3..5).for_each(|host| cluster.start(cluster.add(host)));
+        cluster.until_healthy(RECOVERY).await;
+        write_slots(&open(&cluster, "disk").await, 2, 2).await;
+        cluster.sleep(2 * QUIET).await;
+        cluster.until_healthy(RECOVERY).await;
+
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        (0..2).for_each(|node| cluster.machine(node).drive().restore(&backups[node]));
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30)).await;
+        for server in (0..3).map(|node| cluster.server(node)) {
+            if let Ok(guest) = server.open("disk").await {
+                expect_slots(&guest, 2, 2).await;
+            }
+            assert_eq!(server.status().await.unwrap().health, Health::Unavailable);
+            assert!(server.is_confirmation_advised().await);
+        }
+
+        // The operator sees that n2 is listed and that two are missing, and starts those.
+        (3..5).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20)).await;
+        assert!(cluster.member(2).exit_reason().is_some_and(|reason| reason.contains("removed")));
+        cluster.confirm_voters().await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 2, 2).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn three_or_four_hosts_come_back_from_a_power_cut_on_the_operators_word() {
+    for hosts in [3, 4] {
+        Cluster::simulate(1, Layout::of(hosts), async |cluster| {
+            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.confirm_voters().await;
+            expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
+}
