@@ -140,7 +140,10 @@ impl<'a> Draft<'a> {
         match *request {
             Request::Drain { node, on } => {
                 let member = listed(node)?;
-                if on && takes_data(member) && !self.can_replace(node) {
+                // Hosts that are down will do as homes for its copies, but not for the writes that it takes now.
+                let is_needed =
+                    !self.can_replace(node) || (member.state == State::Up && !self.can_spare(node));
+                if on && takes_data(member) && is_needed {
                     return Err(Objection::Needed { name: member.name.clone() });
                 }
                 self.edit(node, |member| member.draining = on);
@@ -293,6 +296,16 @@ mod tests {
             assert_eq!(draft.order(1, &request), Ok(()));
             assert_ne!(draft.finish(|_| false).losses.serial, serial, "{request:?}");
         }
+    }
+
+    #[test]
+    fn a_drain_leaves_three_hosts_up_to_take_writes() {
+        let drain = |hosts, node| {
+            let ledger = Ledger::sample(hosts, 1).with(State::Down, [0]);
+            Draft::new(&ledger).order(1, &Request::Drain { node: NodeId(node), on: true })
+        };
+        assert_eq!(drain(4, 1), Err(Objection::Needed { name: "n1".into() }));
+        assert_eq!((drain(4, 0), drain(5, 1)), (Ok(()), Ok(())));
     }
 
     #[test]
