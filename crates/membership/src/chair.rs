@@ -32,7 +32,7 @@ impl Node {
         ledger.voters.contains(&self.identity.node)
     }
 
-    pub async fn take_wish(&self, from: &Sender, wish: Wish) -> Answer {
+    pub async fn take_wish(self: &Rc<Self>, from: &Sender, wish: Wish) -> Answer {
         let ledger = self.ledger();
         if !self.is_voter(&ledger) {
             return Answer::Misdirected;
@@ -42,6 +42,13 @@ impl Node {
             && let Err(objection) = Draft::new(&ledger).order(*id, request)
         {
             return Answer::Refused(objection.to_string());
+        }
+        // The newcomer has asked too, but may be the only node that can't reach the member.
+        if let Wish::Announce(entry) = &wish
+            && let Some(holder) = ledger.named(&entry.name).filter(|holder| holder.id != entry.id)
+            && !self.roll_call([holder.id]).await.is_empty()
+        {
+            return Answer::Refused(format!("{} still answers", holder.name));
         }
         self.agenda.borrow_mut().petition(from, wish, self.now());
         self.agenda_grew.notify();

@@ -115,7 +115,9 @@ impl Node {
                 }
                 self.env.rt.sleep(CALL_LIMIT).await;
             } else if self.ledger().number == ledger.number {
-                self.wish(wish, turn).await;
+                if self.wish(wish, turn).await.is_some() {
+                    self.env.rt.sleep(CALL_LIMIT).await;
+                }
                 turn = self.next_turn(&ledger, turn);
             }
         }

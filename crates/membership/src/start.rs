@@ -294,7 +294,16 @@ impl Node {
             // Voters that wait may need to know of two newcomers at once, and they soon forget a wish.
             let count = if turn < ledger.voters.len() { 1 } else { ledger.voters.len() };
             let announce = |turn| self.wish(Wish::Announce(self.entry(State::Up)), turn);
-            join_all((turn..turn + count).map(announce)).await;
+            let refusals = join_all((turn..turn + count).map(announce)).await;
+            // A voter refuses an announcement only if the name's holder answers it.
+            if let Some(holder) =
+                ledger.named(&self.config.name).filter(|_| refusals.iter().any(Option::is_some))
+            {
+                return Err(StartError::NameTaken {
+                    name: holder.name.clone(),
+                    address: self.address_of(holder),
+                });
+            }
             turn = self.next_turn(&ledger, turn);
         }
         self.saver.settled().await;

@@ -72,6 +72,23 @@ fn a_second_live_node_with_one_name_is_refused() {
 }
 
 #[test]
+fn a_newcomer_that_alone_cannot_reach_a_member_does_not_get_its_name() {
+    let mut cluster = Cluster::formed(1, 6);
+    let twin = cluster.add();
+    cluster.hosts[twin].config.name = "n5".into();
+    cluster.world.cut(cluster.machine(twin), cluster.machine(5));
+    cluster.start(twin);
+    cluster.run_for(secs(10));
+    let taken = StartError::NameTaken { name: "n5".into(), address: "n5:1".into() };
+    assert_eq!(cluster.outcome(twin), Some(Err(taken)));
+    assert!(cluster.newest().is_up(cluster.id(5)));
+
+    cluster.machine(5).kill();
+    cluster.start(twin);
+    cluster.settle(secs(10));
+}
+
+#[test]
 fn two_clusters_never_merge() {
     let mut cluster = Cluster::formed(1, 3);
     let stranger = cluster.add();
