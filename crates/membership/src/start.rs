@@ -4,10 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use kelpie_env::{Address, Env, FileError, NetError, Signal};
+use futures::{FutureExt, StreamExt};
+use kelpie_env::{Address, Env, FileError, NetError, Signal, race};
 use kelpie_epoch::{Identity, State};
 use kelpie_types::{ClusterId, Life};
 use tokio::sync::watch;
@@ -142,7 +142,13 @@ impl Node {
             found().await;
             self.found().await;
         }
-        self.be_admitted().await?;
+        // The founder of a mistaken cluster may give it up before admitting this node, which then has to follow.
+        let abandoned = self.until_abandoned(async || self.ledger().member(self.identity.node).is_none());
+        race(self.be_admitted(), abandoned.map(Ok)).await?;
+        if self.abandoned_for.borrow().is_some() {
+            self.saver.settled().await;
+            return Err(StartError::IdentityGivenUp);
+        }
         self.phase.set(Phase::Running);
         self.publish();
         let inbox = self.inbox.take().expect("a node joins only once");
@@ -169,6 +175,10 @@ impl Node {
                 Ok(peer) if peer.life == self.identity.life => {}
                 Ok(peer) => match peer.cluster {
                     None => survey.waiting += 1,
+                    // It may still be in the cluster that this node has given up.
+                    Some(_) if self.abandoned_for.borrow().is_some() && !peer.is_established => {
+                        survey.waiting += 1
+                    }
                     Some(_) if self.ledger().number == 0 || self.is_ours(&peer) => {
                         survey.member = Some(address)
                     }

@@ -54,6 +54,32 @@ fn emptied_nodes_that_founded_a_cluster_give_it_up_for_the_real_one() {
     }
 }
 
+/// n1 has the epoch of a cluster that n0 founded by mistake, and n0 gives that up before admitting it.
+#[test]
+fn a_node_that_a_mistaken_founder_never_admitted_finds_the_real_cluster() {
+    let (mut cluster, _) = refounded(2, 5, 1);
+    cluster.machine(1).drive().wipe();
+    cluster.machine(0).drive().freeze();
+    cluster.start(1);
+    cluster.run_for(secs(2));
+    assert_eq!(cluster.outcome(1), None);
+    cluster.machine(0).kill();
+    cluster.machine(0).drive().mend();
+    cluster.machine(0).drive().wipe();
+    cluster.hosts[0].config.bootstrap = false;
+
+    // n0 hears only n1 at first, so it too takes the epoch whose one voter is no more.
+    cluster.start(0);
+    cluster.run_for(secs(2));
+    (2..5).for_each(|index| cluster.start(index));
+    for _ in 0..10 {
+        cluster.run_for(secs(1));
+        cluster.restart_as_new();
+    }
+    cluster.settle(secs(15));
+    assert_eq!(cluster.view(0).members.len(), 5);
+}
+
 #[test]
 fn a_mistaken_cluster_of_three_hosts_stays_apart_and_stops_nobody() {
     for seed in 0..6 {
