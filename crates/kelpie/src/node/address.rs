@@ -33,10 +33,17 @@ pub fn reachable_at(listen: SocketAddr, join: &[String]) -> Result<SocketAddr> {
         let socket = UdpSocket::bind((listen.ip(), 0)).ok()?;
         socket.connect(target).and_then(|()| socket.local_addr()).ok().map(|local| local.ip().to_canonical())
     };
-    let members = join.iter().flat_map(|address| address.to_socket_addrs().into_iter().flatten());
-    // Debian maps a host's own name to loopback, so that is used only if no member is anywhere else.
-    let ip = (members.filter_map(source).min_by_key(IpAddr::is_loopback))
+    let route = |address: &String| {
+        address.to_socket_addrs().into_iter().flatten().filter_map(source).min_by_key(IpAddr::is_loopback)
+    };
+    let routes: Vec<_> = join.iter().map(route).collect();
+    // Debian maps a host's own name to loopback, so that is used only if every member is known to be there.
+    let are_all_local = routes.iter().all(|route| route.is_some_and(|ip| ip.is_loopback()));
+    let ip = (routes.into_iter().flatten().find(|ip| are_all_local || !ip.is_loopback()))
         .or_else(|| source(OUTSIDE))
-        .ok_or(Error::Usage("can't tell how other nodes reach this one; give --advertise".into()))?;
+        // Not a mistake in the configuration: the network may be late, and the service manager must try again.
+        .ok_or(Error::failed(
+            "there is no route to other nodes yet; bring the network up, or give --advertise",
+        ))?;
     Ok(SocketAddr::new(ip, listen.port()))
 }

@@ -5,6 +5,7 @@
 
 use std::process::{Child, Command};
 
+use crate::harness::network::in_namespaces;
 use crate::harness::*;
 
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
@@ -172,4 +173,21 @@ fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
     host.run(&format!("{PACKAGING}/postinst configure"));
     host.assert_denied("tools", "cat /etc/kelpie/secret");
     host.try_as("kelpie", "cat /etc/kelpie/secret").exits(0);
+}
+
+#[test]
+fn a_host_that_boots_before_its_network_fails_in_a_way_that_systemd_retries() {
+    in_namespaces(|| {
+        let cluster = Cluster::plan(1, &[]);
+        cluster.shell("ip link set lo up");
+        // The second has the host's own name among the members, which Debian maps to loopback.
+        for join in ["10.0.0.2:7400", "127.0.1.1:7400,10.0.0.2:7400"] {
+            let line = format!(
+                "timeout 10 $KELPIE node --data data --run-dir run --secret-file secret --listen 0.0.0.0:7400 \
+                 --api 127.0.0.1:7401 --join {join}"
+            );
+            cluster.try_shell(&line).exits(1).says("no route");
+        }
+        assert_eq!((unit("Restart"), unit("RestartPreventExitStatus")), ("on-failure", "2"));
+    });
 }
