@@ -1,6 +1,6 @@
 //! Starts the nodes that aren't running, and waits until the cluster serves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::net::{TcpListener, UdpSocket};
@@ -39,12 +39,15 @@ pub struct Launch {
     children: BTreeMap<usize, Child>,
     /// Folders that did not exist before.
     created: Vec<PathBuf>,
+    /// Old nodes that ended while the cluster was starting, and that it goes on without.
+    pub ended: BTreeSet<usize>,
 }
 
 impl Launch {
     pub fn new(dir: &Path, manifest: Manifest, detach: bool) -> Result<Self> {
         let key = api_key(&read_secret(&manifest.secret_file)?);
-        Ok(Self { manifest, dir: dir.into(), key, detach, children: BTreeMap::new(), created: Vec::new() })
+        let (children, created, ended) = Default::default();
+        Ok(Self { manifest, dir: dir.into(), key, detach, children, created, ended })
     }
 
     pub async fn start(&mut self) -> Result {
@@ -60,7 +63,7 @@ impl Launch {
         let bar = count_bar("Starting", missing.len() as u64);
         let mut unstarted = missing.iter();
         for (joined, &index) in missing.iter().enumerate() {
-            let joining = self.children.len() - joined;
+            let joining = missing.len() - unstarted.len() - joined;
             for &next in unstarted.by_ref().take(self.joining_max(index) - joining) {
                 self.spawn(next)?;
             }
@@ -111,7 +114,9 @@ impl Launch {
         let deadline = Instant::now() + PATIENCE;
         while !client.about().await.is_ok_and(|about| about.joined) {
             self.check_alive()?;
-            if Instant::now() > deadline {
+            if self.ended.contains(&index) {
+                break;
+            } else if Instant::now() > deadline {
                 return Err(blame(&self.manifest.nodes[index], "did not join in time"));
             }
             sleep(POLL).await;
@@ -120,19 +125,20 @@ impl Launch {
     }
 
     /// Returns what is still wrong.
-    async fn await_serving(&mut self, through: usize) -> Result<Vec<String>> {
-        let client = Client::new(&self.manifest.nodes[through].api, self.key.clone());
+    async fn await_serving(&mut self, preferred: usize) -> Result<Vec<String>> {
         let (started, nodes) = (Instant::now(), self.manifest.nodes.len());
         let patience = PATIENCE + PATIENCE_PER_NODE * nodes as u32;
         loop {
-            let status = client.status().await;
+            let through = (preferred..nodes).chain(0..preferred).find(|index| !self.ended.contains(index));
+            let through = &self.manifest.nodes[through.expect("the end of the last node is an error")];
+            let status = Client::new(&through.api, self.key.clone()).status().await;
             self.check_alive()?;
             let late = started.elapsed() > patience;
             let settled = if self.manifest.founding { late } else { started.elapsed() > HEALING_TIME };
             match status {
                 Ok(status) => {
                     let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
-                    if status.health == Health::Ok && up >= nodes {
+                    if status.health == Health::Ok && up >= nodes - self.ended.len() {
                         return Ok(Vec::new());
                     } else if settled && status.health != Health::Unavailable {
                         return Ok(status.problems);
@@ -149,11 +155,20 @@ impl Launch {
         }
     }
 
+    /// An old node may have been removed, or lost its folder. That is no reason to keep the rest from their data.
     fn check_alive(&mut self) -> Result {
-        for (&index, child) in &mut self.children {
-            if let Ok(Some(status)) = child.try_wait() {
-                return Err(blame(&self.manifest.nodes[index], &format!("ended ({status})")));
+        let exit = |(&index, child): (&usize, &mut Child)| Some((index, child.try_wait().ok()??));
+        let exits: Vec<_> = self.children.iter_mut().filter_map(exit).collect();
+        for (index, status) in exits {
+            let node = &self.manifest.nodes[index];
+            let error = blame(node, &format!("ended ({status})"));
+            let is_new = self.manifest.founding || self.created.contains(&node.data);
+            if is_new || self.ended.len() + 1 == self.manifest.nodes.len() {
+                return Err(error);
             }
+            note(format_args!("Going on, although {error}"));
+            self.children.remove(&index);
+            self.ended.insert(index);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod launch;
 mod manifest;
 mod process;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -90,7 +91,7 @@ pub async fn up(up: Up, output: Output) -> Result {
         return Err(error);
     }
     drop(lock);
-    output.show_changed(&launch.manifest, |manifest| welcome(manifest, &dir, &up))?;
+    output.show_changed(&launch.manifest, |manifest| welcome(manifest, &launch.ended, &dir, &up))?;
     if up.detach {
         return Ok(());
     }
@@ -113,8 +114,10 @@ pub async fn down(folder: Folder, output: Output) -> Result {
     output.done(format!("Stopped {stopped}. `kelpie up{}` brings the cluster back.", folder.flag()))
 }
 
-fn welcome(manifest: &Manifest, dir: &Path, up: &Up) -> String {
-    let (first, last) = (&manifest.nodes[0], &manifest.nodes[manifest.nodes.len() - 1]);
+fn welcome(manifest: &Manifest, ended: &BTreeSet<usize>, dir: &Path, up: &Up) -> String {
+    let running = manifest.nodes.iter().enumerate().filter(|(index, _)| !ended.contains(index));
+    let running: Vec<_> = running.map(|(_, node)| node).collect();
+    let (first, last) = (running[0], running[running.len() - 1]);
     let secret = manifest.secret_file.display();
     let setup = match up.folder.dir {
         Some(_) => format!("  export KELPIE_API={} KELPIE_SECRET_FILE={secret}\n", first.api),
@@ -129,7 +132,7 @@ fn welcome(manifest: &Manifest, dir: &Path, up: &Up) -> String {
          kelpie status\n\n\
          The dashboard is at http://{api}/ and wants the secret in {secret}.\n\
          {stop} stops the cluster and keeps its data.",
-        nodes = manifest.nodes.len(),
+        nodes = running.len(),
         dir = dir.display(),
         one = first.nbd,
         other = last.nbd,

@@ -136,6 +136,23 @@ fn data_survives_down_and_up() {
 }
 
 #[test]
+fn up_brings_a_cluster_back_without_a_node_that_was_removed() {
+    let cluster = Cluster::new();
+    cluster.run(0, &format!("{} --detach", cluster.up()));
+    let image: Vec<u8> = (0..1 << 20).map(|index: u32| (index % 251) as u8).collect();
+    fs::write(cluster.home.path().join("in"), &image).unwrap();
+    cluster.run(0, "disk import in a");
+    cluster.crash(0);
+    cluster.run(0, "member remove n0 --yes");
+    for _ in 0..2 {
+        cluster.run(0, "down");
+        assert!(cluster.run(0, "up --detach").contains("serving from 4 nodes"));
+    }
+    cluster.run(0, "disk export a out");
+    assert!(fs::read(cluster.home.path().join("out")).unwrap() == image);
+}
+
+#[test]
 fn down_finds_restarted_and_paused_nodes_and_spares_strangers() {
     let cluster = Cluster::new();
     cluster.run(0, &format!("{} --detach", cluster.up()));
