@@ -122,6 +122,13 @@ impl RollCall<'_> {
         if self.unconfirmed().is_some() {
             return Vec::new();
         }
+        if self.awaited.as_ref().is_some_and(|it| it.voters.is_empty() && !it.can_be_removed) {
+            return vec![
+                "agreement on epochs waits, since empty folders answer for too many of the voters. Bring back their \
+                 old folders or, if those are gone for good, see `kelpie cluster accept-loss`"
+                    .into(),
+            ];
+        }
         // A voter whose drive has stalled still reports, but can't vote.
         let ailing =
             self.answered().filter(|(member, report)| self.is_awaited(member) && !report.problems.is_empty());

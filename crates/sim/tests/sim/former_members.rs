@@ -57,3 +57,47 @@ fn three_or_four_hosts_come_back_from_a_power_cut_on_the_operators_word() {
         });
     }
 }
+
+/// Of three hosts one is removed, and then the only voter is emptied. Gives that one, and the other.
+async fn empty_the_sole_voter(cluster: &Cluster) -> (String, usize) {
+    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+    cluster.destroy(2);
+    administer(cluster, ClusterCommand::Remove { nodes: vec!["n2".into()], yes: true }).await;
+    cluster.sleep(secs(5)).await;
+    let voter = cluster.any_server().await.status().await.unwrap().voters.remove(0);
+    let emptied = cluster.index_of(&voter);
+    cluster.destroy(emptied);
+    [emptied, cluster.add(3)].into_iter().for_each(|node| cluster.start(node));
+    cluster.sleep(secs(20)).await;
+    (voter, 1 - emptied)
+}
+
+#[test]
+fn the_advice_on_an_emptied_sole_voter_works() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let (voter, intact) = empty_the_sole_voter(&cluster).await;
+        let problems = cluster.server(intact).status().await.unwrap().problems.join("; ");
+        assert!(
+            problems.contains("cluster accept-loss") && !problems.contains("member remove"),
+            "{problems}"
+        );
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: vec![voter] }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+// Known issue: bug 65.
+#[test]
+#[should_panic(expected = "two losses need more than `member remove`")]
+fn one_removal_is_enough_for_an_emptied_sole_voter() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let (voter, intact) = empty_the_sole_voter(&cluster).await;
+        let outcome =
+            cluster.server(intact).administer(ClusterCommand::Remove { nodes: vec![voter], yes: true }).await;
+        assert_eq!(outcome, Some(Ok(())), "two losses need more than `member remove`");
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+    });
+}
