@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 
+use bytes::Bytes;
 use kelpie_env::Signal;
 use kelpie_peers::Peers;
 use kelpie_types::NodeId;
@@ -30,7 +31,8 @@ struct Entry {
 
 impl Batched for Entry {
     fn call(peers: &Peers, node: NodeId, batch: Vec<Self>) -> impl Future<Output = ()> + 'static {
-        let confirm = Confirm { logs: batch.iter().map(|entry| entry.authority).collect(), direct: false };
+        let logs = batch.iter().map(|entry| entry.authority).collect();
+        let confirm = Confirm { logs, direct: false, padding: Bytes::new() };
         let call = peers.call(node, confirm, CONFIRM_TIMEOUT);
         async move {
             let mut replies = call.await.unwrap_or_default().into_iter();

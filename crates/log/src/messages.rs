@@ -1,5 +1,6 @@
 //! What writers say to keepers.
 
+use bytes::Bytes;
 use kelpie_env::Lane;
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{KEEPERS, LogId, NodeId, Position};
@@ -214,6 +215,8 @@ pub(crate) struct Confirm {
     pub logs: Vec<Authority>,
     /// It is a test of the link as well, so it takes no relay.
     pub direct: bool,
+    /// Makes it a test of whether large packets get through.
+    pub padding: Bytes,
 }
 
 impl Call for Confirm {

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_env::race;
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, Ancestry, Op, ReservationChange, Verdict};
 use kelpie_log::Deposed;
@@ -16,6 +17,7 @@ use crate::messages::{Command, Description, Reply, Request, ReservationOutcome, 
 
 /// How long a command stays with this node before the caller is sent to look again.
 const PATIENCE: Duration = Duration::from_secs(5);
+const REACH_INTERVAL: Duration = Duration::from_millis(500);
 const SETTLE_WAIT: Duration = Duration::from_secs(1);
 const ABSENT_GATEWAY_WAIT: Duration = Duration::from_secs(17);
 
@@ -33,6 +35,14 @@ impl Gateway {
         }
         let session = session.ok()?;
         session.last_use.set(self.rt().now());
+        let is_forced = match &request.command {
+            Command::Act { action: Action::Reservation(change), .. } => match change {
+                ReservationChange::Attach(application) => application.force,
+                ReservationChange::Detach { force, .. } => *force,
+                ReservationChange::Migrate { .. } => false,
+            },
+            _ => false,
+        };
         let work = async {
             match request.command {
                 Command::Describe(settle) => {
@@ -52,7 +62,19 @@ impl Gateway {
                 Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),
             }
         };
-        let reply = self.rt().timeout(PATIENCE, work).await;
+        // Force is how a VM is moved off a gateway that can't write, which mustn't sit on the command.
+        let found_cut_off = async {
+            if !is_forced {
+                return std::future::pending().await;
+            }
+            loop {
+                self.rt().sleep(REACH_INTERVAL).await;
+                if !session.writer.reaches_keepers_within(2 * REACH_INTERVAL).await {
+                    return Err(Deposed);
+                }
+            }
+        };
+        let reply = self.rt().timeout(PATIENCE, race(work, found_cut_off)).await;
         session.last_use.set(self.rt().now());
         if reply.is_err() {
             disk.give_up_refused_writes();

@@ -3,9 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::join_all;
+use kelpie_env::FULL_PACKET;
 
 use super::members::Member;
 use super::{Shared, Writer};
@@ -117,7 +119,15 @@ impl Shared {
 
     /// Says whether the seat's node answered at all.
     async fn check(&self, seat: Seat, direct: bool) -> bool {
-        let confirm = Confirm { logs: vec![self.authority(seat)], direct };
+        // Records that are waiting may be stuck on a path that carries only small packets. Keepers that
+        // are full, or slow to sync, answer this as promptly as ever.
+        let has_records_waiting = {
+            let tail = &self.state.borrow().tail;
+            tail.committed() < tail.last()
+        };
+        let padding =
+            if direct && has_records_waiting { Bytes::from_static(&FULL_PACKET) } else { Bytes::new() };
+        let confirm = Confirm { logs: vec![self.authority(seat)], direct, padding };
         let Ok(replies) = self.logs.peers().call(seat.node, confirm, PATIENCE).await else { return false };
         if let Some(&Err(refusal)) = replies.first() {
             self.refused(seat, refusal);

@@ -239,3 +239,41 @@ fn repair_goes_round_a_link_that_loses_large_messages() {
         });
     }
 }
+
+/// n0 can send no large packets, so its VM can't write. Gives how long it takes to start that VM on n1.
+fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool) -> Duration {
+    Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(7) }, async |cluster| {
+        let old = create_reserved(&cluster, "vm", CacheMode::Writethrough, 0).await;
+        write_slots(&old, 4, 1).await;
+        if has_stalled_drive {
+            cluster.machine(0).drive().freeze();
+            // Once it is down for that, nobody watches its network.
+            let is_out = |status: &Status| status.nodes[0].state == NodeState::Out;
+            until(&cluster, 0, secs(90), is_out).await;
+        }
+        cluster.machine(0).set_filter(Some(Filter::OutgoingLarge));
+        let trying = async {
+            loop {
+                let _ = old.write(8 * SLOT, block(2)).await;
+                cluster.sleep(secs(1)).await;
+            }
+        };
+        let moving = async {
+            cluster.sleep(secs(1)).await;
+            let began = cluster.rt().now();
+            expect_slots(&open_reserved(&cluster, "vm", 1).await, 4, 1).await;
+            cluster.rt().now() - began
+        };
+        race(moving, trying).await
+    })
+}
+
+#[test]
+fn a_vm_is_moved_off_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too() {
+    for (seed, has_stalled_drive) in (0..5).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let took = time_to_move_a_vm(seed, has_stalled_drive);
+        // A node that isn't out yet is one of the log's keepers too, and a takeover may wait for it as that.
+        let limit = if has_stalled_drive { secs(5) } else { secs(20) };
+        assert!(took < limit, "seed {seed}, stalled drive {has_stalled_drive}: {took:?}");
+    }
+}
