@@ -106,4 +106,4 @@ Now the last challenge keeps its right of way until the write starts or fails. S
 The write then succeeds with acknowledgments that take 1, 4 and 10 s, and a client that acknowledges nothing still delays others by 500 ms, once. Only one that goes silent between the two can
 hold up requests for its own bytes, for under 25 s.
 
-A vhost-user guest or an export has no lane, and can't give way. One that first uses the disk during the last challenge still fails the write.
+A vhost-user guest or an export has no lane, and can't give way. One that first used the disk during the last challenge still failed the write, so now it [waits to begin](bugs/79-write-fails-in-last-challenge.md).

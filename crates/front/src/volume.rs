@@ -77,6 +77,8 @@ pub trait Volume: 'static {
     fn other_clients(&self) -> u64 {
         0
     }
+    /// While this is set, a client that would add to [`other_clients`](Self::other_clients) waits to begin.
+    fn hold_other_clients(&self, _is_held: bool) {}
     /// The front end has failed a request that queued for too long. It is logged and counted like any other.
     fn note_overdue(&self, _cause: IoError) {}
     /// The request that the front end makes next has queued there for this long.

@@ -45,6 +45,14 @@ macro_rules! with_volume {
     };
 }
 
+/// The same, for a request.
+macro_rules! with_use {
+    ($handle:expr, |$volume:ident| $body:expr) => {{
+        $handle.note_use().await;
+        with_volume!($handle, |$volume| $body)
+    }};
+}
+
 impl Gateway {
     /// Makes this node the gateway of a disk that isn't reserved. `name` is only for reports.
     pub async fn attach(
@@ -117,14 +125,16 @@ impl Gateway {
 
 impl Handle {
     /// Only a bare name's attachment can have several clients.
-    fn shared_count(&self) -> Option<&Cell<u64>> {
+    fn shared_client(&self) -> Option<&Client> {
         let Export::Named(direct) = &self.export else { return None };
-        direct.client().ok().map(Client::other_clients)
+        direct.client().ok()
     }
 
-    fn note_use(&self) {
+    async fn note_use(&self) {
+        let Some(client) = self.shared_client().filter(|_| !self.is_accounted_for.get()) else { return };
+        client.until_not_held().await;
         if !self.is_accounted_for.replace(true) {
-            self.shared_count().inspect(|count| count.update(|count| count + 1));
+            client.other_clients().update(|count| count + 1);
         }
     }
 
@@ -135,7 +145,6 @@ impl Handle {
         bytes: u64,
         request: impl Future<Output = Result<T, IoError>>,
     ) -> impl Future<Output = Result<T, IoError>> {
-        self.note_use();
         let queued = self.queued.take();
         self.gateway.rt().timed(request).map(move |(outcome, mut breakdown)| {
             breakdown.charge(Wait::Queued, queued);
@@ -188,7 +197,11 @@ impl Volume for Handle {
 
     fn other_clients(&self) -> u64 {
         self.is_accounted_for.set(true);
-        self.shared_count().map_or(0, Cell::get)
+        self.shared_client().map_or(0, |client| client.other_clients().get())
+    }
+
+    fn hold_other_clients(&self, is_held: bool) {
+        self.shared_client().inspect(|client| client.hold_other_clients(is_held));
     }
 
     fn note_overdue(&self, cause: IoError) {
@@ -200,30 +213,26 @@ impl Volume for Handle {
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
-        self.run("read", length as u64, async {
-            with_volume!(self, |volume| volume.read(offset, length).await)
-        })
-        .await
+        self.run("read", length as u64, async { with_use!(self, |volume| volume.read(offset, length).await) })
+            .await
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
         let bytes = data.len() as u64;
-        self.run("write", bytes, async { with_volume!(self, |volume| volume.write(offset, data, fua).await) })
+        self.run("write", bytes, async { with_use!(self, |volume| volume.write(offset, data, fua).await) })
             .await
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        let zeroing =
-            async { with_volume!(self, |volume| zero_in_pieces(volume, offset, length, fua).await) };
+        let zeroing = async { with_use!(self, |volume| zero_in_pieces(volume, offset, length, fua).await) };
         self.run("zero", length, zeroing).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {
-        self.run("flush", 0, async { with_volume!(self, |volume| volume.flush().await) }).await
+        self.run("flush", 0, async { with_use!(self, |volume| volume.flush().await) }).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
-        self.note_use();
-        self.report("extents", with_volume!(self, |volume| volume.extents(offset, length).await))
+        self.report("extents", with_use!(self, |volume| volume.extents(offset, length).await))
     }
 }

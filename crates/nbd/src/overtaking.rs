@@ -158,6 +158,10 @@ impl Lane<'_> {
         self.awaited_mark().zip(self.own.last_seen()).is_some_and(|(mark, seen)| mark <= seen)
     }
 
+    pub fn is_at_last_challenge(&self) -> bool {
+        self.own.waiting.borrow().as_ref().is_some_and(|waiting| waiting.is_last_challenge)
+    }
+
     pub fn note_last_challenge(&self, is_last: bool) {
         self.own.waiting.borrow_mut().iter_mut().for_each(|waiting| waiting.is_last_challenge = is_last);
     }

@@ -113,6 +113,8 @@ where
         if self.gate.is_holding() {
             self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
         }
+        // Other lanes give way to it, and so must a newcomer that has none.
+        self.workshop.volume.hold_other_clients(self.lane.is_at_last_challenge());
         let all_sent = self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready();
 
         self.lane.note_written(self.outbox.bytes_sent(), all_sent);

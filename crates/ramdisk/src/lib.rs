@@ -69,7 +69,7 @@ impl Exports for RamDisks {
         }
         disk.clients.send_modify(|count| *count += 1);
         disk.most_clients.set(disk.most_clients.get().max(disk.clients()));
-        Ok(RamVolume(disk, Cell::new(false)))
+        Ok(RamVolume(disk, Cell::new(false), Cell::new(false)))
     }
 
     async fn open_flushed(&self, export: &str) -> Result<RamVolume, Error> {
@@ -101,6 +101,8 @@ pub struct RamDisk {
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
     other_clients: Cell<u64>,
+    /// How many volumes are holding other clients back.
+    holds: watch::Sender<usize>,
     calls: watch::Sender<Vec<Call>>,
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
@@ -268,18 +270,23 @@ fn spans(offset: u64, length: u64) -> impl Iterator<Item = (u64, Range<usize>)> 
     })
 }
 
-/// The flag is set once it has been counted among the disk's other clients, or has asked for that count.
-pub struct RamVolume(Rc<RamDisk>, Cell<bool>);
+/// The first flag is set once it has been counted among the disk's other clients, or has asked for that count.
+/// The second is set while it holds such clients back.
+pub struct RamVolume(Rc<RamDisk>, Cell<bool>, Cell<bool>);
 
 impl RamVolume {
-    fn admit(&self, call: Call, offset: u64, length: u64) -> impl Future<Output = Result<(), IoError>> {
+    async fn admit(&self, call: Call, offset: u64, length: u64) -> Result<(), IoError> {
+        if !self.1.get() && *self.0.holds.borrow() > 0 {
+            let _ = self.0.holds.subscribe().wait_for(|&holds| holds == 0).await;
+        }
         self.0.other_clients.update(|count| count + u64::from(!self.1.replace(true)));
-        self.0.admit(call, offset, length)
+        self.0.admit(call, offset, length).await
     }
 }
 
 impl Drop for RamVolume {
     fn drop(&mut self) {
+        self.hold_other_clients(false);
         self.0.clients.send_modify(|count| *count -= 1);
     }
 }
@@ -300,6 +307,12 @@ impl Volume for RamVolume {
     fn other_clients(&self) -> u64 {
         self.1.set(true);
         self.0.other_clients.get()
+    }
+
+    fn hold_other_clients(&self, is_held: bool) {
+        if self.2.replace(is_held) != is_held {
+            self.0.holds.send_modify(|holds| *holds = if is_held { *holds + 1 } else { *holds - 1 });
+        }
     }
 
     fn outage(&self) -> OutagePolicy {

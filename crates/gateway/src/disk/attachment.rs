@@ -17,6 +17,8 @@ pub(super) struct Attachment {
     pub clients: Cell<usize>,
     /// For [`kelpie_front::Volume::other_clients`].
     pub other_clients: Cell<u64>,
+    /// How many clients have called for [`kelpie_front::Volume::hold_other_clients`].
+    pub holds: Cell<usize>,
     /// When a reserved disk last took a write that it might answer from memory.
     pub last_cached_write: Cell<Instant>,
     /// The log may still say that it has such writes.
@@ -47,6 +49,7 @@ impl Attachment {
             surprised_at: Cell::new(None),
             clients: Cell::new(0),
             other_clients: Cell::new(0),
+            holds: Cell::new(0),
             last_cached_write: Cell::default(),
             awaits_flushed: Cell::new(false),
             flushes_paid_until: Cell::default(),

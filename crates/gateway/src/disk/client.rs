@@ -25,6 +25,7 @@ pub(crate) struct Client {
     pub(super) attachment: Rc<Attachment>,
     pub cache: CacheMode,
     size: Cell<u64>,
+    is_holding: Cell<bool>,
     pub(super) reads: Coalescer,
 }
 
@@ -146,7 +147,14 @@ impl Client {
         attachment.clients.update(|clients| clients + 1);
         // A bare name's client that reconnects looks like a newcomer, so it could never be told of a lost write.
         let cache = if meta.reservation.is_some() { meta.cache } else { CacheMode::Writethrough };
-        Self { disk, attachment, cache, size: Cell::new(meta.size), reads: Coalescer::default() }
+        Self {
+            disk,
+            attachment,
+            cache,
+            size: Cell::new(meta.size),
+            is_holding: Cell::new(false),
+            reads: Coalescer::default(),
+        }
     }
 
     /// Another client of the same attachment.
@@ -157,6 +165,7 @@ impl Client {
             attachment: self.attachment.clone(),
             cache: self.cache,
             size: self.size.clone(),
+            is_holding: Cell::new(false),
             reads: Coalescer::default(),
         }
     }
@@ -187,6 +196,17 @@ impl Client {
 
     pub fn other_clients(&self) -> &Cell<u64> {
         &self.attachment.other_clients
+    }
+
+    pub fn hold_other_clients(&self, is_held: bool) {
+        if self.is_holding.replace(is_held) != is_held {
+            self.attachment.holds.update(|holds| if is_held { holds + 1 } else { holds - 1 });
+            self.disk.changed.notify();
+        }
+    }
+
+    pub async fn until_not_held(&self) {
+        self.disk.changed.until(|| (self.attachment.holds.get() == 0).then_some(())).await;
     }
 
     pub fn lacks_space(&self) -> bool {
@@ -237,6 +257,7 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
+        self.hold_other_clients(false);
         self.attachment.clients.update(|clients| clients - 1);
         if let Some(session) = self.disk.session.borrow().as_ref() {
             session.last_use.set(session.rt.now());
