@@ -188,6 +188,37 @@ fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
     });
 }
 
+/// The VM's node dies for good `idleness` after its last write.
+fn snapshot_and_migrate_without_its_node(idleness: Duration) {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        write_slots(&guest, 2, 2).await;
+        cluster.sleep(idleness).await;
+        cluster.machine(0).kill();
+        let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
+        let taken = cluster.server(1).execute("vm", command).await;
+        let moved =
+            reserve(&cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await;
+        let held_back = Some(Error::Refused(Refusal::CachedWrites { node: "n0".into() }));
+        let errors = [taken.err(), moved.err()];
+        assert!(!errors.contains(&held_back), "refused for the sake of a silent node's cached writes");
+        assert_eq!(errors, [None, None]);
+        expect_slots(&open(&cluster, "vm@s").await, 2, 2).await;
+    });
+}
+
+#[test]
+fn an_idle_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
+    snapshot_and_migrate_without_its_node(secs(2));
+}
+
+// Known issue: bug 80.
+#[test]
+#[should_panic(expected = "refused for the sake of a silent node's cached writes")]
+fn a_busy_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
+    snapshot_and_migrate_without_its_node(secs(1) / 10);
+}
+
 #[test]
 fn a_snapshot_is_taken_once_a_node_that_died_with_cached_writes_is_back() {
     for is_rebooted in [false, true] {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join;
 use kelpie_env::race;
 use kelpie_front::{CacheMode, Control, DiskCommand, Exports, Limits, Refusal, Volume};
-use kelpie_node::Node;
+use kelpie_node::{Handle, Node};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -34,6 +34,32 @@ fn a_front_end_learns_of_each_client_that_it_does_not_order_itself() {
             counts
         });
         assert_eq!(counts.await.unwrap(), [0, 0, 0, 1, 1]);
+    });
+}
+
+#[test]
+fn a_front_end_can_hold_back_a_client_that_it_does_not_order_itself() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let (server, rt) = (cluster.server(0), cluster.server(0).process.rt());
+        let steps = server.call(async move |node| {
+            let open = async || node.open("vm").await.unwrap();
+            let can_read = async |client: &Handle| rt.timeout(secs(1), client.read(0, BLOCK)).await.is_ok();
+            for leaves in [false, true] {
+                let (holder, stranger) = (open().await, open().await);
+                let count = holder.other_clients();
+                holder.hold_other_clients(true);
+                assert!(can_read(&holder).await && !can_read(&stranger).await);
+                assert_eq!(holder.other_clients(), count);
+                if leaves {
+                    drop(holder)
+                } else {
+                    holder.hold_other_clients(false)
+                }
+                assert!(can_read(&stranger).await);
+            }
+        });
+        steps.await.unwrap();
     });
 }
 
@@ -147,6 +173,43 @@ fn a_delete_is_refused_while_the_guests_gateway_is_between_sessions() {
 #[test]
 fn a_rollback_is_refused_while_the_guests_gateway_is_between_sessions() {
     is_refused_between_sessions(DiskCommand::Rollback { snapshot: "empty".into() });
+}
+
+/// The old client outlives n0. It comes back while its successor's node is restarting, and sends its last write again.
+fn replaced_client_reconnects(is_reserved: bool) {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let export_at = async |node| match is_reserved {
+            true => reserve_at(&cluster, "disk", node).await,
+            false => "disk".into(),
+        };
+        let old_export = export_at(0).await;
+        let _old = cluster.server(0).open(&old_export).await.unwrap();
+        cluster.machine(0).kill();
+        let new_export = export_at(1).await;
+        let new = cluster.server(1).open(&new_export).await.unwrap();
+        write_block(&new, 0, 2).await;
+
+        [0, 1].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(5)).await;
+        if let Ok(old) = cluster.server(0).open(&old_export).await {
+            let _ = old.write(0, block(1)).await;
+        }
+        let new = cluster.server(1).open(&new_export).await.unwrap();
+        assert_eq!(read_number(&new, 0).await, 2, "a replaced client overwrote its successor's data");
+    });
+}
+
+#[test]
+fn a_replaced_client_of_a_reservation_never_writes_again() {
+    replaced_client_reconnects(true);
+}
+
+// Known issue: bug 30.
+#[test]
+#[should_panic(expected = "a replaced client overwrote its successor's data")]
+fn a_replaced_client_of_a_bare_name_never_writes_again() {
+    replaced_client_reconnects(false);
 }
 
 #[test]
