@@ -270,6 +270,8 @@ fn rivals_that_are_refused_never_fence_the_gateway() {
     }
 }
 
+const MOMENT: Duration = Duration::from_millis(30);
+
 /// Node 0 is never disturbed, while `harass` has its way with three of the other keepers. Node 1 wants the disk.
 fn keeps_its_disk(seed: u64, harass: impl AsyncFn(&Cluster, &[usize])) {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
@@ -302,8 +304,8 @@ fn keeps_its_disk(seed: u64, harass: impl AsyncFn(&Cluster, &[usize])) {
     });
 }
 
-async fn stutter(cluster: &Cluster, nodes: &[usize], pause: RangeInclusive<Duration>) {
-    let running = Duration::from_millis(2)..=Duration::from_millis(30);
+async fn stutter(cluster: &Cluster, nodes: &[usize], pause: RangeInclusive<Duration>, run_max: Duration) {
+    let running = run_max / 15..=run_max;
     let end = cluster.rt().now() + secs(60);
     while cluster.rt().now() < end {
         nodes.iter().for_each(|&node| cluster.server(node).process.pause());
@@ -316,14 +318,18 @@ async fn stutter(cluster: &Cluster, nodes: &[usize], pause: RangeInclusive<Durat
 #[test]
 fn a_gateway_keeps_its_disk_while_most_of_its_keepers_stutter() {
     for seed in 0..20 {
-        keeps_its_disk(seed, async |cluster, slow| stutter(cluster, slow, secs(1)..=secs(5) / 2).await);
+        keeps_its_disk(seed, async |cluster, slow| {
+            stutter(cluster, slow, secs(1)..=secs(5) / 2, MOMENT).await
+        });
     }
 }
 
 #[test]
 fn a_gateway_keeps_its_disk_while_its_rival_stutters() {
     for seed in 0..20 {
-        keeps_its_disk(seed, async |cluster, _| stutter(cluster, &[1], secs(1)..=secs(4)).await);
+        keeps_its_disk(seed, async |cluster, _| {
+            stutter(cluster, &[1], secs(1)..=secs(4), MOMENT / (1 + seed as u32)).await
+        });
     }
 }
 
@@ -333,7 +339,7 @@ fn a_gateway_keeps_its_disk_when_its_keepers_come_back_with_slow_drives() {
         keeps_its_disk(seed, async |cluster, slow| {
             let latency = secs(1) / 3..=secs(1) / 2;
             slow.iter().for_each(|&node| cluster.machine(node).drive().set_latency(latency.clone()));
-            stutter(cluster, slow, secs(7)..=secs(9)).await;
+            stutter(cluster, slow, secs(7)..=secs(9), MOMENT).await;
             cluster.sleep(secs(10)).await;
         });
     }
