@@ -1,0 +1,27 @@
+# Bug 29: under a bare name, migration hides lost `writeback` writes
+
+Status: fixed.
+
+## How it showed
+
+A vhost-user guest used a `writeback` disk by its bare name, and its node crashed with answered writes unsaved. The guest rightly got errors. It then migrated, its flush succeeded, and it read
+a block from before an answered write.
+
+## Cause
+
+Without a reservation the log has no record of cached writes. Only a mark in QEMU's memory knew of the loss, and a migration's destination has a blank one. So has a QEMU that is restored from a file.
+
+## Fix
+
+Writes are cached only for a reservation, whose log records that they may be lost. Under a bare name every write is saved before it is answered, whatever the disk's mode (`Client::new` in `gateway/disk/client.rs`),
+and `Session::assert_may_append` holds to that. So there is no loss to hide. Withholding migration would have mended this one way in; [bug 30](30-bare-names.md) and [bug 32](32-snapshot-fences-cut-off-client.md) were others.
+
+## Cost
+
+A `writeback` disk is as slow as a `writethrough` one until it is reserved, and so is `disk import`. `scripts/compare` now reserves the disks of its `:writeback` rows.
+
+## Tests
+
+- `a_bare_names_write_waits_for_the_keepers_drives_even_on_a_writeback_disk`, in the simulator, and `a_bare_names_guest_has_every_answered_write_after_a_crash_and_a_migration`, with a Linux guest. Both fail without the fix.
+- The original case can't be set up any more: the write that it needs answered while the keepers are frozen now waits for them.
+- The simulator's and the audit's checkers now take every answered write under a bare name as saved. The tests of the cache use reservations, and every seed whose disks are all `writeback` has a VM.

@@ -1,0 +1,33 @@
+# Bug 31: a healthy gateway loses a bare-name disk when other nodes are slow
+
+Status: fixed.
+
+## How it showed
+
+Three keepers were paused for a second or two at a time, and another node kept asking for the disks. Their gateway was never paused or cut off, yet lost up to 11 of 12, and their clients got errors.
+One pause of the keepers for 7 to 9 s could do it too.
+
+## Cause
+
+A node that has a disk's log invites the gateway to reclaim it before it attaches the disk. A gateway that hadn't got the log back in 0.6 s, or 2 s if it had been taken by surprise, counted as cut off.
+But a takeover needs several round trips and syncs at the keepers, so that measured the keepers as much as the gateway. Likewise a node that was itself paused while it asked took the gateway for silent.
+
+## Fix
+
+In `gateway/disk/handover.rs`:
+
+- While it tries for the log, the gateway also calls its keepers directly, which they answer from memory. If most answer and it has a client, the newcomer is refused, however long the takeover then takes.
+- If they don't, that counts only if the asking node's own confirming rounds, which it makes all the while, each took at most a third of the time that the gateway was given. Otherwise the time is doubled, up to 10 s, and it asks again.
+- Silence counts only if the asking node didn't stand still for half a second meanwhile.
+
+A gateway that is dead, paused or cut off while the keepers are well loses its disk as soon as it did.
+
+## Cost
+
+`Reclaim` carries the time, and has three answers. A cut-off gateway's disk moves later if the keepers take over 200 ms to answer, and not at all while they take over 3 s.
+
+## Tests
+
+`a_gateway_keeps_its_disk_while_most_of_its_keepers_stutter`, `a_gateway_keeps_its_disk_while_its_rival_stutters` and `a_gateway_keeps_its_disk_when_its_keepers_come_back_with_slow_drives`, in the simulator. The first fails without the fix.
+The original case now refuses the rival 583 times in a minute, and takes no disk.
+The tests of the five seconds in `failover.rs` are unchanged.

@@ -1,0 +1,26 @@
+# Bug 49: a VM can't be moved off a gateway that is sick in two ways, and health is `ok`
+
+Status: fixed.
+
+## How it showed
+
+A VM's node had a stalled drive, and went out. Then it lost its large packets too. The VM couldn't write, and `attach --force` on a healthy node exited 3 for as long as that lasted. With the network's fault alone the move took 12 to 15 s.
+
+## Cause
+
+A node that wants a log asks its writer whether it reaches its keepers. The writer found out with small calls, which got through, and so it kept a log that it couldn't write. Only the epoch's mark for a sick network overrode that.
+But a node has one mark, and nobody watches the network of one that is down.
+
+## Fix
+
+A writer that has records waiting to commit pads those calls to a full packet (`log/writer/checking.rs`). So it finds itself cut off in a second, with no mark. While it is carrying out a forced command it checks that by itself, and if so sends the command elsewhere. Keepers answer them from memory on the control lane, so full or slow drives
+and queues of data don't cost a writer its log, as they would if the rule were that nothing has committed lately.
+
+## Cost
+
+`Confirm` has a field for the padding. A check of a busy writer sends up to 9,000 bytes more in each call.
+
+## Tests
+
+`a_vm_is_moved_off_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too`, in the simulator, allows five seconds with both faults, and fails without the fix. In the original case the first `attach --force` now works.
+With the network's fault alone it allows 20: the node is still one of the log's keepers then, and a takeover can wait for it as that (bug 81).
