@@ -240,6 +240,14 @@ impl Cluster {
         self.boot(index, false);
     }
 
+    /// The same, with another `--host` label.
+    pub fn restart_on_host(&self, index: usize, host: usize) {
+        let (name, machine) = (self.member(index).name.clone(), self.machine(index));
+        let (process, node) = Default::default();
+        self.members.borrow_mut()[index] = Rc::new(Member { name, host, machine, process, node });
+        self.start(index);
+    }
+
     /// Starts the node as the first of a new cluster. Its folder must be empty.
     pub fn found(&self, index: usize) {
         self.boot(index, true);

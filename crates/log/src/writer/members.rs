@@ -87,10 +87,9 @@ impl Members {
             if self.bit(seat) != 0 {
                 continue;
             }
-            let neighbour = self.iter().find(|(_, other)| view.same_host(other.seat.node, seat.node));
             let member = Member {
                 seat,
-                host: neighbour.map_or(seat.node, |(_, other)| other.host),
+                host: seat.node,
                 gone: seat.is_vacant(),
                 down: !view.is_up(seat.node),
                 stamp: None,
@@ -103,6 +102,16 @@ impl Members {
                 Some(free) => *free = Some(member),
                 None => self.0.push(Some(member)),
             }
+        }
+        self.group_by_host(view);
+    }
+
+    /// For each new epoch too, since a node may come back with another `--host` label.
+    pub fn group_by_host(&mut self, view: &View) {
+        let seats = self.seats(|_| true);
+        for (_, member) in self.iter_mut() {
+            let neighbours = seats.iter().filter(|other| view.same_host(other.node, member.seat.node));
+            member.host = neighbours.map(|other| other.node).fold(member.seat.node, NodeId::min);
         }
     }
 

@@ -46,7 +46,9 @@ impl Shared {
             {
                 let mut state = self.state.borrow_mut();
                 state.members.iter_mut().for_each(|(_, member)| member.down = !view.is_up(member.seat.node));
+                state.members.group_by_host(&view);
                 state.placed = false;
+                self.advance(&mut state);
             }
             self.resign_without_quorum();
             let premises = |state: &State| (state.members.those(|member| member.gone), state.to_follow);

@@ -54,3 +54,20 @@ fn a_layout_that_is_not_warned_of_rides_out_the_loss_of_its_largest_rack() {
         expect_every_write(&cluster).await;
     });
 }
+
+/// The fourth node becomes part of each of the other hosts in turn, so that three hosts are left.
+#[test]
+fn logs_settle_whenever_a_node_is_given_another_host() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout::of(4), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            for (number, host) in (1..).zip([0, 1, 2, 0, 1]) {
+                cluster.restart_on_host(3, host);
+                cluster.sleep(secs(5)).await;
+                cluster.until_healthy(RECOVERY).await;
+                write_slots(&guest, 1, number).await;
+                expect_slots(&guest, 1, number).await;
+            }
+        });
+    }
+}

@@ -1,0 +1,23 @@
+# Bug 62: after a `--host` label changes, a log's move sticks, and health is never `ok`
+
+Status: fixed.
+
+## How it showed
+
+Of four nodes, one was restarted as part of each of the other hosts in turn. Health stayed degraded, with keeper seats waiting for their log to be moved.
+
+## Cause
+
+A writer noted each seat's host once, as the id of a neighbour that might since have left or moved. It then saw two hosts in a set of three. It could as well have seen three in two.
+
+## Fix
+
+It works the hosts out again for each epoch and each change of seats (`Members::group_by_host`).
+
+## Cost
+
+If a new label leaves a log's keepers on two hosts, its writes wait until the move has brought in a third.
+
+## Tests
+
+`racks::logs_settle_whenever_a_node_is_given_another_host`, in the simulator. It failed without the fix.
