@@ -158,7 +158,8 @@ impl Keeper {
     fn has_room_for(&self, authority: Authority, records: &[Record]) -> bool {
         let logs = self.logs.borrow();
         let kept = logs.get(&authority.log);
-        let new = records.iter().filter(|record| !kept.is_some_and(|kept| kept.holds(record)));
+        let new =
+            records.iter().filter(|it| !kept.is_some_and(|kept| kept.can_note(it, authority.generation)));
         // What a takeover inherited must fit, or a full drive would keep the disk from being deleted.
         let is_guest_data = |record: &Record| record.author == authority.generation && record.carries_bulk();
         match self.wal.room(new.map(Record::weight).sum()) {

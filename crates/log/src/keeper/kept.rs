@@ -20,6 +20,8 @@ pub(super) const MARK: Position = Position(u64::MAX);
 const LAST_RECORD: Position = Position(u64::MAX - 1);
 /// Keeps the duty small. Beyond this, records are written again after all.
 const REACCEPTED_MAX: usize = 256;
+/// The rest is for noting records anew, until the stretches that had them can be dropped.
+const FIRST_REACCEPTED_MAX: usize = REACCEPTED_MAX / 2;
 
 /// What a keeper has undertaken for a log. It is stored whole at every change.
 #[derive(Default, Serialize, Deserialize)]
@@ -45,6 +47,14 @@ struct Stretch {
     /// Damage can bring back a record that was replaced, and that one was never accepted again.
     author: Generation,
     accepted: Generation,
+}
+
+impl Stretch {
+    /// Whether this is the note of what the record was last accepted under.
+    fn has(&self, position: Position, stub: &Stub) -> bool {
+        (self.from..=self.to).contains(&position)
+            && (self.author, self.accepted) == (stub.author, stub.accepted)
+    }
 }
 
 /// A record less its body, which stays in the file.
@@ -123,8 +133,25 @@ impl Kept {
         }
     }
 
-    pub fn holds(&self, record: &Record) -> bool {
-        self.records.get(&record.position).is_some_and(|stub| stub.author == record.author)
+    /// Whether accepting the record would take only a note, and not room for it.
+    pub fn can_note(&self, record: &Record, accepted: Generation) -> bool {
+        let Some(stub) = self.records.get(&record.position).filter(|stub| stub.author == record.author)
+        else {
+            return false;
+        };
+        let stretches = &self.duty.reaccepted;
+        let was_noted = || stretches.iter().any(|stretch| stretch.has(record.position, stub));
+        stub.accepted >= accepted
+            || stretches.len() < FIRST_REACCEPTED_MAX
+            || self.continues_last_stretch(record.position, record.author, accepted)
+            || (stretches.len() < REACCEPTED_MAX && was_noted())
+    }
+
+    /// A stretch may span holes: whatever fills one later is accepted under no less.
+    fn continues_last_stretch(&self, position: Position, author: Generation, accepted: Generation) -> bool {
+        let previous = self.records.range(..position).next_back().map(|(&previous, _)| previous);
+        let last = self.duty.reaccepted.last();
+        last.is_some_and(|last| (last.author, last.accepted, Some(last.to)) == (author, accepted, previous))
     }
 
     /// Stubs are refused unless all can be noted. Those that could are accepted all the same.
@@ -137,7 +164,7 @@ impl Kept {
     ) -> Result<(), Refusal> {
         let (mut noted, mut outcome) = (false, Ok(()));
         for record in records {
-            if self.holds(&record) && self.duty.reaccepted.len() < REACCEPTED_MAX {
+            if self.can_note(&record, accepted) {
                 noted |= self.reaccept(record.position, accepted);
             } else if are_stubs {
                 outcome = Err(Refusal::NeedsPayloads);
@@ -146,6 +173,7 @@ impl Kept {
             }
         }
         if noted {
+            self.drop_needless_stretches();
             self.save_duty(wal);
         }
         outcome
@@ -153,26 +181,25 @@ impl Kept {
 
     /// Says whether that changed anything.
     fn reaccept(&mut self, position: Position, accepted: Generation) -> bool {
-        let previous = self.records.range(..position).next_back().map(|(&previous, _)| previous);
         let Some(stub) = self.records.get_mut(&position).filter(|stub| stub.accepted < accepted) else {
             return false;
         };
         stub.accepted = accepted;
-        match self.duty.reaccepted.last_mut() {
-            // A stretch may span holes: whatever fills one later is accepted under no less.
-            Some(last)
-                if (last.author, last.accepted, Some(last.to)) == (stub.author, accepted, previous) =>
-            {
-                last.to = position
-            }
-            _ => self.duty.reaccepted.push(Stretch {
-                from: position,
-                to: position,
-                author: stub.author,
-                accepted,
-            }),
+        let author = stub.author;
+        let continues = self.continues_last_stretch(position, author, accepted);
+        match self.duty.reaccepted.last_mut().filter(|_| continues) {
+            Some(last) => last.to = position,
+            None => self.duty.reaccepted.push(Stretch { from: position, to: position, author, accepted }),
         }
         true
+    }
+
+    /// Each takeover notes the whole tail, so without this the notes would grow with the square of their number.
+    fn drop_needless_stretches(&mut self) {
+        self.duty.reaccepted.retain(|stretch| {
+            let mut records = self.records.range(stretch.from..).take_while(|&(&at, _)| at <= stretch.to);
+            records.any(|(&position, stub)| stretch.has(position, stub))
+        });
     }
 
     fn accept(&mut self, wal: &Wal, record: Record, accepted: Generation) {
@@ -281,8 +308,7 @@ mod tests {
     use super::*;
     use crate::record::Payload;
 
-    #[test]
-    fn a_replaced_record_that_damage_brings_back_was_not_accepted_again() {
+    fn open_wal() -> (kelpie_fake::World, Wal) {
         let world = kelpie_fake::World::new(0);
         let process = world.machine("keeper").boot();
         let env = process.env();
@@ -290,6 +316,39 @@ mod tests {
             .run(process.spawn(Wal::open(env.rt, env.folder, env.run_dir.marker("wal"))))
             .unwrap()
             .unwrap();
+        (world, wal)
+    }
+
+    /// Each takeover accepts the whole tail again, and adds a record of its own.
+    #[test]
+    fn no_number_of_takeovers_has_the_start_of_a_tail_written_again() {
+        let (_world, wal) = open_wal();
+        let mut kept = Kept::new(LogId(256));
+        kept.begin_tenure(1);
+        let mut tail: Vec<Record> = Vec::new();
+        // While a message is taken in, each has an old note and a new one.
+        let always_noted = FIRST_REACCEPTED_MAX / 2;
+        for round in 1..=2 * REACCEPTED_MAX as u64 {
+            let generation = Generation { round, life: Life(u64::MAX) };
+            let (oldest, rest) = tail.split_at(tail.len().min(always_noted));
+            let stubs = oldest.iter().map(Record::stub).collect();
+            assert_eq!(kept.accept_all(&wal, stubs, true, generation), Ok(()), "in round {round}");
+            let (position, payload) = (Position(round), Payload::default());
+            let start = Record { position, author: generation, kind: RecordKind::Start, payload };
+            kept.accept_all(&wal, [rest, std::slice::from_ref(&start)].concat(), false, generation).unwrap();
+            tail.push(start);
+            assert!(kept.records.values().all(|stub| stub.accepted == generation));
+        }
+        let before: Vec<_> = kept.records.values().map(|stub| stub.accepted).collect();
+        // As the file has them.
+        kept.records.values_mut().take(always_noted).for_each(|stub| stub.accepted = stub.author);
+        kept.apply_reacceptances();
+        assert!(kept.records.values().map(|stub| stub.accepted).eq(before));
+    }
+
+    #[test]
+    fn a_replaced_record_that_damage_brings_back_was_not_accepted_again() {
+        let (_world, wal) = open_wal();
         let [first, second, third] = [1, 2, 3].map(|round| Generation { round, life: Life(0) });
         let (mut kept, position) = (Kept::new(LogId(256)), Position(1));
         kept.begin_tenure(1);

@@ -13,6 +13,7 @@ mod filling;
 mod fleet;
 mod following;
 mod former_members;
+mod full_keepers;
 mod inodes;
 mod late_holders;
 mod lineage;

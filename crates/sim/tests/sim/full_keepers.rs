@@ -1,0 +1,82 @@
+//! "Full drives refuse writes, and nothing else", however often the guest tries again.
+
+use kelpie_front::{CacheMode, DiskCommand, IoError};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+/// A guest fills three drives, and then has this many more writes refused. Each refusal costs a takeover.
+fn after_refused_writes(seed: u64, refusals: usize) -> Vec<String> {
+    let layout = Layout { cache_size: 256 << 20, drive_sizes: vec![48 << 20; 3], ..Layout::of(3) };
+    Cluster::simulate(seed, layout, async |cluster| {
+        create(&cluster, "bystander", CacheMode::Writethrough, 1).await.write(0, block(7)).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let hog = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let (mut written, mut refused, mut wrongs) = (0, 0, Vec::new());
+        while refused <= refusals {
+            match hog.write(written * 4 * BLOCK as u64, block(written + 1).repeat(4)).await {
+                Ok(()) => written += 1,
+                Err(IoError::NoSpace) => refused += 1,
+                Err(error) => panic!("{error}"),
+            }
+        }
+        if let Err(error) = hog.read(0, BLOCK).await {
+            wrongs.push(format!("the guest can't read: {error}"));
+        }
+        drop(hog);
+        cluster.sleep(secs(600)).await;
+        let server = cluster.server(2);
+        if let Err(error) = server.open("bystander").await {
+            wrongs.push(format!("another disk can't be opened: {error}"));
+        }
+        if let Err(error) = server.execute("disk", DiskCommand::Delete { with_snapshots: false }).await {
+            wrongs.push(format!("the disk can't be deleted: {error}"));
+        }
+        wrongs
+    })
+}
+
+#[test]
+fn reads_and_deletes_go_on_after_forty_refused_writes() {
+    assert_eq!(after_refused_writes(1, 40), [""; 0]);
+}
+
+/// Among twelve hosts, something else fills the drives of `full` of a busy disk's keepers. Then its gateway dies.
+fn after_the_gateway_dies(seed: u64, full: usize) -> Vec<String> {
+    let layout = Layout { cache_size: 256 << 20, repair_after: secs(60), ..Layout::of(12) };
+    Cluster::simulate(seed, layout, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let keepers = draw_log(&cluster, "disk", &guest, 0).await;
+        for &index in keepers.iter().filter(|&&index| index != 0).take(full) {
+            let drive = cluster.machine(index).drive();
+            drive.set_capacity(drive.used_space());
+        }
+        for number in 0..800 {
+            guest.write(number * 4 * BLOCK as u64, block(1).repeat(4)).await.unwrap();
+        }
+        cluster.machine(0).kill();
+        cluster.sleep(secs(600)).await;
+        let (server, mut wrongs) = (cluster.server(2), Vec::new());
+        if let Err(error) = server.open("disk").await {
+            wrongs.push(format!("it can't be opened: {error}"));
+        }
+        if let Err(error) = server.execute("disk", DiskCommand::Delete { with_snapshots: false }).await {
+            wrongs
+                .push(format!("it can't be deleted: {:?}, {error}", server.status().await.unwrap().problems));
+        }
+        wrongs
+    })
+}
+
+// Known issue: bug 44.
+#[test]
+#[should_panic(expected = "two full keepers stop the disk")]
+fn a_disk_outlives_its_gateway_with_two_full_keepers_and_nine_hosts_that_have_room() {
+    let wrongs = after_the_gateway_dies(1, 2);
+    assert!(wrongs.is_empty(), "two full keepers stop the disk: {wrongs:#?}");
+}
+
+#[test]
+fn a_disk_outlives_its_gateway_with_one_full_keeper() {
+    assert_eq!(after_the_gateway_dies(1, 1), [""; 0]);
+}
