@@ -33,9 +33,9 @@ use confirmer::Confirmer;
 use hints::Hints;
 use incumbent::Writers;
 pub use keeper::{Keeper, KeeperReport, KeptLog, KnownRoster, Tenure};
-use kelpie_env::Rt;
+use kelpie_env::{Rt, race};
 use kelpie_epoch::Nodes;
-use kelpie_peers::Peers;
+use kelpie_peers::{Call, CallError, Peers};
 use kelpie_types::{Life, NodeId};
 pub use owner::Unanswered;
 use recalls::Recalls;
@@ -50,6 +50,8 @@ pub use writer::{Deposed, Writer};
 
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a keeper that is alive gets for an answer that follows a sync. A drive that takes longer counts as sick.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(8);
 /// How many of a node's logs move to its own keepers at once. Each such move copies a tail.
 const FOLLOWS_AT_ONCE: usize = 2;
 
@@ -123,6 +125,20 @@ impl Logs {
 
     fn rt(&self) -> &Rt {
         self.0.peers.rt()
+    }
+
+    /// For a call that is answered after a sync. A slow drive is waited for, since another try would only need
+    /// another sync. A node that answers nothing, or is known to be sick, is given up after `patience`.
+    fn call_synced<C: Call>(
+        &self,
+        node: NodeId,
+        request: C,
+        patience: Duration,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
+        let peers = self.peers().clone();
+        let limit = if peers.view().sickness(node).is_some() { patience } else { SYNC_TIMEOUT };
+        let call = peers.call_reliably(node, request, limit);
+        race(call, Box::pin(async move { Err(peers.until_silent(node, patience).await) }))
     }
 
     fn saw(&self, generation: Generation) {

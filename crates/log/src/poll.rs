@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use kelpie_epoch::{Sickness, State};
 use kelpie_types::{KEEPERS, LogId, Set};
 
@@ -56,7 +56,11 @@ impl Logs {
         let (mut broadcast, mut stop_at) = (None, None);
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
-                let call = self.peers().call_reliably(node, Ask { log, fence, durable }, PATIENCE);
+                let ask = Ask { log, fence, durable };
+                let call = match fence.is_some() || durable {
+                    true => self.call_synced(node, ask, PATIENCE).left_future(),
+                    false => self.peers().call_reliably(node, ask, PATIENCE).right_future(),
+                };
                 let is_last_resort = fence.is_some() && view.sickness(node) == Some(Sickness::Network);
                 calls.push(async move {
                     let reply = call.await;

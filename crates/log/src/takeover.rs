@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::Either;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, Sickness};
 use kelpie_types::{LogId, NodeId, Position};
@@ -20,6 +23,7 @@ use crate::{Logs, PATIENCE};
 /// For one log. It leaves room for others, so that a short tail doesn't wait for a long one.
 const RECALLS_AT_ONCE: usize = 16;
 const RECALL_PATIENCE: Duration = Duration::from_secs(10);
+const RECALL_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TakeoverError {
@@ -164,7 +168,9 @@ impl Logs {
         if let Some(abandonment) = self.0.abandoned.take(log) {
             abandonment.apply(answers, &mut prefix);
         }
-        let records = self.fetch_records(log, &prefix).await?;
+        let mut unheard = answers.roster.as_ref().map(Roster::nodes).unwrap_or_default();
+        unheard.retain(|node| !answers.by_node.contains_key(node) && answers.view.is_up(*node));
+        let records = self.fetch_records(log, &prefix, &unheard).await?;
         let records =
             records.into_iter().zip(prefix).map(|(record, wanted)| (record, wanted.sources)).collect();
         let replay = writer.inherit(Inheritance { mark, records, must_store }).await;
@@ -185,28 +191,63 @@ impl Logs {
         Err(TakeoverError::Unavailable)
     }
 
-    async fn fetch_records(&self, log: LogId, prefix: &[Wanted]) -> Result<Vec<Record>, TakeoverError> {
+    async fn fetch_records(
+        &self,
+        log: LogId,
+        prefix: &[Wanted],
+        unheard: &[NodeId],
+    ) -> Result<Vec<Record>, TakeoverError> {
         let chunks = self.peers().batches(prefix, |wanted| wanted.held.weight as usize);
         stream::iter(chunks)
-            .map(|chunk| self.fetch_chunk(log, chunk))
+            .map(|chunk| self.fetch_chunk(log, chunk, unheard))
             .buffered(RECALLS_AT_ONCE)
             .try_concat()
             .await
     }
 
-    /// Asks a source of the first missing record for all that it has, until none is missing.
-    async fn fetch_chunk(&self, log: LogId, chunk: &[Wanted]) -> Result<Vec<Record>, TakeoverError> {
+    /// Asks a source of the first missing record for all that it has, until none is missing. A source that is
+    /// late may be one that can't send data, so the next is asked as well. After those that listed the record
+    /// come the `unheard` keepers, which the fence didn't wait for.
+    async fn fetch_chunk(
+        &self,
+        log: LogId,
+        chunk: &[Wanted],
+        unheard: &[NodeId],
+    ) -> Result<Vec<Record>, TakeoverError> {
         let mut found = BTreeMap::new();
         let mut tried = Nodes::new();
+        let mut recalls = FuturesUnordered::new();
         while let Some(first) = chunk.iter().find(|wanted| !found.contains_key(&wanted.held.position)) {
-            let untried = first.sources.iter().copied().filter(|node| !tried.contains(node));
-            let permit = self.0.recalls.begin(untried).await.ok_or(TakeoverError::Unavailable)?;
-            let source = permit.source;
-            tried.push(source);
-            let missing =
-                chunk.iter().filter(|w| w.sources.contains(&source) && !found.contains_key(&w.held.position));
-            let recall = Recall { log, positions: missing.map(|wanted| wanted.held.position).collect() };
-            let reply = self.peers().call_while_alive(source, recall, RECALL_PATIENCE, PATIENCE).await;
+            let has_untried_source = first.sources.iter().any(|node| !tried.contains(node));
+            let sources = if has_untried_source { &first.sources[..] } else { unheard };
+            let untried = sources.iter().copied().filter(|node| !tried.contains(node));
+            let next_source = self.0.recalls.begin(untried);
+            let event = if recalls.is_empty() {
+                Either::Left(next_source.await.ok_or(TakeoverError::Unavailable)?)
+            } else {
+                let hedge = async {
+                    self.rt().sleep(RECALL_HEDGE_DELAY).await;
+                    let Some(permit) = next_source.await else { return std::future::pending().await };
+                    Either::Left(permit)
+                };
+                race(recalls.select_next_some().map(Either::Right), hedge).await
+            };
+            let reply: Result<Vec<Record>, _> = match event {
+                Either::Right(reply) => reply,
+                Either::Left(permit) => {
+                    let source = permit.source;
+                    tried.push(source);
+                    let missing = chunk.iter().filter(|wanted| !found.contains_key(&wanted.held.position));
+                    let had =
+                        missing.filter(|wanted| !has_untried_source || wanted.sources.contains(&source));
+                    let recall = Recall { log, positions: had.map(|wanted| wanted.held.position).collect() };
+                    recalls.push(async move {
+                        let _permit = permit;
+                        self.peers().call_while_alive(source, recall, RECALL_PATIENCE, PATIENCE).await
+                    });
+                    continue;
+                }
+            };
             for record in reply.unwrap_or_default().into_iter().filter(is_storable_record) {
                 // An author proposes one record for a position, so this identifies it.
                 let index = chunk.binary_search_by_key(&record.position, |wanted| wanted.held.position);

@@ -41,11 +41,8 @@ impl Shared {
             mark,
             optional_move: state.optional_move,
         };
-        let (call, rt, this) = (
-            self.logs.peers().call_reliably(seat.node, brief, PATIENCE),
-            self.rt().clone(),
-            Rc::downgrade(self),
-        );
+        let (call, rt, this) =
+            (self.logs.call_synced(seat.node, brief, PATIENCE), self.rt().clone(), Rc::downgrade(self));
         let retry = if member.down { RETRY_WHEN_DOWN } else { RETRY };
         self.rt().spawn(async move {
             // Silence, like a lack of room, may pass: the seat is tried again after a pause.

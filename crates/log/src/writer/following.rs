@@ -92,7 +92,7 @@ impl Shared {
         };
         let calls = missing.into_iter().map(async |pointer| {
             let point = Point { log: self.log, roster: roster.clone() };
-            let is_stored = self.logs.peers().call_reliably(pointer.home, point, PATIENCE).await == Ok(true);
+            let is_stored = self.logs.call_synced(pointer.home, point, PATIENCE).await == Ok(true);
             if is_stored {
                 let pointers = &mut self.state.borrow_mut().pointers;
                 pointers.retain(|older| older.home != pointer.home);

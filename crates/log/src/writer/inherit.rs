@@ -7,9 +7,9 @@ use kelpie_types::Position;
 
 use super::tail::Tail;
 use super::{Deposed, State, Writer};
-use crate::Replay;
 use crate::record::{Mark, Payload, Record, RecordKind};
 use crate::roster::Seat;
+use crate::{Replay, SYNC_TIMEOUT};
 
 /// A takeover that commits nothing for this long starts again, with whoever is left.
 const TAKEOVER_STALL_MAX: Duration = Duration::from_secs(4);
@@ -45,7 +45,9 @@ impl Writer {
             must_store.iter().all(|&seat| state.members.bit(seat) & briefed != 0)
                 && state.quorum.is_met_in_each_set(briefed)
         };
-        self.unless_stalled(shared.until(&shared.seating, is_stored)).await
+        // Where every seat is needed, starting again can't do without a slow one.
+        let limit = if must_store.is_empty() { TAKEOVER_STALL_MAX } else { SYNC_TIMEOUT };
+        self.within(limit, shared.until(&shared.seating, is_stored)).await
     }
 
     /// Step 6.
@@ -107,18 +109,22 @@ impl Writer {
         // Or a successor would record it again, and so end a reservation that was made in between.
         let is_stored =
             |state: &State| state.quorum.is_met_in_each_set(state.members.briefed_on(state.roster.stamp));
-        self.unless_stalled(shared.until(&shared.seating, is_stored)).await
+        self.within(TAKEOVER_STALL_MAX, shared.until(&shared.seating, is_stored)).await
     }
 
     /// A long tail may take any time, as long as it keeps moving.
     async fn commit_steadily(&self, position: Position) -> Result<(), Deposed> {
         while self.committed() < position {
-            self.unless_stalled(self.commit(self.committed().next())).await?;
+            self.within(TAKEOVER_STALL_MAX, self.commit(self.committed().next())).await?;
         }
         Ok(())
     }
 
-    async fn unless_stalled(&self, step: impl Future<Output = Result<(), Deposed>>) -> Result<(), Deposed> {
-        self.shared.rt().timeout(TAKEOVER_STALL_MAX, step).await.unwrap_or(Err(Deposed))
+    async fn within(
+        &self,
+        limit: Duration,
+        step: impl Future<Output = Result<(), Deposed>>,
+    ) -> Result<(), Deposed> {
+        self.shared.rt().timeout(limit, step).await.unwrap_or(Err(Deposed))
     }
 }

@@ -132,7 +132,7 @@ impl Shared {
             self.state.borrow_mut().invited.push(node);
         }
         let install = Install { log: self.log, stamp, optional_move: self.state.borrow().optional_move };
-        let reply = self.logs.peers().call(node, install, PATIENCE).await.ok()?;
+        let reply = self.logs.call_synced(node, install, PATIENCE).await.ok()?;
         if let Err(Refusal::Fenced(by)) = reply {
             self.logs.saw(by);
             self.depose("a newcomer has promised a later generation");

@@ -40,6 +40,7 @@ mod scrubbing;
 mod seeds;
 mod sessions;
 mod sickness;
+mod slow_keepers;
 mod snapshots;
 mod staging;
 mod stakes;

@@ -1,0 +1,24 @@
+# Bug 48: one keeper whose syncs take 1.1 s stops every takeover that needs it
+
+Status: fixed.
+
+## How it showed
+
+After a power cut on five hosts, no disk opened while one drive was slow, though every node was `up`. On three hosts a closed disk couldn't be opened again, with health `ok`.
+
+## Cause
+
+A fence got a flat second, and must sync. Every retry had a new generation, and so needed a new sync. Installs, briefs and pointers had like limits.
+
+## Fix
+
+Those calls now wait up to 8 s, for as long as the node answers pings and isn't marked sick (`Logs::call_synced`). A weak takeover allows as long for its roster to be stored.
+A drive whose syncs take 4 s or more counts as sick, and `status` names it.
+
+## Cost
+
+A poll that needs a dead node gives up after about 1.25 s instead of 1 s. One that needs a keeper whose drive has just hung takes 8 s, until that is marked sick.
+
+## Tests
+
+`slow_keepers::disks_open_after_a_power_cut_with_one_slow_drive_of_five` and `disks_open_with_one_slow_drive_of_three`, in the simulator, with syncs of 1.1 and 3.8 s. Both failed without the fix, and the control passed.
