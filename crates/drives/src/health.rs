@@ -100,7 +100,7 @@ impl Drives {
             Err(FileError::Full) => return Ok(()),
             Err(error) => return Err(ProbeError::Write(error)),
         };
-        let found = file.read(0, ALIGNMENT).await.map_err(ProbeError::Read)?;
+        let found = file.read_uncached(0, ALIGNMENT).await.map_err(ProbeError::Read)?;
         if found == page { Ok(()) } else { Err(ProbeError::Rubbish) }
     }
 

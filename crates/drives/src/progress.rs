@@ -50,6 +50,13 @@ impl Tracked<dyn Folder> {
 }
 
 impl<T: ?Sized> Tracked<T> {
+    fn reading(&self, read: Outcome<Bytes>) -> Outcome<Bytes> {
+        let (progress, number) = (self.progress.clone(), self.progress.reads_begun.get());
+        progress.reads_begun.set(number + 1);
+        let note = move |_: &_| progress.has_read.update(|has| has || number < progress.reads_ahead.get());
+        Box::pin(read.inspect(note))
+    }
+
     fn change(&self, operation: Outcome<()>) -> Outcome<()> {
         let progress = self.progress.clone();
         Box::pin(operation.inspect(move |_| progress.has_written.set(true)))
@@ -93,10 +100,11 @@ impl File for Tracked<dyn File> {
     }
 
     fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {
-        let (progress, number) = (self.progress.clone(), self.progress.reads_begun.get());
-        progress.reads_begun.set(number + 1);
-        let note = move |_: &_| progress.has_read.update(|has| has || number < progress.reads_ahead.get());
-        Box::pin(self.inner.read(offset, length).inspect(note))
+        self.reading(self.inner.read(offset, length))
+    }
+
+    fn read_uncached(&self, offset: u64, length: usize) -> Outcome<Bytes> {
+        self.reading(self.inner.read_uncached(offset, length))
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {

@@ -25,14 +25,19 @@ pub enum FileError {
 pub trait File {
     fn size(&self) -> u64;
     /// Holes, and whatever lies past the end, read as zeros.
+    ///
+    /// The answer may come from the page cache, which keeps what a failed sync never stored, and what a bad read
+    /// brought. So it says nothing of what the drive holds.
     fn read(&self, offset: u64, length: usize) -> Local<'static, Result<Bytes, FileError>>;
+    /// Reads what the drive holds, or will hold once a sync succeeds, and has the page cache forget anything else.
+    fn read_uncached(&self, offset: u64, length: usize) -> Local<'static, Result<Bytes, FileError>>;
     /// Writes `parts` end to end, growing the file if need be. Only their sum must be aligned.
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
     /// A write that is durable when it ends. Earlier ones may not be,
     /// and a failure is as for [`sync`](Self::sync).
     fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
-    /// Makes durable what had completed before this call. After a failure the contents are unknown,
-    /// and a second try may report success falsely: the caller must halt.
+    /// Makes durable what had completed before this call. After a failure the contents are unknown, and the
+    /// caller must halt. Callers that share a file each hear of a failure that may have cost them a write.
     fn sync(&self) -> Local<'static, Result<(), FileError>>;
     /// Takes space for a range, growing the file if need be, so that writes there can't find the drive full.
     fn reserve(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;

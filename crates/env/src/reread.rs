@@ -3,6 +3,7 @@
 //! A read can fail, or bring the wrong bytes, and be fine the next time. A controller in trouble can even
 //! give the same wrong bytes, such as zeros, for as long as the trouble lasts. So bad reads are a reason
 //! to give something up only if a page whose contents are known reads well in between.
+//! All these reads pass the page cache by, or the witness would always read well, and a bad read always repeat.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -42,7 +43,8 @@ impl Witness {
     /// Most of the page is enough, so that flipped bits don't silence it.
     async fn reads_well(&self) -> bool {
         let intact = |page: Bytes| page.chunks(PATTERN.len()).filter(|chunk| chunk == PATTERN).count();
-        self.file.read(0, ALIGNMENT).await.is_ok_and(|page| 2 * intact(page) * PATTERN.len() > ALIGNMENT)
+        let page = self.file.read_uncached(0, ALIGNMENT).await;
+        page.is_ok_and(|page| 2 * intact(page) * PATTERN.len() > ALIGNMENT)
     }
 
     /// Reads until `is_good` accepts the bytes, or the same ones have come twice, with the witness reading
@@ -59,7 +61,7 @@ impl Witness {
             if pause > 0 {
                 self.rt.sleep(Duration::from_millis(pause)).await;
             }
-            match file.read(offset, length).await {
+            match file.read_uncached(offset, length).await {
                 Ok(bytes) if is_good(&bytes) => return Ok(bytes),
                 Ok(_) if !self.reads_well().await => previous = None,
                 Ok(bytes) if previous.as_ref() == Some(&bytes) => return Ok(bytes),
@@ -74,7 +76,7 @@ impl Witness {
     pub async fn has_bad_sector(&self, file: &dyn File, offset: u64, length: usize) -> bool {
         for _ in 0..BAD_SECTOR_ROUNDS {
             self.rt.sleep(BAD_SECTOR_PAUSE).await;
-            if file.read(offset, length).await.is_ok() || !self.reads_well().await {
+            if file.read_uncached(offset, length).await.is_ok() || !self.reads_well().await {
                 return false;
             }
         }

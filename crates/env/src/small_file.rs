@@ -11,7 +11,7 @@ pub async fn load(folder: &dyn Folder, name: &str) -> Result<Option<Bytes>, File
         return Ok(None);
     }
     let file = folder.open(name).await?;
-    let bytes = file.read(0, (file.size() as usize).next_multiple_of(ALIGNMENT)).await?;
+    let bytes = file.read_uncached(0, (file.size() as usize).next_multiple_of(ALIGNMENT)).await?;
     let body = unframe(&bytes).ok_or_else(|| FileError::Failed(format!("the file `{name}` is damaged")))?;
     Ok(Some(bytes.slice_ref(body)))
 }

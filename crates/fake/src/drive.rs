@@ -40,6 +40,7 @@ pub(crate) struct Device {
     pub executor: Rc<Executor>,
     pub directory: RefCell<Directory>,
     pub counters: RefCell<DriveCounters>,
+    pub has_page_cache: Cell<bool>,
     pub failing_reads: Cell<f64>,
     pub garbled_reads: Cell<f64>,
     pub blank_reads: Cell<bool>,
@@ -103,6 +104,7 @@ impl Drive {
             executor,
             directory: RefCell::default(),
             counters: RefCell::default(),
+            has_page_cache: Cell::default(),
             failing_reads: Cell::default(),
             garbled_reads: Cell::default(),
             blank_reads: Cell::default(),
@@ -142,6 +144,11 @@ impl Drive {
                 operation(Ending::Interrupted);
             }
         }
+    }
+
+    /// What a reboot does to the pages that are clean.
+    pub(crate) fn empty_page_cache(&self) {
+        self.0.directory.borrow().cached.values().for_each(|inode| inode.borrow_mut().evict(0..u64::MAX));
     }
 
     pub(crate) fn drop_unsynced(&self) {
@@ -249,6 +256,12 @@ impl Drive {
         self.0.operation_time.set(1_000_000_000 / per_second);
     }
 
+    /// From now on it is used as without direct I/O: whatever is written or read stays in memory until a reboot, and
+    /// ordinary reads get that, whatever has become of the drive.
+    pub fn use_page_cache(&self) {
+        self.0.has_page_cache.set(true);
+    }
+
     /// Makes each read fail with this chance.
     pub fn fail_reads(&self, chance: f64) {
         self.0.failing_reads.set(chance);
@@ -281,7 +294,8 @@ impl Drive {
         self.0.failing_writes.set(chance);
     }
 
-    /// Makes each sync fail with this chance, tearing what it should have saved.
+    /// Makes each sync fail with this chance, tearing what it should have saved. Ordinary reads still show it whole,
+    /// until a reboot.
     pub fn fail_syncs(&self, chance: f64) {
         self.0.failing_syncs.set(chance);
     }

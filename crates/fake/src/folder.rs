@@ -1,5 +1,6 @@
 //! A drive as one process sees it. Each operation takes effect at the moment that it completes.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -66,6 +67,15 @@ impl Mount {
     }
 
     fn read(&self, inode: &SharedInode, range: Range<u64>) -> Result<Bytes, FileError> {
+        let bytes =
+            inode.borrow().read_through_cache(range.clone(), || self.read_drive(inode, range.clone()))?;
+        if self.device.has_page_cache.get() {
+            inode.borrow_mut().remember(range.start, &bytes);
+        }
+        Ok(bytes)
+    }
+
+    fn read_drive(&self, inode: &SharedInode, range: Range<u64>) -> Result<Bytes, FileError> {
         let (device, length) = (&self.device, (range.end - range.start) as usize);
         self.fault(device.failing_reads.get())?;
         device.counters.borrow_mut().bytes_read += length as u64;
@@ -92,21 +102,25 @@ impl Mount {
         if result.is_err() || (ending == Ending::Interrupted && executor.random.chance(0.3)) {
             edit = edit.cut_short(&executor.random);
         }
-        if let Edit::Write(range, _) = &edit {
-            self.device.counters.borrow_mut().bytes_written += range.end - range.start;
-        }
+        let written = if let Edit::Write(range, _) = &edit { range.clone() } else { 0..0 };
+        self.device.counters.borrow_mut().bytes_written += written.end - written.start;
         inode.borrow_mut().edit(executor.serial(), edit);
+        if self.device.has_page_cache.get() {
+            inode.borrow_mut().make_resident(written);
+        }
         result
     }
 
-    fn sync_by(&self, inode: &SharedInode, sync: impl FnOnce(&mut Inode)) -> Result<(), FileError> {
+    fn sync_by(&self, opened: &Opened, sync: impl FnOnce(&mut Inode)) -> Result<(), FileError> {
         self.device.counters.borrow_mut().syncs += 1;
-        let result = self.fault(self.device.failing_syncs.get());
-        match result {
-            Ok(()) => sync(&mut inode.borrow_mut()),
-            Err(_) => inode.borrow_mut().lose_cache(&self.device.executor.random),
+        match self.fault(self.device.failing_syncs.get()) {
+            Ok(()) => sync(&mut opened.inode.borrow_mut()),
+            Err(error) => {
+                opened.inode.borrow_mut().fail_sync(&self.device.executor.random);
+                opened.sync_failure.get_or_init(|| error);
+            }
         }
-        result
+        opened.sync_failure.get().cloned().map_or(Ok(()), Err)
     }
 }
 
@@ -126,7 +140,8 @@ impl Folder for Mount {
                 mount.change(Renaming { from: None, to: Some((name, inode.clone())) });
                 inode
             });
-            Ok(Rc::new(OpenFile { mount: mount.clone(), inode }) as Rc<dyn File>)
+            let opened = Rc::new(Opened { inode, sync_failure: OnceCell::new() });
+            Ok(Rc::new(OpenFile { mount: mount.clone(), opened }) as Rc<dyn File>)
         })
     }
 
@@ -168,7 +183,14 @@ impl Folder for Mount {
 
 struct OpenFile {
     mount: Mount,
+    opened: Rc<Opened>,
+}
+
+/// Shared by an open file and its syncs.
+struct Opened {
     inode: SharedInode,
+    /// It may have cost any caller's writes, so all later syncs report it.
+    sync_failure: OnceCell<FileError>,
 }
 
 fn aligned(offset: u64, length: u64) -> Range<u64> {
@@ -184,23 +206,31 @@ impl OpenFile {
     fn remap_sectors(&self, offset: u64, parts: &[Bytes]) {
         let written = offset..offset + total_length(parts);
         let bad_sectors = &mut *self.mount.device.bad_sectors.borrow_mut();
-        bad_sectors.retain(|(file, at)| !(Rc::ptr_eq(file, &self.inode) && written.contains(at)));
+        bad_sectors.retain(|(file, at)| !(Rc::ptr_eq(file, &self.opened.inode) && written.contains(at)));
     }
 
     fn edit(&self, bytes: u64, edit: Edit) -> Outcome<()> {
-        let inode = self.inode.clone();
+        let inode = self.opened.inode.clone();
         self.mount.perform(bytes, move |mount, ending| mount.edit(&inode, edit, ending))
     }
 }
 
 impl File for OpenFile {
     fn size(&self) -> u64 {
-        self.inode.borrow().cached.size
+        self.opened.inode.borrow().cached.size
     }
 
     fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {
-        let (inode, range) = (self.inode.clone(), aligned(offset, length as u64));
+        let (inode, range) = (self.opened.inode.clone(), aligned(offset, length as u64));
         self.mount.perform(length as u64, move |mount, _| mount.read(&inode, range))
+    }
+
+    fn read_uncached(&self, offset: u64, length: usize) -> Outcome<Bytes> {
+        let (inode, range) = (self.opened.inode.clone(), aligned(offset, length as u64));
+        self.mount.perform(length as u64, move |mount, _| {
+            inode.borrow_mut().evict(range.clone());
+            mount.read_drive(&inode, range)
+        })
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
@@ -210,15 +240,15 @@ impl File for OpenFile {
 
     fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
         self.remap_sectors(offset, &parts);
-        let (mount, inode, (promise, outcome)) = (self.mount.clone(), self.inode.clone(), Promise::new());
+        let (mount, opened, (promise, outcome)) = (self.mount.clone(), self.opened.clone(), Promise::new());
         self.mount.start(total_length(&parts), move |ending| {
-            match (mount.edit(&inode, Edit::write(offset, parts), ending), ending) {
+            match (mount.edit(&opened.inode, Edit::write(offset, parts), ending), ending) {
                 (_, Ending::Interrupted) => {}
                 (Err(error), _) => promise.keep(Err(error)),
                 (Ok(()), _) => {
                     let serial = mount.device.executor.serial();
                     mount.clone().start(0, move |ending| {
-                        let result = mount.sync_by(&inode, |inode| inode.sync_last_before(serial));
+                        let result = mount.sync_by(&opened, |inode| inode.sync_last_before(serial));
                         if ending == Ending::Completed {
                             promise.keep(result);
                         }
@@ -230,8 +260,8 @@ impl File for OpenFile {
     }
 
     fn sync(&self) -> Outcome<()> {
-        let (inode, serial) = (self.inode.clone(), self.mount.device.executor.serial());
-        self.mount.perform(0, move |mount, _| mount.sync_by(&inode, |inode| inode.sync_before(serial)))
+        let (opened, serial) = (self.opened.clone(), self.mount.device.executor.serial());
+        self.mount.perform(0, move |mount, _| mount.sync_by(&opened, |inode| inode.sync_before(serial)))
     }
 
     fn reserve(&self, offset: u64, length: u64) -> Outcome<()> {

@@ -106,6 +106,7 @@ impl Machine {
     pub fn reboot(&self) {
         self.kill();
         self.0.markers.take();
+        self.drives().iter().for_each(Drive::empty_page_cache);
         self.0.reboots.update(|reboots| reboots + 1);
     }
 

@@ -78,7 +78,7 @@ async fn read_copy(rt: &Rt, folder: &dyn Folder, file: &dyn File) -> Result<Byte
     let length = (file.size() as usize).next_multiple_of(ALIGNMENT);
     let is_good = |bytes: &Bytes| bytes.is_empty() || unframe(bytes).is_some();
     // Opening the witness may write, and a folder of another format is to be left alone.
-    if let Some(bytes) = file.read(0, length).await.ok().filter(is_good) {
+    if let Some(bytes) = file.read_uncached(0, length).await.ok().filter(is_good) {
         return Ok(bytes);
     }
     let witness = Witness::open(rt, folder).await?;

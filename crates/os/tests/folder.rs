@@ -50,6 +50,34 @@ fn holes_and_the_space_past_the_end_read_as_zeros() {
     });
 }
 
+/// What this process has had fetched from block devices.
+fn bytes_from_devices() -> u64 {
+    let counters = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
+}
+
+#[test]
+fn an_uncached_read_shows_every_write_and_goes_to_the_drive_each_time() {
+    on_each_engine(async |_, folder, path| {
+        let file = folder.open("a").await.unwrap();
+        file.write_synced(0, vec![blocks(1, 256)]).await.unwrap();
+        // Not every file system is on a device, nor does every kernel count.
+        let (plain, before) = (std::fs::File::open(path.join("a")).unwrap(), bytes_from_devices());
+        rustix::fs::fadvise(&plain, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        std::fs::read(path.join("a")).unwrap();
+        let is_counted = bytes_from_devices() - before >= at(256) && !path.starts_with("/dev/shm");
+
+        for round in 2..6 {
+            file.write(at(255), vec![blocks(round, 1)]).await.unwrap();
+            let before = bytes_from_devices();
+            assert!(file.read_uncached(at(250), BLOCK).await.unwrap() == blocks(1, 1));
+            assert!(!is_counted || bytes_from_devices() > before, "the page cache answered");
+            let last = file.read_uncached(at(255), 2 * BLOCK).await.unwrap();
+            assert!(last == [blocks(round, 1), blocks(0, 1)].concat());
+        }
+    });
+}
+
 #[test]
 fn parts_of_any_size_and_number_are_joined() {
     on_each_engine(async |_, folder, path| {

@@ -11,7 +11,7 @@ use kelpie_types::{BLOCKS_PER_OBJECT, Map, ObjectId};
 
 use crate::batch::{Batch, Plan};
 use crate::entry::{self, Entry};
-use crate::pages::{MIB, PAGE};
+use crate::pages::{MIB, PAGE, Via};
 use crate::root::{self, Root};
 use crate::rules::Difference;
 use crate::space::Order;
@@ -190,7 +190,7 @@ impl Batch<'_> {
     async fn move_together(&mut self, object: ObjectId, stretch: &[Entry], difference: &mut Difference) {
         self.shared.cleaning.spend(stretch.len() as u64);
         let pages: Vec<u64> = stretch.iter().map(|entry| entry.page).collect();
-        let contents = self.shared.data.read(&pages).await;
+        let contents = self.shared.data.read(&pages, Via::PageCache).await;
         for (entry, bytes) in stretch.iter().zip(&contents) {
             if entry.verified(object, bytes).is_none() {
                 return;

@@ -8,6 +8,7 @@ use kelpie_types::{Block, BlockMask, Content, ObjectId};
 
 use crate::breath::Breath;
 use crate::entry::{Entry, Kind};
+use crate::pages::Via;
 use crate::shared::Amendment;
 use crate::{ReadError, Store, map};
 
@@ -26,7 +27,7 @@ impl Store {
         let guesses =
             self.shared.index.borrow().root(object).map(|root| root.guess(&indices)).unwrap_or_default();
         let pages: Vec<u64> = guesses.iter().flatten().copied().collect();
-        let mut contents = self.shared.data.read(&pages).await.into_iter();
+        let mut contents = self.shared.data.read(&pages, Via::PageCache).await.into_iter();
         guesses.into_iter().map(|guess| guess.and_then(|page| Some((page, contents.next()?)))).collect()
     }
 
@@ -38,7 +39,15 @@ impl Store {
         entries: &[Entry],
         prefetched: Prefetched,
     ) -> Option<Vec<Block>> {
-        let (blocks, mut news) = self.read_pages(object, entries, prefetched).await;
+        // Only the drive can clear a block, and the page cache may still have the bad read that marked it.
+        let has_suspect = entries.iter().any(|entry| entry.kind == Kind::Suspect);
+        let (prefetched, via) =
+            if has_suspect { (Prefetched::new(), Via::Drive) } else { (prefetched, Via::PageCache) };
+        let (mut blocks, mut news) = self.read_pages(object, entries, prefetched, via).await;
+        if !news.is_empty() && via == Via::PageCache {
+            // The bad read may be an old one that the cache has kept.
+            (blocks, news) = Box::pin(self.read_pages(object, entries, Prefetched::new(), Via::Drive)).await;
+        }
         if news.is_empty() {
             return Some(blocks);
         }
@@ -57,6 +66,7 @@ impl Store {
         object: ObjectId,
         entries: &[Entry],
         prefetched: Prefetched,
+        via: Via,
     ) -> (Vec<Block>, Vec<Entry>) {
         let (reading, mut breath) = (self.shared.gauge.reading(), Breath::default());
         let mut found = Vec::with_capacity(prefetched.len());
@@ -70,7 +80,8 @@ impl Store {
         };
         let pages: Vec<u64> =
             entries.iter().enumerate().filter(is_missing).map(|(_, entry)| entry.page).collect();
-        let (mut found, mut contents) = (found.into_iter(), self.shared.data.read(&pages).await.into_iter());
+        let (mut found, mut contents) =
+            (found.into_iter(), self.shared.data.read(&pages, via).await.into_iter());
         drop(reading);
 
         let (mut blocks, mut news) = (Vec::with_capacity(entries.len()), Vec::new());

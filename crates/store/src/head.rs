@@ -46,7 +46,7 @@ impl Head {
     /// Whether the drive gives back something known, and so can be believed about other things.
     pub async fn is_readable(&self) -> bool {
         for file in &self.0 {
-            if file.read(0, ALIGNMENT).await.is_ok_and(|page| is_intact(&page)) {
+            if file.read_uncached(0, ALIGNMENT).await.is_ok_and(|page| is_intact(&page)) {
                 return true;
             }
         }

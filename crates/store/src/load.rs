@@ -17,7 +17,7 @@ use crate::ReadError;
 use crate::breath::Breath;
 use crate::entry::{self, Entry};
 use crate::map::{Entries, Map, Wanted};
-use crate::pages::Unreadable;
+use crate::pages::{Unreadable, Via};
 use crate::root::{Leaf, Root};
 use crate::shared::Shared;
 use crate::{leaf, map};
@@ -40,7 +40,7 @@ pub enum Loader {
     Reader,
     /// It never waits for a reader, which may be slow to poll.
     Writer,
-    /// It passes the cache by, and reads both mirrors, so that flaws in either are found.
+    /// It passes every cache by, and reads both mirrors, so that flaws in either are found.
     Scrubber,
 }
 
@@ -116,7 +116,8 @@ impl Shared {
         let leaf_in = |root: Root| root.listings().find(|listing| listing.indices.contains(&index))?.leaf();
         let (leaf, indices) = (leaf_in(self.index.borrow().root(object)?)?, index..index + 1);
         // Its page may be reused meanwhile, but then it is no longer the root's.
-        let mut entries = self.read_mirror(&Leaf { indices: indices.clone(), ..leaf.clone() }, 0).await?;
+        let part = Leaf { indices: indices.clone(), ..leaf.clone() };
+        let mut entries = self.read_mirror(&part, 0, Via::PageCache).await?;
         let roots = self.index.borrow();
         let root = roots.root(object).filter(|&root| leaf_in(root).as_ref() == Some(&leaf))?;
         entry::apply(&mut entries, &entry::decode(root.edits, &indices)?);
@@ -237,13 +238,14 @@ impl Shared {
         leaf: &Leaf,
         loader: Loader,
     ) -> Result<Option<Vec<Entry>>, Unreadable> {
-        let first = self.read_mirror(leaf, 0).await;
+        let via = if loader == Loader::Scrubber { Via::Drive } else { Via::PageCache };
+        let first = self.read_mirror(leaf, 0, via).await;
         if first.is_some() && loader != Loader::Scrubber {
             return Ok(first);
         }
         // Boxed, so that the usual read's future doesn't carry it.
         let second_thoughts = Box::pin(async {
-            let second = self.read_mirror(leaf, 1).await;
+            let second = self.read_mirror(leaf, 1, via).await;
             if first.is_none() || second.is_none() {
                 self.flawed.borrow_mut().insert(object);
                 self.work.notify();
@@ -256,8 +258,8 @@ impl Shared {
         second_thoughts.await
     }
 
-    async fn read_mirror(&self, leaf: &Leaf, mirror: usize) -> Option<Vec<Entry>> {
-        match &self.data.read(leaf.mirror(mirror)).await[..] {
+    async fn read_mirror(&self, leaf: &Leaf, mirror: usize, via: Via) -> Option<Vec<Entry>> {
+        match &self.data.read(leaf.mirror(mirror), via).await[..] {
             [page] => leaf::decode(page, leaf.stamp, &leaf.indices),
             pages => leaf::decode(&pages.concat(), leaf.stamp, &leaf.indices),
         }

@@ -8,7 +8,7 @@
 use kelpie_types::Set;
 
 use crate::entry::{self, Entry, Kind};
-use crate::pages::Pages;
+use crate::pages::{Pages, Via};
 use crate::record::Record;
 use crate::{CopyInfo, root};
 
@@ -27,7 +27,7 @@ pub async fn find_suspects(data: &Pages, commit: &[u8]) -> Vec<u8> {
     let is_in_doubt = |edit: &Entry| edit.kind == Kind::Data && overwritten.contains(&edit.page);
     deltas.iter_mut().for_each(|(_, edits)| edits.retain(is_in_doubt));
     let pages: Vec<u64> = deltas.iter().flat_map(|(_, edits)| edits).map(|edit| edit.page).collect();
-    let (mut contents, mut records) = (data.read(&pages).await.into_iter(), Vec::new());
+    let (mut contents, mut records) = (data.read(&pages, Via::Drive).await.into_iter(), Vec::new());
     for (info, mut edits) in deltas {
         edits.retain(|edit| edit.verified(info.object, &contents.next().expect("one for each")).is_none());
         if !edits.is_empty() {

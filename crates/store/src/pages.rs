@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_env::sabotage::StoreSync;
-use kelpie_env::{File, FileError, Folder, Rt, Witness};
+use kelpie_env::{File, FileError, Folder, Local, Rt, Witness};
 use kelpie_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,24 @@ pub enum Unreadable {
     Sectors,
 }
 
+/// Where a read may be answered from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Via {
+    /// For a reader that only wants the bytes, and checks them.
+    PageCache,
+    /// For one that concludes something about what is stored.
+    Drive,
+}
+
+impl Via {
+    fn read(self, file: &dyn File, offset: u64, length: usize) -> Local<'static, Result<Bytes, FileError>> {
+        match self {
+            Self::PageCache => file.read(offset, length),
+            Self::Drive => file.read_uncached(offset, length),
+        }
+    }
+}
+
 pub struct Pages {
     rt: Rt,
     folder: Rc<dyn Folder>,
@@ -108,16 +126,16 @@ impl Pages {
 
     /// The given pages, in the given order, in few reads. One that is missing or unreadable comes back
     /// as zeros, for its checksum to reject.
-    pub async fn read(&self, pages: &[u64]) -> Vec<Bytes> {
+    pub async fn read(&self, pages: &[u64], via: Via) -> Vec<Bytes> {
         match *pages {
             [] => Vec::new(),
-            [page] => vec![self.read_run(Run { start: page, length: 1 }).await],
+            [page] => vec![self.read_run(Run { start: page, length: 1 }, via).await],
             // Boxed, so that the usual read's future doesn't carry it.
-            _ => Box::pin(self.read_several(pages)).await,
+            _ => Box::pin(self.read_several(pages, via)).await,
         }
     }
 
-    async fn read_several(&self, pages: &[u64]) -> Vec<Bytes> {
+    async fn read_several(&self, pages: &[u64], via: Via) -> Vec<Bytes> {
         let mut sorted = pages.to_vec();
         sorted.sort_unstable();
         let mut runs: Vec<Run> = Vec::new();
@@ -133,7 +151,7 @@ impl Pages {
                 _ => runs.push(Run { start: page, length: 1 }),
             }
         }
-        let reads = stream::iter(&runs).map(|&run| self.read_run(run));
+        let reads = stream::iter(&runs).map(|&run| self.read_run(run, via));
         let contents: Vec<Bytes> = reads.buffered(IN_FLIGHT_MAX).collect().await;
         let slice = |&page: &u64| {
             let at = runs.partition_point(|run| run.end() <= page);
@@ -162,18 +180,18 @@ impl Pages {
         witness.has_bad_sector(&*file, self.offset(page), BLOCK_SIZE).await
     }
 
-    async fn read_run(&self, run: Run) -> Bytes {
+    async fn read_run(&self, run: Run, via: Via) -> Bytes {
         let length = (run.length * PAGE) as usize;
         let file = self.files.borrow().get(&(run.start / self.pages_per_file)).cloned();
         let Some(file) = file else { return vec![0; length].into() };
-        match file.read(self.offset(run.start), length).await {
+        match via.read(&*file, self.offset(run.start), length).await {
             Ok(bytes) => return bytes,
             Err(error) => tracing::warn!(%error, file = self.prefix, page = run.start, "a read failed"),
         }
         // One bad sector shouldn't condemn its neighbours.
         let mut salvaged = vec![0; length];
         for (page, into) in run.pages().zip(salvaged.chunks_mut(BLOCK_SIZE)) {
-            if let Ok(bytes) = file.read(self.offset(page), BLOCK_SIZE).await {
+            if let Ok(bytes) = via.read(&*file, self.offset(page), BLOCK_SIZE).await {
                 into.copy_from_slice(&bytes);
             }
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::batch::{Batch, Plan};
 use crate::entry::{self, Entry, Kind};
 use crate::map::Map;
-use crate::pages::MIB;
+use crate::pages::{MIB, Via};
 use crate::root;
 use crate::rules::{Difference, INCOMING};
 use crate::space::Order;
@@ -125,7 +125,9 @@ impl Batch<'_> {
         let displacing = std::mem::take(&mut placing.displacing);
         let pages: Vec<u64> = displacing.iter().map(|(_, old)| old.page).collect();
         let (mut moved, mut contents) = (Vec::new(), Vec::new());
-        for ((edit, old), bytes) in displacing.into_iter().zip(self.shared.data.read(&pages).await) {
+        for ((edit, old), bytes) in
+            displacing.into_iter().zip(self.shared.data.read(&pages, Via::PageCache).await)
+        {
             if old.verified(placing.plans[edit.0].info.object, &bytes).is_some() {
                 self.overwrite(edit, old.page, placing);
                 moved.push((edit.0, old));

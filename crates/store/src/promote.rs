@@ -7,6 +7,7 @@ use kelpie_types::{Block, BlockData, Change, Content, ObjectId, Position, Set, r
 use crate::batch::{Batch, Plan, United};
 use crate::entry::{Entry, Kind};
 use crate::map::{self, Map};
+use crate::pages::Via;
 use crate::place::would_fragment;
 use crate::record::Record;
 use crate::root;
@@ -137,7 +138,7 @@ impl Batch<'_> {
             self.breath.spend(500 + 20 * count as usize).await;
         }
         let pages: Vec<u64> = chosen.iter().map(|(.., entry)| entry.page).collect();
-        let mut contents = self.shared.data.read(&pages).await.into_iter();
+        let mut contents = self.shared.data.read(&pages, Via::PageCache).await.into_iter();
         for of_source in chosen.chunk_by_mut(|a, b| a.0 == b.0) {
             let (source, read) = (of_source[0].0, Vec::from_iter(contents.by_ref().take(of_source.len())));
             self.breath.spend(400 * read.len()).await;

@@ -13,7 +13,7 @@ use kelpie_env::{FileError, Instant, Signal, Witness, yield_now};
 
 use crate::batch::Batch;
 use crate::jobs::{BATCH_BYTES_MAX, BATCH_JOBS_MAX, Jobs};
-use crate::pages::Pages;
+use crate::pages::{Pages, Via};
 use crate::promote::Sources;
 use crate::record::Record;
 use crate::shared::{Job, Merge, Shared};
@@ -86,7 +86,7 @@ pub async fn has_landed(data: &Pages, witness: &Witness, record: &Record<'_>) ->
     let Some(mut entries) = entry::decode(edits, &root::ALL) else { return Ok(false) };
     entries.retain(|entry| entry.kind.has_page());
     let pages: Vec<u64> = entries.iter().map(|entry| entry.page).collect();
-    for (entry, bytes) in entries.iter().zip(data.read(&pages).await) {
+    for (entry, bytes) in entries.iter().zip(data.read(&pages, Via::Drive).await) {
         let is_good = |bytes: &Bytes| entry.verified(object, bytes).is_some();
         if is_good(&bytes) {
             continue;

@@ -9,7 +9,7 @@ use kelpie_types::{BLOCK_SIZE, ObjectId, Position};
 use crate::entry::{Entry, Kind};
 use crate::fetch::Prefetched;
 use crate::load::Loader;
-use crate::pages::MIB;
+use crate::pages::{MIB, Via};
 use crate::{ReadError, Store};
 
 const BLOCKS_PER_STEP: usize = MIB as usize;
@@ -76,7 +76,7 @@ impl Store {
 
         let mut news = Vec::new();
         for chunk in taken.chunks(BLOCKS_PER_READ) {
-            news.extend(self.read_pages(object, chunk, Prefetched::new()).await.1);
+            news.extend(self.read_pages(object, chunk, Prefetched::new(), Via::Drive).await.1);
         }
         self.drop_outdated(object, &mut news).await;
         if on_damage == OnDamage::Mark {

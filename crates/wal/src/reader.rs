@@ -141,7 +141,10 @@ pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<B
         };
         let unmarked = || run.iter().filter(|it| it.part.checksum.is_some());
         let is_good = |bytes: &Bytes| unmarked().all(|it| it.part.is_intact(&part_of(bytes, it)));
-        let result = shared.witness.read_surely(&*file, start, length, is_good).await;
+        let result = match file.read(start, length).await {
+            Ok(bytes) if is_good(&bytes) => Ok(bytes),
+            _ => shared.witness.read_surely(&*file, start, length, is_good).await,
+        };
         if file_of(first).is_none() {
             return Ok(None);
         }

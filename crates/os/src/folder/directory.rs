@@ -55,7 +55,11 @@ impl Directory {
         // Writes given to io_uring can outlive their process, and so its lock on the folder. They
         // keep their own file open, though, so once we hold this lock none can still land.
         lock(&file, FILE_LOCK_WAIT)?;
-        let stored = Arc::new(Stored::new(file, direct, self.handle.clone())?);
+        let reopen = || {
+            let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+            Ok(rustix::fs::openat(&self.handle, name, flags, Mode::empty())?.into())
+        };
+        let stored = Arc::new(Stored::new(file, reopen, direct, self.handle.clone())?);
         open.insert(inode, Arc::downgrade(&stored));
         Ok(stored)
     }

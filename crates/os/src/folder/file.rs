@@ -97,6 +97,14 @@ impl File for DataFile {
         self.run(move |stored| stored.read(offset, length))
     }
 
+    fn read_uncached(&self, offset: u64, length: usize) -> Outcome<Bytes> {
+        check_alignment(offset, length);
+        match &self.ring {
+            Some(ring) => ring.read(&self.stored, offset, length),
+            None => self.run(move |stored| stored.read_uncached(offset, length)),
+        }
+    }
+
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
         self.start_write(offset, parts, false)
     }

@@ -13,6 +13,7 @@ mod pool;
 mod ring;
 mod rings;
 mod stored;
+mod syncs;
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind};

@@ -2,25 +2,32 @@
 
 use std::fs;
 use std::io::{self, ErrorKind, IoSlice};
+use std::num::NonZeroU64;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
-use kelpie_env::FileError;
+use kelpie_env::{ALIGNMENT, FileError};
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::aligned::Aligned;
-use super::{file_error, sync_error};
+use super::file_error;
+use super::syncs::Syncs;
 
 /// How much is zeroed at a time on a file system that can't allocate or punch.
 const ZEROING_STEP: u64 = 1 << 20;
+/// The page cache keeps a file in aligned pieces of up to this size, and drops only those that are named whole.
+const FOLIO_SIZE_MAX: u64 = 2 << 20;
 
 pub struct Stored {
     file: fs::File,
     pub direct: bool,
+    /// If it isn't direct, the same file opened for direct reads, unless its file system refuses those.
+    bypass: Option<fs::File>,
+    syncs: Syncs,
     size: AtomicU64,
     _folder_lock: Arc<fs::File>,
 }
@@ -32,12 +39,22 @@ impl AsFd for Stored {
 }
 
 impl Stored {
-    pub fn new(file: fs::File, want_direct: bool, folder_lock: Arc<fs::File>) -> io::Result<Self> {
-        let direct = want_direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+    /// `reopen` gives a descriptor of the same file that shares no flags with the first.
+    pub fn new(
+        file: fs::File,
+        reopen: impl FnOnce() -> io::Result<fs::File>,
+        want_direct: bool,
+        folder_lock: Arc<fs::File>,
+    ) -> io::Result<Self> {
+        let make_direct = |file: &fs::File| rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok();
+        let direct = want_direct && make_direct(&file);
+        let bypass = if direct { None } else { Some(reopen()?).filter(make_direct) };
+        // Pages that an earlier process failed to sync are still cached, and pass for written.
+        rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
         // Neighbouring blocks belong to other objects, so reading ahead would be waste.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-        let metadata = file.metadata()?;
-        Ok(Self { file, direct, size: metadata.len().into(), _folder_lock: folder_lock })
+        let size = file.metadata()?.len().into();
+        Ok(Self { file, direct, bypass, syncs: Syncs::default(), size, _folder_lock: folder_lock })
     }
 
     pub fn size(&self) -> u64 {
@@ -74,6 +91,34 @@ impl Stored {
         Ok(buffer.into())
     }
 
+    /// For a file that isn't direct.
+    pub fn read_uncached(&self, offset: u64, length: usize) -> Result<Bytes, FileError> {
+        let start = offset - offset % FOLIO_SIZE_MAX;
+        let end = (offset + length as u64).next_multiple_of(FOLIO_SIZE_MAX);
+        if let Some(span) = NonZeroU64::new(end - start) {
+            rustix::fs::fadvise(&self.file, start, Some(span), Advice::DontNeed)
+                .map_err(|errno| file_error(errno.into()))?;
+        }
+        // That spares pieces that are in use or have a dirty page, so it is relied on only for want of better.
+        let Some(bypass) = &self.bypass else { return self.read(offset, length) };
+        let (mut buffer, mut filled) = (Aligned::new(length), 0);
+        while filled < length {
+            let read = || rustix::io::pread(bypass, &mut buffer[filled..], offset + filled as u64);
+            let count = match rustix::io::retry_on_intr(read) {
+                // Some file systems take the flag, and then refuse the read.
+                Err(Errno::INVAL) => return self.read(offset, length),
+                outcome => outcome.map_err(|errno| file_error(errno.into()))?,
+            };
+            filled += count;
+            let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
+            if at_end_of_file {
+                break;
+            }
+        }
+        buffer[filled..].fill(0);
+        Ok(Bytes::from_owner(buffer))
+    }
+
     pub fn write(&self, mut offset: u64, parts: &[Bytes]) -> Result<(), FileError> {
         let mut slices: Vec<_> =
             parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
@@ -92,7 +137,7 @@ impl Stored {
     }
 
     pub fn sync(&self) -> Result<(), FileError> {
-        self.file.sync_data().map_err(sync_error)
+        self.syncs.run(|| self.file.sync_data())
     }
 
     pub fn reserve(&self, offset: u64, length: u64) -> Result<(), FileError> {

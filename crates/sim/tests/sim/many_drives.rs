@@ -204,6 +204,17 @@ fn an_idle_drive_that_dies_is_noticed_and_only_its_data_is_copied() {
 }
 
 #[test]
+fn the_probe_of_a_drive_that_reads_rubbish_is_not_fooled_by_the_page_cache() {
+    Cluster::simulate(0, layout(3), async |cluster| {
+        device(&cluster, VICTIM).use_page_cache();
+        device(&cluster, VICTIM).blank_reads();
+        until(&cluster, PATH, |drive| drive.state == DriveState::Stalled).await;
+        device(&cluster, VICTIM).mend();
+        until(&cluster, PATH, |drive| drive.state == DriveState::Ok).await;
+    });
+}
+
+#[test]
 fn a_drive_that_hangs_for_a_while_comes_back_with_its_data() {
     Cluster::simulate(0, layout(3), async |cluster| {
         let disk = Disk::filled(&cluster).await;

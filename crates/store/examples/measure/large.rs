@@ -105,13 +105,10 @@ impl Folder for StandIn<Rc<dyn Folder>> {
     }
 }
 
-impl File for StandIn<Rc<dyn File>> {
-    fn size(&self) -> u64 {
-        self.real.size()
-    }
-    fn read(&self, offset: u64, length: usize) -> Done<Bytes> {
+impl StandIn<Rc<dyn File>> {
+    fn fill_in(&self, offset: u64, length: usize, read: Done<Bytes>) -> Done<Bytes> {
         let (name, image, meter) = (self.name.clone(), self.image.clone(), self.meter.clone());
-        Box::pin(self.real.read(offset, length).map_ok(move |bytes| {
+        Box::pin(read.map_ok(move |bytes| {
             let began = Instant::now();
             let page = |at: usize| {
                 let real = bytes.slice(at..at + BLOCK_SIZE);
@@ -127,6 +124,18 @@ impl File for StandIn<Rc<dyn File>> {
             meter.made_up.update(|spent| spent + began.elapsed());
             whole
         }))
+    }
+}
+
+impl File for StandIn<Rc<dyn File>> {
+    fn size(&self) -> u64 {
+        self.real.size()
+    }
+    fn read(&self, offset: u64, length: usize) -> Done<Bytes> {
+        self.fill_in(offset, length, self.real.read(offset, length))
+    }
+    fn read_uncached(&self, offset: u64, length: usize) -> Done<Bytes> {
+        self.fill_in(offset, length, self.real.read_uncached(offset, length))
     }
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Done {
         self.real.write(offset, parts)

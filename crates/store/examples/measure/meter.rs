@@ -142,6 +142,15 @@ impl Folder for Metered<Rc<dyn Folder>> {
 }
 
 impl Metered<Rc<dyn File>> {
+    fn metered(&self, length: usize, read: Done<Bytes>) -> Done<Bytes> {
+        count(&self.1, |counts| {
+            counts.reads += 1;
+            counts.bytes_read += length as u64;
+        });
+        let (meter, waits) = (self.1.clone(), self.1.waits.get() + 1);
+        Box::pin(read.inspect(move |_| meter.waits.update(|most| most.max(waits))))
+    }
+
     fn count_write(&self, parts: &[Bytes]) {
         count(&self.1, |counts| {
             counts.writes += 1;
@@ -155,12 +164,10 @@ impl File for Metered<Rc<dyn File>> {
         self.0.size()
     }
     fn read(&self, offset: u64, length: usize) -> Done<Bytes> {
-        count(&self.1, |counts| {
-            counts.reads += 1;
-            counts.bytes_read += length as u64;
-        });
-        let (meter, waits) = (self.1.clone(), self.1.waits.get() + 1);
-        Box::pin(self.0.read(offset, length).inspect(move |_| meter.waits.update(|most| most.max(waits))))
+        self.metered(length, self.0.read(offset, length))
+    }
+    fn read_uncached(&self, offset: u64, length: usize) -> Done<Bytes> {
+        self.metered(length, self.0.read_uncached(offset, length))
     }
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Done {
         self.count_write(&parts);

@@ -21,7 +21,7 @@ pub use replay::Replay;
 use crate::OpenError;
 use crate::breath::Breath;
 use crate::head::Head;
-use crate::pages::{Full, MIB, Pages, Run, Unreadable};
+use crate::pages::{Full, MIB, Pages, Run, Unreadable, Via};
 
 const PAGES_PER_FILE: u64 = 256 * MIB;
 /// Taken ahead of need, so that removals can be logged on a drive that something else has filled.
@@ -133,7 +133,7 @@ impl Log {
         let numbers: Vec<u64> = (first..extent.end().min(first + count)).collect();
         self.next_scrubbed.set(first + count);
         for mirror in &self.mirrors {
-            let pages = numbers.iter().zip(mirror.read(&numbers).await);
+            let pages = numbers.iter().zip(mirror.read(&numbers, Via::Drive).await);
             let last_bad = pages.rev().find(|(number, bytes)| Page::decode(**number, bytes).is_none());
             self.flaw.set(self.flaw.get().max(last_bad.map(|(&number, _)| number)));
         }

@@ -8,7 +8,7 @@ use kelpie_env::sabotage::StoreSync;
 use super::page::Page;
 use super::{HEADROOM, Log, PAYLOAD};
 use crate::OpenError;
-use crate::pages::{Full, MIB};
+use crate::pages::{Full, MIB, Via};
 
 /// Pages read at a time. It grows with what has been read, so that a short log is soon done with.
 const STRIDE_MIN: u64 = 16;
@@ -80,7 +80,8 @@ impl Log {
     async fn read_stride(&self, first: u64) -> [Vec<Bytes>; 2] {
         let length = (first - self.start.get()).clamp(STRIDE_MIN, STRIDE_MAX);
         let numbers: Vec<u64> = (first..first + length).collect();
-        join(self.mirrors[0].read(&numbers), self.mirrors[1].read(&numbers)).await.into()
+        let [first, second] = self.mirrors.each_ref().map(|mirror| mirror.read(&numbers, Via::Drive));
+        join(first, second).await.into()
     }
 
     async fn replay_stride(

@@ -7,6 +7,7 @@ mod hiccups;
 mod model;
 mod order;
 mod overwrites;
+mod page_cache;
 mod promotion;
 mod rig;
 mod semantics;

@@ -104,6 +104,25 @@ fn a_failed_write_or_sync_halts_the_node_unanswered() {
 }
 
 #[test]
+fn a_frame_whose_sync_failed_is_not_believed_for_being_in_the_page_cache() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(seed);
+        rig.drive.use_page_cache();
+        rig.put(key(1, 1), 20_000);
+        rig.sync();
+        rig.drive.fail_syncs(1.0);
+        rig.put(key(1, 2), 20_000);
+        assert_eq!(rig.world.run(rig.begin_sync()), None);
+        rig.drive.mend();
+        rig.reopen_and_check();
+        rig.put(key(1, 3), 20_000);
+        rig.sync();
+        rig.machine.power_cut();
+        rig.reopen_and_check();
+    }
+}
+
+#[test]
 fn puts_made_together_share_one_write_and_one_sync() {
     let mut rig = Rig::new(0);
     rig.world.run_for(2 * SECOND);
