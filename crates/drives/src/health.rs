@@ -22,6 +22,8 @@ pub const HANGS: &str = "it doesn't answer in time";
 
 #[derive(Debug, thiserror::Error)]
 enum ProbeError {
+    #[error(transparent)]
+    Emptied(FileError),
     #[error("a write failed: {0}")]
     Write(FileError),
     #[error("a read failed: {0}")]
@@ -69,7 +71,9 @@ impl Drives {
             match outcome {
                 Ok(()) => {}
                 // The keeper and the store in the data directory deal with their own failures.
-                Err(error @ ProbeError::Write(_)) if drive.entry().path.is_some() => {
+                Err(error @ (ProbeError::Emptied(_) | ProbeError::Write(_)))
+                    if drive.entry().path.is_some() =>
+                {
                     volume.scope.halt(&error.to_string())
                 }
                 Err(error) => self.leave_aside(drive, error.to_string()),
@@ -83,6 +87,7 @@ impl Drives {
 
     /// Writes something new, and reads it back.
     async fn probe(&self, volume: &Volume) -> Result<(), ProbeError> {
+        volume.folder.check_names().await.map_err(ProbeError::Emptied)?;
         let page = Bytes::from(self.rt.random().to_le_bytes().repeat(ALIGNMENT / 8));
         let written = async {
             let file = volume.folder.open(PROBE_FILE).await?;

@@ -85,6 +85,10 @@ impl Folder for Tracked<dyn Folder> {
         self.change(self.inner.sync())
     }
 
+    fn check_names(&self) -> Outcome<()> {
+        self.inner.check_names()
+    }
+
     fn location(&self) -> String {
         self.inner.location()
     }

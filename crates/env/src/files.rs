@@ -38,6 +38,8 @@ pub trait File {
     fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
     /// Makes durable what had completed before this call. After a failure the contents are unknown, and the
     /// caller must halt. Callers that share a file each hear of a failure that may have cost them a write.
+    ///
+    /// It fails, too, if somebody else has deleted the file.
     fn sync(&self) -> Local<'static, Result<(), FileError>>;
     /// Takes space for a range, growing the file if need be, so that writes there can't find the drive full.
     fn reserve(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;
@@ -56,6 +58,10 @@ pub trait Folder {
     /// Replaces `to` atomically.
     fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>>;
     fn sync(&self) -> Local<'static, Result<(), FileError>>;
+    /// Fails if somebody else has removed or replaced the folder, or a file of it that is open. Such a file goes on
+    /// working, but nothing of it would be found after a restart. Then no file is created either, so that an emptied
+    /// folder stays empty.
+    fn check_names(&self) -> Local<'static, Result<(), FileError>>;
     /// Where an operator would find it, and its drive.
     fn location(&self) -> String;
     /// Bytes that can still be written to the drive, as of about a second ago at worst.

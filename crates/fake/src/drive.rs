@@ -123,7 +123,7 @@ impl Drive {
     }
 
     pub(crate) fn folder(&self, owner: Rc<Group>) -> Rc<dyn Folder> {
-        let lock = Rc::new(Lock { owner });
+        let lock = Rc::new(Lock::new(owner));
         self.0.lock.replace(Rc::downgrade(&lock));
         Rc::new(Mount { device: self.0.clone(), lock })
     }
@@ -164,9 +164,9 @@ impl Drive {
         directory.cached.values().for_each(|inode| inode.borrow_mut().lose_cache(random));
     }
 
-    /// Empties the folder. Kill the process first.
+    /// Empties the folder. A process that runs keeps the files that it has open.
     pub fn wipe(&self) {
-        self.0.directory.take();
+        self.0.directory.take().cached.values().for_each(|inode| inode.borrow_mut().is_unlinked = true);
     }
 
     /// Cheap: the pages are shared.
@@ -180,6 +180,7 @@ impl Drive {
     pub fn restore(&self, image: &DriveImage) {
         let names: Names =
             image.0.iter().map(|(name, contents)| (name.clone(), Inode::shared(contents.clone()))).collect();
+        self.wipe();
         self.0.directory.replace(Directory::holding(names));
     }
 
@@ -207,6 +208,7 @@ impl Drive {
     }
 
     pub fn remove_file(&self, name: &str) {
+        self.0.directory.borrow().cached.get(name).inspect(|inode| inode.borrow_mut().is_unlinked = true);
         self.0.directory.borrow_mut().change_durably(&Renaming { from: Some(name.into()), to: None });
     }
 

@@ -1,8 +1,8 @@
 //! A drive as one process sees it. Each operation takes effect at the moment that it completes.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
 use kelpie_env::{File, FileError, Folder, Local};
@@ -26,6 +26,19 @@ pub(crate) struct Mount {
 /// Shared by a folder, its files and their operations, as a real folder's lock is.
 pub(crate) struct Lock {
     pub owner: Rc<Group>,
+    open: RefCell<Vec<Weak<Opened>>>,
+}
+
+impl Lock {
+    pub fn new(owner: Rc<Group>) -> Self {
+        Self { owner, open: RefCell::default() }
+    }
+
+    fn check_names(&self) -> Result<(), FileError> {
+        let mut open = self.open.borrow_mut();
+        open.retain(|opened| opened.strong_count() > 0);
+        open.iter().filter_map(Weak::upgrade).try_for_each(|opened| opened.check_linked())
+    }
 }
 
 impl Mount {
@@ -120,7 +133,7 @@ impl Mount {
                 opened.sync_failure.get_or_init(|| error);
             }
         }
-        opened.sync_failure.get().cloned().map_or(Ok(()), Err)
+        opened.sync_failure.get().cloned().map_or_else(|| opened.check_linked(), Err)
     }
 }
 
@@ -135,12 +148,14 @@ impl Folder for Mount {
     fn open(&self, name: &str) -> Outcome<Rc<dyn File>> {
         let name = name.to_owned();
         self.perform(0, move |mount, _| {
-            let inode = mount.find(&name).unwrap_or_else(|_| {
+            let inode = mount.find(&name).or_else(|_| {
+                mount.lock.check_names()?;
                 let inode = Inode::shared(Contents::default());
                 mount.change(Renaming { from: None, to: Some((name, inode.clone())) });
-                inode
-            });
+                Ok(inode)
+            })?;
             let opened = Rc::new(Opened { inode, sync_failure: OnceCell::new() });
+            mount.lock.open.borrow_mut().push(Rc::downgrade(&opened));
             Ok(Rc::new(OpenFile { mount: mount.clone(), opened }) as Rc<dyn File>)
         })
     }
@@ -172,6 +187,10 @@ impl Folder for Mount {
         })
     }
 
+    fn check_names(&self) -> Outcome<()> {
+        Box::pin(std::future::ready(self.lock.check_names()))
+    }
+
     fn location(&self) -> String {
         "a simulated drive".into()
     }
@@ -191,6 +210,15 @@ struct Opened {
     inode: SharedInode,
     /// It may have cost any caller's writes, so all later syncs report it.
     sync_failure: OnceCell<FileError>,
+}
+
+impl Opened {
+    fn check_linked(&self) -> Result<(), FileError> {
+        match self.inode.borrow().is_unlinked {
+            true => Err(FileError::Failed("a file was removed or replaced while it was in use".into())),
+            false => Ok(()),
+        }
+    }
 }
 
 fn aligned(offset: u64, length: u64) -> Range<u64> {

@@ -21,6 +21,8 @@ struct Pending {
 
 pub(crate) struct Inode {
     pub cached: Contents,
+    /// Whether a test, and not the process, has removed or replaced it.
+    pub is_unlinked: bool,
     durable: Contents,
     /// What leads from `durable` to `cached`.
     pending: VecDeque<Pending>,
@@ -32,7 +34,8 @@ pub(crate) struct Inode {
 impl Inode {
     pub fn shared(contents: Contents) -> SharedInode {
         let (pending, resident) = Default::default();
-        let inode = Self { cached: contents.clone(), durable: contents, pending, resident };
+        let inode =
+            Self { cached: contents.clone(), is_unlinked: false, durable: contents, pending, resident };
         Rc::new(RefCell::new(inode))
     }
 

@@ -1,4 +1,4 @@
-//! Noticing that this node's drive has all but stopped, and that it works again.
+//! Noticing that this node's drive has all but stopped, and that it works again; or that its folder was emptied.
 //!
 //! Gateways route around a slow drive by themselves. One that has stalled is better marked down, so that
 //! they stop trying it and, in time, its data is copied elsewhere. A node that is idle or down has no
@@ -19,6 +19,8 @@ const STALL: Duration = Duration::from_secs(4);
 /// More than one, because a node that was paused finds a stall that isn't the drive's.
 const STALLED_LOOKS: u32 = 2;
 const LOOKS_PER_PROBE: u64 = 6;
+/// Health may count the copies in an emptied folder for this long. No write is answered meanwhile.
+const NAMES_INTERVAL: Duration = Duration::from_secs(1);
 
 async fn write_probe(folder: &dyn Folder) -> Result<(), FileError> {
     folder.open(PROBE_FILE).await?.write_synced(0, vec![Bytes::from_static(&[0; ALIGNMENT])]).await
@@ -53,6 +55,16 @@ impl Node {
                 _ => {}
             }
             self.membership.set_fit(stalled_looks < STALLED_LOOKS && has_usable_drive);
+        }
+    }
+
+    /// Halts the node if its folder is emptied. The next start then finds what is really there.
+    pub(crate) async fn watch_names(self: Rc<Self>) {
+        loop {
+            self.rt().sleep(NAMES_INTERVAL).await;
+            if let Err(error) = self.folder.check_names().await {
+                self.rt().halt(&format!("the data folder can't be used: {error}")).await
+            }
         }
     }
 

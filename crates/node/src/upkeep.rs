@@ -22,6 +22,7 @@ impl Node {
         self.rt().spawn(self.clone().adopt_orphans());
         self.rt().spawn(self.clone().review_logs());
         self.rt().spawn(self.clone().watch_drive());
+        self.rt().spawn(self.clone().watch_names());
         self.rt().spawn(self.clone().keep_in_touch_with_holder());
         self.rt().spawn(self.clone().do_catalog_chores());
         self.rt().spawn(self.clone().account_for_losses());

@@ -155,6 +155,55 @@ fn files_are_renamed_listed_and_removed() {
 }
 
 #[test]
+fn nothing_is_saved_in_a_file_that_somebody_has_deleted_and_its_folder_stays_empty() {
+    on_each_engine(async |_, folder, path| {
+        let file = folder.open("a").await.unwrap();
+        file.write_synced(0, vec![blocks(1, 1)]).await.unwrap();
+        std::fs::remove_file(path.join("a")).unwrap();
+        for count in [1, 64] {
+            assert!(
+                file.write_synced(0, vec![blocks(2, count)]).await.is_err(),
+                "{count} blocks pass for saved"
+            );
+        }
+        assert!(file.sync().await.is_err() && folder.check_names().await.is_err());
+        assert!(folder.open("b").await.is_err() && folder.list().await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_file_or_folder_that_somebody_has_swapped_is_noticed() {
+    on_each_engine(async |_, folder, path| {
+        let _file = folder.open("a").await.unwrap();
+        for (place, aside) in
+            [(path.join("a"), path.join("aside")), (path.into(), path.with_extension("aside"))]
+        {
+            std::fs::rename(&place, &aside).unwrap();
+            std::fs::write(&place, "another").unwrap();
+            assert!(folder.check_names().await.is_err(), "{place:?}");
+            std::fs::remove_file(&place).unwrap();
+            std::fs::rename(&aside, &place).unwrap();
+            assert_eq!(folder.check_names().await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn a_folders_own_removals_and_renames_raise_no_alarm() {
+    on_each_engine(async |_, folder, _| {
+        let files = try_join_all(["a", "b", "c"].map(|name| folder.open(name))).await.unwrap();
+        folder.remove("a").await.unwrap();
+        folder.rename("b", "c").await.unwrap();
+        for file in &files {
+            file.write_synced(0, vec![blocks(1, 1)]).await.unwrap();
+        }
+        assert_eq!(folder.check_names().await, Ok(()));
+        assert_eq!(folder.open("b").await.unwrap().size(), 0);
+        assert_eq!(folder.open("c").await.unwrap().size(), at(1));
+    });
+}
+
+#[test]
 fn an_open_file_keeps_the_folder_locked() {
     let scratch = tempfile::tempdir().unwrap();
     run(async |rt| {

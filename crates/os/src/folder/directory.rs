@@ -3,12 +3,14 @@
 use std::collections::HashMap;
 use std::fs::{self, TryLockError};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::sync::{Arc, Mutex, Weak};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FileType, Mode, OFlags};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
+use rustix::io::Errno;
 
 use super::stored::Stored;
 
@@ -18,22 +20,27 @@ const FOLDER_LOCK_WAIT: Duration = Duration::from_secs(2);
 const FILE_LOCK_WAIT: Duration = Duration::from_secs(60);
 const LOCK_RETRY: Duration = Duration::from_millis(10);
 
+/// By name, so that opening a file twice gives two views of one size.
+type OpenFiles = HashMap<String, Weak<Stored>>;
+
 /// The part of a folder that the pool's threads use.
 pub struct Directory {
     pub handle: Arc<fs::File>,
-    /// By inode, so that opening a file twice gives two views of one size.
-    open: Mutex<HashMap<u64, Weak<Stored>>>,
+    path: PathBuf,
+    /// Held while a name is changed or checked, so that the two always agree unless somebody else has been at work.
+    open: Mutex<OpenFiles>,
 }
 
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Self> {
-        create_durably(&std::path::absolute(path)?)?;
-        let handle = fs::File::open(path)?;
+        let path = std::path::absolute(path)?;
+        create_durably(&path)?;
+        let handle = fs::File::open(&path)?;
         // The lock is on the folder itself: there is no lock file to go stale, or to be deleted.
         lock(&handle, FOLDER_LOCK_WAIT)?;
         // A predecessor that was killed may have left names that we can see but a power cut would undo.
         handle.sync_all()?;
-        Ok(Self { handle: Arc::new(handle), open: Mutex::default() })
+        Ok(Self { handle: Arc::new(handle), path, open: Mutex::default() })
     }
 
     /// The kernel's name for the block device that it is on, if it is on one.
@@ -44,24 +51,70 @@ impl Directory {
     }
 
     pub fn open_file(&self, name: &str, direct: bool) -> io::Result<Arc<Stored>> {
-        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
-        let file = fs::File::from(rustix::fs::openat(&self.handle, name, flags, Mode::RUSR | Mode::WUSR)?);
-        let inode = file.metadata()?.ino();
-        let mut open = self.open.lock().expect("nothing panics under this lock");
+        let mut open = self.open_files();
         open.retain(|_, stored| stored.strong_count() > 0);
-        if let Some(stored) = open.get(&inode).and_then(Weak::upgrade) {
+        if let Some(stored) = open.get(name).and_then(Weak::upgrade) {
             return Ok(stored);
         }
+        let open_with = |flags: OFlags| {
+            let mode = Mode::RUSR | Mode::WUSR;
+            rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, mode).map(fs::File::from)
+        };
+        let file = match open_with(OFlags::RDWR) {
+            Err(Errno::NOENT) => {
+                self.check_names_of(&open)?;
+                open_with(OFlags::RDWR | OFlags::CREATE)?
+            }
+            outcome => outcome?,
+        };
         // Writes given to io_uring can outlive their process, and so its lock on the folder. They
         // keep their own file open, though, so once we hold this lock none can still land.
         lock(&file, FILE_LOCK_WAIT)?;
-        let reopen = || {
-            let flags = OFlags::RDONLY | OFlags::CLOEXEC;
-            Ok(rustix::fs::openat(&self.handle, name, flags, Mode::empty())?.into())
-        };
+        let reopen = || Ok(open_with(OFlags::RDONLY)?);
         let stored = Arc::new(Stored::new(file, reopen, direct, self.handle.clone())?);
-        open.insert(inode, Arc::downgrade(&stored));
+        open.insert(name.to_owned(), Arc::downgrade(&stored));
         Ok(stored)
+    }
+
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        let mut open = self.open_files();
+        open.get(name).and_then(Weak::upgrade).inspect(|stored| stored.disown());
+        rustix::fs::unlinkat(&self.handle, name, AtFlags::empty())?;
+        open.remove(name);
+        Ok(())
+    }
+
+    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut open = self.open_files();
+        open.get(to).and_then(Weak::upgrade).inspect(|stored| stored.disown());
+        rustix::fs::renameat(&self.handle, from, &self.handle, to)?;
+        let renamed = open.remove(from).unwrap_or_default();
+        open.insert(to.to_owned(), renamed);
+        Ok(())
+    }
+
+    pub fn check_names(&self) -> io::Result<()> {
+        self.check_names_of(&self.open_files())
+    }
+
+    fn check_names_of(&self, open: &OpenFiles) -> io::Result<()> {
+        if leads_elsewhere(rustix::fs::stat(&self.path), &*self.handle) {
+            return Err(io::Error::other("the folder was removed or replaced while it was in use"));
+        }
+        for (name, stored) in open {
+            if let Some(stored) = stored.upgrade()
+                && leads_elsewhere(rustix::fs::statat(&self.handle, name, AtFlags::empty()), &*stored)
+            {
+                return Err(io::Error::other(format!(
+                    "`{name}` was removed or replaced while it was in use"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn open_files(&self) -> MutexGuard<'_, OpenFiles> {
+        self.open.lock().expect("nothing panics under this lock")
     }
 
     pub fn list(&self) -> io::Result<Vec<String>> {
@@ -83,6 +136,14 @@ impl Directory {
     pub fn free_space(&self) -> io::Result<u64> {
         let drive = rustix::fs::fstatvfs(&self.handle)?;
         Ok(drive.f_bavail.saturating_mul(drive.f_frsize))
+    }
+}
+
+/// Whether a name that was looked up is known not to be the file's. A drive's other failures show in its writes.
+fn leads_elsewhere(found: Result<Stat, Errno>, file: impl AsFd) -> bool {
+    match (found, rustix::fs::fstat(file)) {
+        (Ok(found), Ok(own)) => (found.st_dev, found.st_ino) != (own.st_dev, own.st_ino),
+        (found, _) => matches!(found, Err(Errno::NOENT | Errno::NOTDIR)),
     }
 }
 

@@ -27,7 +27,6 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use kelpie_env::{File, FileError, Folder, Local, Mounts, Rt};
 use kelpie_turns::Polling;
-use rustix::fs::AtFlags;
 
 use self::directory::Directory;
 use self::file::DataFile;
@@ -189,17 +188,21 @@ impl Folder for DataFolder {
 
     fn remove(&self, name: &str) -> Local<'static, Result<(), FileError>> {
         let name = name.to_owned();
-        self.run(move |directory| Ok(rustix::fs::unlinkat(&directory.handle, name, AtFlags::empty())?))
+        self.run(move |directory| directory.remove(&name))
     }
 
     fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>> {
         let (from, to) = (from.to_owned(), to.to_owned());
-        self.run(move |directory| Ok(rustix::fs::renameat(&directory.handle, from, &directory.handle, to)?))
+        self.run(move |directory| directory.rename(&from, &to))
     }
 
     fn sync(&self) -> Local<'static, Result<(), FileError>> {
         let handle = self.directory.handle.clone();
         self.pool.run(self.directory.handle.as_raw_fd(), move || handle.sync_all().map_err(sync_error))
+    }
+
+    fn check_names(&self) -> Local<'static, Result<(), FileError>> {
+        self.run(Directory::check_names)
     }
 
     fn location(&self) -> String {

@@ -78,7 +78,7 @@ impl Operation {
             }
             (Step::Sync, Err(error)) => Err(sync_error(error)),
             (_, Err(error)) => Err(file_error(error)),
-            (Step::Sync, Ok(_)) => Ok(Bytes::new()),
+            (Step::Sync, Ok(_)) => file.check_linked().map(|()| Bytes::new()),
             (Step::Read(mut transfer), Ok(count)) => {
                 transfer.done += count;
                 let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
@@ -99,10 +99,11 @@ impl Operation {
                 if transfer.done < transfer.buffer.len() {
                     return Some(Self { file, step: Step::Write(transfer, syncing), trial, caller });
                 }
-                if syncing == Syncing::Afterwards {
-                    return Some(Self { file, step: Step::Sync, trial, caller });
+                match syncing {
+                    Syncing::None => Ok(Bytes::new()),
+                    Syncing::ByFlag => file.check_linked().map(|()| Bytes::new()),
+                    Syncing::Afterwards => return Some(Self { file, step: Step::Sync, trial, caller }),
                 }
-                Ok(Bytes::new())
             }
         };
         let _ = caller.send(outcome);

@@ -6,11 +6,11 @@ use std::num::NonZeroU64;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, FileError};
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::aligned::Aligned;
@@ -28,6 +28,8 @@ pub struct Stored {
     /// If it isn't direct, the same file opened for direct reads, unless its file system refuses those.
     bypass: Option<fs::File>,
     syncs: Syncs,
+    /// Whether this process has removed it, or is about to.
+    is_disowned: AtomicBool,
     size: AtomicU64,
     _folder_lock: Arc<fs::File>,
 }
@@ -54,15 +56,42 @@ impl Stored {
         // Neighbouring blocks belong to other objects, so reading ahead would be waste.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         let size = file.metadata()?.len().into();
-        Ok(Self { file, direct, bypass, syncs: Syncs::default(), size, _folder_lock: folder_lock })
+        Ok(Self {
+            file,
+            direct,
+            bypass,
+            syncs: Syncs::default(),
+            is_disowned: false.into(),
+            size,
+            _folder_lock: folder_lock,
+        })
     }
 
     pub fn size(&self) -> u64 {
         self.size.load(SeqCst)
     }
 
+    /// Answered from memory, so the event loop may ask.
     pub fn is_removed(&self) -> bool {
-        self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        match rustix::fs::statx(&self.file, c"", flags, StatxFlags::NLINK) {
+            Ok(status) => status.stx_nlink == 0,
+            // Old containers forbid that call.
+            Err(_) => self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0),
+        }
+    }
+
+    /// To be called before this process removes it.
+    pub fn disown(&self) {
+        self.is_disowned.store(true, SeqCst);
+    }
+
+    /// Ends every sync. A file that has been deleted syncs as well as any, and is gone with the process.
+    pub fn check_linked(&self) -> Result<(), FileError> {
+        if self.is_removed() && !self.is_disowned.load(SeqCst) {
+            return Err(FileError::Failed("a file was removed or replaced while it was in use".into()));
+        }
+        Ok(())
     }
 
     pub fn grew_to(&self, end: u64) {
@@ -137,7 +166,8 @@ impl Stored {
     }
 
     pub fn sync(&self) -> Result<(), FileError> {
-        self.syncs.run(|| self.file.sync_data())
+        self.syncs.run(|| self.file.sync_data())?;
+        self.check_linked()
     }
 
     pub fn reserve(&self, offset: u64, length: u64) -> Result<(), FileError> {

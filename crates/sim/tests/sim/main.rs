@@ -8,6 +8,7 @@ mod confirming;
 mod copies;
 mod costs;
 mod drives;
+mod emptied;
 mod failover;
 mod filling;
 mod fleet;

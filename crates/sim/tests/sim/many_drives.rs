@@ -204,6 +204,21 @@ fn an_idle_drive_that_dies_is_noticed_and_only_its_data_is_copied() {
 }
 
 #[test]
+fn a_drive_that_is_emptied_under_its_node_is_given_up_and_can_be_added_again() {
+    Cluster::simulate(0, layout(3), async |cluster| {
+        let disk = Disk::filled(&cluster).await;
+        let (objects, before) = (drive(&cluster, PATH).await.objects, bytes_copied(&cluster).await);
+        device(&cluster, VICTIM).wipe();
+        cluster.sleep(secs(6)).await;
+        assert_eq!(drive(&cluster, PATH).await.state, DriveState::Failed, "deleted files count as copies");
+        assert_eq!(bytes_copied(&cluster).await - before, objects * (BLOCKS * BLOCK) as u64);
+        assert_eq!(change(&cluster, PATH, DriveAction::Add).await, Ok(()));
+        until(&cluster, PATH, |drive| drive.objects > objects / 2).await;
+        disk.expect_whole(&cluster).await;
+    });
+}
+
+#[test]
 fn the_probe_of_a_drive_that_reads_rubbish_is_not_fooled_by_the_page_cache() {
     Cluster::simulate(0, layout(3), async |cluster| {
         device(&cluster, VICTIM).use_page_cache();

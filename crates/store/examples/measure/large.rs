@@ -97,6 +97,9 @@ impl Folder for StandIn<Rc<dyn Folder>> {
     fn sync(&self) -> Done {
         self.real.sync()
     }
+    fn check_names(&self) -> Done {
+        self.real.check_names()
+    }
     fn location(&self) -> String {
         self.real.location()
     }

@@ -132,6 +132,9 @@ impl Folder for Metered<Rc<dyn Folder>> {
     fn sync(&self) -> Done {
         self.0.sync()
     }
+    fn check_names(&self) -> Done {
+        self.0.check_names()
+    }
     fn location(&self) -> String {
         self.0.location()
     }
