@@ -1,4 +1,4 @@
-//! What a drive says of itself.
+//! What a drive or a data directory says of itself.
 //!
 //! Two clusters number their disks alike, so the objects of one would pass for the other's. It names no node: any
 //! node of the cluster may serve any of its copies.
@@ -11,6 +11,25 @@ use crate::mirrored;
 use crate::placement::Share;
 
 const STEM: &str = "label";
+/// A data directory's label has other names than a drive's, so that one isn't taken for a drive.
+const DATA_STEM: &str = "cluster";
+
+/// The cluster of the logs and the store in a data directory, which may once have been a drive.
+pub async fn cluster_of(data_folder: &dyn Folder) -> Result<Option<ClusterId>, FileError> {
+    match mirrored::load(data_folder, DATA_STEM).await? {
+        None => Ok(Label::load(data_folder).await?.and_then(|label| label.cluster)),
+        found => Ok(found),
+    }
+}
+
+pub async fn label_data_directory(data_folder: &dyn Folder, cluster: ClusterId) -> Result<(), FileError> {
+    mirrored::save(data_folder, DATA_STEM, &cluster).await
+}
+
+/// Whether the folder has any of a store's files.
+pub async fn has_store(folder: &dyn Folder) -> Result<bool, FileError> {
+    Ok(folder.list().await?.iter().any(|name| name.starts_with("store-")))
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {

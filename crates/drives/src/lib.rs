@@ -30,6 +30,7 @@ use drive::{Drive, Volume};
 use kelpie_env::{FileError, Folder, Mounts, Rt, Signal};
 use kelpie_front::{DriveState, NodeDrives};
 use kelpie_types::{ClusterId, Partition};
+pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;
 pub use writes::Transfer;
 

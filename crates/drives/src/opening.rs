@@ -64,8 +64,8 @@ impl Drives {
         Ok(())
     }
 
-    /// Its store shares the keeper's drive, and so its fate: a halt ends the node. It needs no label, since the
-    /// node's identity is beside it.
+    /// Its store shares the keeper's drive, and so its fate: a halt ends the node. The node has checked the
+    /// directory's label against its identity.
     pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
         let folder = Tracked::new(self.data_folder.clone());
         let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;

@@ -88,6 +88,45 @@ async fn read_copy(rt: &Rt, folder: &dyn Folder, file: &dyn File) -> Result<Byte
     }
 }
 
+/// The newest copy and which file has it, unless none was ever saved.
+async fn read_newest(
+    rt: &Rt,
+    folder: &dyn Folder,
+    files: &[Rc<dyn File>; 2],
+) -> Result<Option<(usize, Digest, Stored)>, StartError> {
+    let mut copies = Vec::new();
+    for (index, file) in files.iter().enumerate() {
+        match unframe(&read_copy(rt, folder, &**file).await?) {
+            Some((found, _)) if found > FORMAT => {
+                return Err(StartError::NewerFormat { found, known: FORMAT });
+            }
+            Some((found, _)) if found < FORMAT => {
+                return Err(StartError::OlderFormat { found, known: FORMAT });
+            }
+            Some((_, payload)) => {
+                let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
+                copies.extend(stored.map(|it| (index, Digest::of(payload), it)));
+            }
+            None => {}
+        }
+    }
+    match copies.into_iter().max_by_key(|(.., stored)| stored.serial) {
+        // The second file is touched only once the first is durable.
+        None if files[1].size() > 0 => Err(StartError::Damaged),
+        newest => Ok(newest),
+    }
+}
+
+/// The record, if the folder has one. Unlike [`Saver::open`], this makes no files in a folder that has neither.
+pub async fn peek(env: &Env) -> Result<Option<Record>, StartError> {
+    let folder = &*env.folder;
+    if !folder.list().await?.iter().any(|name| NAMES.contains(&name.as_str())) {
+        return Ok(None);
+    }
+    let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
+    Ok(read_newest(&env.rt, folder, &files).await?.map(|(.., stored)| stored.record))
+}
+
 /// Writes the record, merging requests that arrive while it is busy.
 pub struct Saver {
     files: [Rc<dyn File>; 2],
@@ -107,32 +146,13 @@ impl Saver {
         let (rt, folder) = (&env.rt, &*env.folder);
         let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
         folder.sync().await?;
-        let mut copies = Vec::new();
-        for (index, file) in files.iter().enumerate() {
-            match unframe(&read_copy(rt, folder, &**file).await?) {
-                Some((found, _)) if found > FORMAT => {
-                    return Err(StartError::NewerFormat { found, known: FORMAT });
-                }
-                Some((found, _)) if found < FORMAT => {
-                    return Err(StartError::OlderFormat { found, known: FORMAT });
-                }
-                Some((_, payload)) => {
-                    let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
-                    copies.extend(stored.map(|it| (index, Digest::of(payload), it)));
-                }
-                None => {}
-            }
-        }
-        let (first, serial, found, record) = match copies.into_iter().max_by_key(|(.., stored)| stored.serial)
-        {
+        let (first, serial, found, record) = match read_newest(rt, folder, &files).await? {
             Some((index, digest, Stored { serial, record })) => {
                 // After a kill the newest copy may exist only in the page cache.
                 files[index].sync().await?;
                 (1 - index, serial, Some(digest), record)
             }
-            // The second file is touched only once the first is durable.
-            None if files[1].size() == 0 => (0, 0, None, Record::blank(rt)),
-            None => return Err(StartError::Damaged),
+            None => (0, 0, None, Record::blank(rt)),
         };
         let (requested, saved) = (Cell::new(serial), Cell::new(serial));
         let marker = VoterMarker::open(env, record.node, found);
@@ -144,7 +164,7 @@ impl Saver {
 
     /// Leaves the folder with no record.
     pub async fn erase(folder: &dyn Folder) -> Result<(), FileError> {
-        for name in NAMES {
+        for name in folder.list().await?.iter().filter(|name| NAMES.contains(&name.as_str())) {
             folder.remove(name).await?;
         }
         folder.sync().await

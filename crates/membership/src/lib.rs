@@ -7,6 +7,7 @@
 mod acceptor;
 mod agenda;
 mod chair;
+mod contents;
 mod downtime;
 mod draft;
 mod folder;
@@ -34,6 +35,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use contents::Contents;
 pub use heartbeats::Heartbeats;
 use kelpie_env::{Address, Env, FileError, Local};
 use kelpie_epoch::{Identity, Views};
@@ -70,8 +72,8 @@ pub struct Membership(Rc<Node>);
 impl Membership {
     /// Loads or creates the folder's identity, and begins a new life. Sends nothing.
     ///
-    /// `erase_logs` runs only if the last process [gave up its cluster](Self::until_abandoned), or
-    /// [its identity](StartError::IdentityGivenUp).
+    /// `erase_logs` runs only if the folder has no epoch, or the last process [gave up its
+    /// cluster](Self::until_abandoned) or [its identity](StartError::IdentityGivenUp).
     pub async fn open(
         env: Env,
         config: Config,

@@ -34,7 +34,12 @@ pub async fn open_folder(
         take_new_id(env, saver, record, erase_logs).await?;
         return Saver::open(env).await;
     }
-    if record.abandoned_for.is_none() || record.ledger.number == 0 {
+    if record.ledger.number == 0 {
+        // A founder that crashed before its first epoch has left a catalog, and may now join another cluster.
+        erase_logs().await?;
+        return Ok((saver, record));
+    }
+    if record.abandoned_for.is_none() {
         return Ok((saver, record));
     }
     erase_logs().await?;

@@ -3,15 +3,21 @@
 //! The cluster has gone on without a removed or replaced node's promises, so its logs and votes must never count again. Its
 //! objects may: they hold only committed writes, and each is asked for by version.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Env, FileError};
-use kelpie_types::NodeId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_env::{Address, Env, FileError, Lane, NetError};
+use kelpie_types::{ClusterId, Life, NodeId, codec};
 
 use crate::folder::{Record, Saver};
 use crate::ledger::Ledger;
 use crate::node::Node;
-use crate::{Config, StartError};
+use crate::spread::FETCH_LIMIT;
+use crate::start::{COMPLAIN_EVERY, RETRY};
+use crate::wire::{Answer, Ask, Envelope, Sender};
+use crate::{Config, Contents, SERVICE, StartError};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -53,25 +59,97 @@ impl Node {
     }
 }
 
-/// Gives the directory a new identity if its stored epoch says that it was removed or replaced, or if its old one is damaged.
-/// Otherwise it changes nothing.
+/// Gives the directory a new identity if its stored epoch says that it was removed or replaced, or if its old one is
+/// damaged or gone. Otherwise it changes nothing.
 ///
 /// `erase_logs` runs first, so a crash can't leave the old logs under the new identity.
 pub async fn renew_identity(
     env: &Env,
+    config: &Config,
+    contents: &Contents,
     erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
 ) -> Result<(), StartError> {
-    match Saver::open(env).await {
-        Ok((saver, record)) if record.ledger.is_former(record.node) => {
-            take_new_id(env, saver, record, erase_logs).await?
+    match contents.check(env).await {
+        Err(StartError::Damaged | StartError::IdentityGone) => {
+            return replace_lost_identity(env, config, contents, erase_logs).await;
         }
-        Ok(_) => {}
-        Err(StartError::Damaged) => {
-            erase_logs().await?;
-            Saver::erase(&*env.folder).await?;
-            tracing::warn!("this node's identity is damaged; it rejoins as a new one, with its objects only");
-        }
-        Err(error) => return Err(error),
+        outcome => outcome?,
+    };
+    let (saver, record) = Saver::open(env).await?;
+    if record.ledger.is_former(record.node) {
+        take_new_id(env, saver, record, erase_logs).await?;
     }
     Ok(())
+}
+
+/// Nothing is changed until the cluster that the label names has answered. Its epoch is stored with the new identity,
+/// so that no later start can take the objects elsewhere.
+async fn replace_lost_identity(
+    env: &Env,
+    config: &Config,
+    contents: &Contents,
+    erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+) -> Result<(), StartError> {
+    let mut record = Record::blank(&env.rt);
+    match contents.label.clone()? {
+        Some(cluster) => record.ledger = fetch_epoch(env, config, &record, cluster).await?,
+        None if contents.has_store => return Err(StartError::Unlabelled),
+        None => {}
+    }
+    erase_logs().await?;
+    Saver::erase(&*env.folder).await?;
+    Saver::open(env).await?.0.write(record).await?;
+    tracing::warn!("this node's identity is lost; it rejoins as a new one, with its objects only");
+    Ok(())
+}
+
+/// Asks the join addresses until one answers for `cluster`, or all of them show that they won't.
+async fn fetch_epoch(
+    env: &Env,
+    config: &Config,
+    blank: &Record,
+    cluster: ClusterId,
+) -> Result<Rc<Ledger>, StartError> {
+    let from = Sender {
+        cluster: None,
+        is_established: false,
+        stamp: blank.ledger.stamp(),
+        node: blank.node,
+        life: Life(env.rt.random()),
+        name: config.name.clone(),
+        address: config.address.clone(),
+    };
+    let request = codec::encode(&(SERVICE, Envelope { from, body: Ask::Fetch }));
+    let ask = async |address: &Address| {
+        let call = env.network.call(address, Lane::Control, request.clone().into());
+        let reply = env.rt.timeout(FETCH_LIMIT, call).await.unwrap_or(Err(NetError::Unreachable));
+        let answer = reply.map(|reply| codec::decode::<Envelope<Answer>>(&reply).map(|reply| reply.body));
+        (address.clone(), answer)
+    };
+    let mut complained = env.rt.now();
+    loop {
+        let others = config.join.iter().filter(|&address| *address != config.address);
+        let mut answers: FuturesUnordered<_> = others.map(ask).collect();
+        let (mut refusal, mut may_yet_answer) = (StartError::NowhereToRejoin(cluster), false);
+        while let Some((address, answer)) = answers.next().await {
+            match answer {
+                Ok(Ok(Answer::Whole(ledger))) if ledger.is_established => {
+                    if ledger.cluster.matches(cluster) {
+                        return Ok(ledger);
+                    }
+                    refusal = StartError::OtherCluster { ours: cluster, theirs: ledger.cluster, address };
+                }
+                Err(NetError::Rejected) => refusal = StartError::WrongSecret { address },
+                _ => may_yet_answer = true,
+            }
+        }
+        if !may_yet_answer {
+            return Err(refusal);
+        }
+        if env.rt.now() - complained >= COMPLAIN_EVERY {
+            complained = env.rt.now();
+            tracing::warn!(%cluster, "no join address answers for the data folder's cluster");
+        }
+        env.rt.sleep(env.rt.jitter(RETRY)).await;
+    }
 }

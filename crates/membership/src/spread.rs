@@ -15,7 +15,7 @@ use crate::wire::{Answer, Ask};
 const HISTORY_KEPT: usize = 32;
 /// After this long, a second source is tried beside the first.
 const FETCH_LATE: Duration = Duration::from_millis(300);
-const FETCH_LIMIT: Duration = Duration::from_secs(5);
+pub const FETCH_LIMIT: Duration = Duration::from_secs(5);
 
 impl Node {
     pub fn heard_of(self: &Rc<Self>, number: u64, from: &Address) {

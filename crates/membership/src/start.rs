@@ -22,12 +22,12 @@ use crate::node::{CALL_LIMIT, Node, Phase};
 use crate::refounding::open_folder;
 use crate::wire::{Answer, Ask, Sender, Wish};
 
-const RETRY: Duration = Duration::from_millis(250);
+pub const RETRY: Duration = Duration::from_millis(250);
 /// How long a founder waits for join addresses that don't answer, in case they are starting too.
 const FOUNDER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a new node keeps trying while all that it gets is "wrong secret".
 const SECRET_PATIENCE: Duration = Duration::from_secs(2);
-const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+pub const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StartError {
@@ -38,6 +38,26 @@ pub enum StartError {
          start once with --rejoin, and it joins as a new node with its objects"
     )]
     Damaged,
+    #[error(
+        "the data folder has logs or objects, but its identity is gone; nothing was changed. If it is this \
+         cluster's, start once with --rejoin, and it joins as a new node with its objects. Otherwise give --data \
+         an empty folder"
+    )]
+    IdentityGone,
+    #[error(
+        "the data folder has an object store, but neither an identity nor a label says whose, and another \
+         cluster's objects would replace this one's. Set the folder aside, and give --data an empty one"
+    )]
+    Unlabelled,
+    #[error(
+        "the data folder's identity is of cluster {identity}, but its logs and objects are labelled as those of \
+         another cluster, {label}; nothing was changed. Set the folder aside, and give --data an empty one"
+    )]
+    MixedClusters { identity: ClusterId, label: ClusterId },
+    #[error(
+        "the data folder belongs to cluster {0}, and can rejoin only that; give --join the address of a member"
+    )]
+    NowhereToRejoin(ClusterId),
     #[error("the data folder has format {found}, newer than this program's {known}; upgrade kelpie")]
     NewerFormat { found: u32, known: u32 },
     #[error(
@@ -136,11 +156,16 @@ impl Node {
     }
 
     pub async fn join(self: &Rc<Self>, found: impl AsyncFnOnce()) -> Result<(), StartError> {
-        if self.ledger().number > 0 {
+        let is_new = self.ledger().number == 0;
+        if !is_new {
             self.return_to_cluster().await?;
         } else if !self.find_cluster().await? {
             found().await;
             self.found().await;
+        }
+        if is_new {
+            // Nothing may be stored here before the folder says which cluster it is for.
+            self.saver.settled().await;
         }
         // The founder of a mistaken cluster may give it up before admitting this node, which then has to follow.
         let abandoned = self.until_abandoned(async || self.ledger().member(self.identity.node).is_none());

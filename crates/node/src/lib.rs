@@ -15,6 +15,7 @@ mod drives;
 mod event_loop;
 mod holder_thread;
 mod inventory;
+mod label;
 mod leaks;
 mod nameless;
 mod report;
@@ -118,14 +119,18 @@ impl StartError {
 }
 
 impl Node {
-    /// Before [`open`](Self::open): turns a node that knows that it was removed or replaced, or whose identity is damaged, into
-    /// a new one that has only its objects.
-    pub async fn prepare_to_rejoin(env: &Env) -> Result<(), StartError> {
-        Ok(kelpie_membership::renew_identity(env, async || Wal::erase(&*env.folder).await).await?)
+    /// Before [`open`](Self::open): turns a node that knows that it was removed or replaced, or whose identity is
+    /// lost, into a new one that has only its objects. In the last case it waits until its own cluster answers.
+    pub async fn prepare_to_rejoin(env: &Env, config: &Config) -> Result<(), StartError> {
+        let contents = label::contents_of(&*env.folder).await?;
+        let erase_logs = async || Wal::erase(&*env.folder).await;
+        Ok(kelpie_membership::renew_identity(env, &config.membership, &contents, erase_logs).await?)
     }
 
     /// Touches only the folder. The caller runs the heartbeats, on a thread of their own if it has threads.
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
+        let contents = label::contents_of(&*env.folder).await?;
+        let cluster = contents.check(&env).await?;
         let erase_logs = async || Wal::erase(&*env.folder).await;
         let (membership, heartbeats) = Membership::open(env.clone(), config.membership, erase_logs).await?;
         let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
@@ -134,6 +139,10 @@ impl Node {
             HolderThread::start(&env, &membership, config.drives, config.scrub_period)
         );
         let ((wal, recovered), (holder, sibling)) = (wal?, store?);
+        // A node stores nothing before its first epoch, so somebody has put these here since.
+        if cluster.is_none() && holder.read(|there| there.holder.store().usage().objects).await > 0 {
+            return Err(kelpie_membership::StartError::Unlabelled.into());
+        }
         membership.set_keeper_incarnation(recovered.incarnation);
         let (identity, views) = (membership.identity().clone(), membership.views());
         let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
@@ -182,6 +191,7 @@ impl Node {
         peers.meet(sibling);
         let sibling = peers.introduce();
         node.holder.read(|there| there.meet(sibling)).await;
+        node.rt().spawn(node.clone().label_folder(contents.label.unwrap_or_default()));
         Ok((Opening(node), heartbeats))
     }
 

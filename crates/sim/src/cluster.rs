@@ -255,15 +255,18 @@ impl Cluster {
 
     /// What `--rejoin` does before a start.
     pub async fn prepare_to_rejoin(&self, index: usize) {
-        let process = self.machine(index).boot();
-        let env = process.env();
-        assert!(matches!(
-            process.spawn(async move { Node::prepare_to_rejoin(&env).await }).await,
-            Some(Ok(()))
-        ));
+        self.try_prepare_to_rejoin(index).await.expect("the folder may rejoin");
     }
 
-    fn boot(&self, index: usize, bootstrap: bool) {
+    pub async fn try_prepare_to_rejoin(&self, index: usize) -> Result<(), StartError> {
+        let process = self.machine(index).boot();
+        let (env, config) = (process.env(), self.config(index, false));
+        let outcome = process.spawn(async move { Node::prepare_to_rejoin(&env, &config).await }).await;
+        process.kill();
+        outcome.expect("nothing else ends the process")
+    }
+
+    fn config(&self, index: usize, bootstrap: bool) -> Config {
         let member = self.member(index);
         let join = self.members.borrow().iter().take(JOIN_ADDRESSES).map(|it| it.machine.address()).collect();
         let membership = kelpie_membership::Config {
@@ -279,7 +282,7 @@ impl Cluster {
             bootstrap,
             repair_after: self.layout.repair_after,
         };
-        let config = Config {
+        Config {
             membership,
             drives: DrivesConfig {
                 data_path: "/data".into(),
@@ -290,7 +293,11 @@ impl Cluster {
             staging: self.layout.staging,
             slow_request: Duration::from_secs(1),
             scrub_period: self.layout.scrub_period,
-        };
+        }
+    }
+
+    fn boot(&self, index: usize, bootstrap: bool) {
+        let (member, config) = (self.member(index), self.config(index, bootstrap));
         let (process, agreement_halted) = (member.machine.boot(), self.agreement_halted.clone());
         member.node.take();
         member.process.replace(Some(process.clone()));

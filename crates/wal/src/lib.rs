@@ -35,6 +35,7 @@ use crate::state::Shared;
 
 /// Heads stay in memory, and are written twice.
 pub const HEAD_SIZE_MAX: usize = 16 << 10;
+const FILE_PREFIX: &str = "wal";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
@@ -103,9 +104,14 @@ pub struct Wal {
 }
 
 impl Wal {
+    /// Whether the folder has any of the files that [`open`](Self::open) would read.
+    pub async fn exists_in(folder: &dyn Folder) -> Result<bool, FileError> {
+        Ok(folder.list().await?.iter().any(|name| name.starts_with(FILE_PREFIX)))
+    }
+
     /// Deletes the files that [`open`](Self::open) would read.
     pub async fn erase(folder: &dyn Folder) -> Result<(), FileError> {
-        for name in folder.list().await?.iter().filter(|name| name.starts_with("wal")) {
+        for name in folder.list().await?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
             folder.remove(name).await?;
         }
         folder.sync().await

@@ -75,7 +75,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: holder_thread.clone() };
     let joining = async {
         if settings.rejoin {
-            Node::prepare_to_rejoin(&env).await.on("rejoin with", &settings.data)?;
+            Node::prepare_to_rejoin(&env, &config(&settings)).await.on("rejoin with", &settings.data)?;
         }
         let (opening, heartbeats) =
             Node::open(env, config(&settings)).await.on("start on", &settings.data)?;

@@ -13,6 +13,7 @@ mod failover;
 mod filling;
 mod fleet;
 mod following;
+mod foreign;
 mod former_members;
 mod full_keepers;
 mod inodes;

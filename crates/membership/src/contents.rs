@@ -1,0 +1,50 @@
+//! Making sure that the logs and objects beside an identity are of its cluster.
+//!
+//! Two clusters number their disks and logs alike, so the data of one would pass for the other's, and replace it.
+//! Data is therefore served only beside a stored epoch of the cluster that the folder's label names.
+//!
+//! | The identity        | The label    | Logs or a store | Verdict                                            |
+//! |---------------------|--------------|-----------------|----------------------------------------------------|
+//! | has an epoch        | none, or its | any             | starts                                             |
+//! | has an epoch        | another's    | any             | refused                                            |
+//! | has none yet        | none         | any             | starts: nothing is stored before the first epoch   |
+//! | is gone             | none         | no              | starts, as a new node                              |
+//! | is gone             | none         | yes             | refused; may rejoin only if there is no store      |
+//! | is gone or has none | some         | any             | refused; may rejoin the label's cluster only       |
+
+use kelpie_env::{Env, FileError};
+use kelpie_types::ClusterId;
+
+use crate::StartError;
+use crate::folder::peek;
+
+/// What a data folder has besides its identity.
+pub struct Contents {
+    pub has_logs: bool,
+    pub has_store: bool,
+    /// The cluster that its label names. It gets one once that has had three hosts, and so can hold data.
+    pub label: Result<Option<ClusterId>, FileError>,
+}
+
+impl Contents {
+    /// Changes nothing. Gives the cluster of the folder's stored epoch, if it has one.
+    pub async fn check(&self, env: &Env) -> Result<Option<ClusterId>, StartError> {
+        let record = peek(env).await?;
+        if let Some(ledger) = record.as_ref().map(|record| &record.ledger).filter(|ledger| ledger.number > 0)
+        {
+            // A label that can't be read is written again.
+            return match self.label {
+                Ok(Some(label)) if !label.matches(ledger.cluster) => {
+                    Err(StartError::MixedClusters { identity: ledger.cluster, label })
+                }
+                _ => Ok(Some(ledger.cluster)),
+            };
+        }
+        match self.label.clone()? {
+            None if record.is_some() => Ok(None),
+            None if self.has_store => Err(StartError::Unlabelled),
+            None if !self.has_logs => Ok(None),
+            _ => Err(StartError::IdentityGone),
+        }
+    }
+}

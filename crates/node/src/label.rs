@@ -1,0 +1,42 @@
+//! The data directory's label, which says whose its logs and objects are even when its identity is lost.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::Folder;
+use kelpie_membership::{Contents, StartError};
+use kelpie_types::ClusterId;
+use kelpie_wal::Wal;
+
+use crate::Node;
+
+const RETRY: Duration = Duration::from_secs(5);
+
+pub(crate) async fn contents_of(folder: &dyn Folder) -> Result<Contents, StartError> {
+    Ok(Contents {
+        has_logs: Wal::exists_in(folder).await?,
+        has_store: kelpie_drives::has_store(folder).await?,
+        label: kelpie_drives::cluster_of(folder).await,
+    })
+}
+
+impl Node {
+    /// Labels the directory once the cluster has had three hosts. Until then it holds nothing, and may be given up.
+    /// `found` is what the label said at the start.
+    pub(crate) async fn label_folder(self: Rc<Self>, found: Option<ClusterId>) {
+        let is_established = |cluster: ClusterId| cluster != cluster.as_founded();
+        let mut views = self.peers.views();
+        let established = views.wait_for(|view| is_established(view.cluster)).await.map(|view| view.cluster);
+        let cluster = established.expect("the membership outlives the node");
+        if let Some(other) = found.filter(|found| !found.matches(cluster)) {
+            let error = StartError::MixedClusters { identity: cluster, label: other };
+            self.rt().halt(&error.to_string()).await
+        }
+        while found != Some(cluster)
+            && let Err(error) = kelpie_drives::label_data_directory(&*self.folder, cluster).await
+        {
+            tracing::warn!(%error, "can't label the data folder");
+            self.rt().sleep(RETRY).await;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Two clusters number their disks and logs alike, so the data directory of one must never be served in the other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_fake::{Drive, DriveImage, Machine};
+use kelpie_front::CacheMode;
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const SLOTS: u64 = 4;
+
+fn layout(nodes: usize, drives: usize) -> Layout {
+    Layout { drives, ..Layout::of(nodes) }
+}
+
+/// The folders of a node in another cluster, whose first disk has had more writes. The data directory comes first.
+fn retired_folders(drives: usize) -> Vec<DriveImage> {
+    Cluster::simulate(100, layout(3, drives), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        for _ in 0..50 {
+            write_slots(&guest, SLOTS, 9).await;
+        }
+        drop(guest);
+        cluster.sleep(4 * QUIET).await;
+        cluster.machine(1).kill();
+        cluster.machine(1).drives().iter().map(Drive::copy).collect()
+    })
+}
+
+async fn fill(cluster: &Cluster) {
+    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+    cluster.sleep(4 * QUIET).await;
+}
+
+fn remove(drive: &Drive, prefix: &str) {
+    drive.files().iter().filter(|name| name.starts_with(prefix)).for_each(|name| drive.remove_file(name));
+}
+
+fn lose_identity(drive: &Drive) {
+    remove(drive, "member-");
+}
+
+fn damage_identity(drive: &Drive) {
+    ["member-a", "member-b"].iter().for_each(|name| drive.flip_bit_at(name, 25));
+}
+
+fn contents(drive: &Drive) -> Vec<(String, Option<Bytes>)> {
+    drive.files().into_iter().map(|name| (name.clone(), drive.read_file(&name))).collect()
+}
+
+/// Gives the folder to a newcomer, which is started in every way. `refusal` is what `--rejoin` says.
+fn expect_refused(drives: usize, folder: &DriveImage, change: fn(&Drive), refusal: &str) {
+    Cluster::simulate(0, layout(4, drives), async |cluster| {
+        fill(&cluster).await;
+        let newcomer = cluster.add(cluster.size());
+        let drive = cluster.machine(newcomer).drive();
+        drive.restore(folder);
+        change(&drive);
+        let before = contents(&drive);
+        for start in [Cluster::start, Cluster::found] {
+            start(&cluster, newcomer);
+            cluster.sleep(secs(10)).await;
+            assert!(cluster.member(newcomer).exit_reason().is_some(), "another cluster's folder is served");
+        }
+        let error = cluster.try_prepare_to_rejoin(newcomer).await.unwrap_err().to_string();
+        assert!(error.contains(refusal), "{error}");
+        assert!(contents(&drive) == before, "the folder was changed");
+
+        cluster.destroy(newcomer);
+        cluster.start(newcomer);
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+    });
+}
+
+#[test]
+fn another_clusters_objects_are_refused_with_their_identity_gone_or_damaged() {
+    let folder = &retired_folders(0)[0];
+    for change in [lose_identity, damage_identity] {
+        expect_refused(0, folder, change, "answers for another cluster");
+    }
+}
+
+#[test]
+fn so_are_its_logs() {
+    let folder = &retired_folders(1)[0];
+    for change in [lose_identity, damage_identity] {
+        expect_refused(1, folder, change, "answers for another cluster");
+    }
+}
+
+#[test]
+fn so_is_its_drive_as_a_data_directory() {
+    expect_refused(0, &retired_folders(1)[1], |_| (), "answers for another cluster");
+}
+
+#[test]
+fn so_are_objects_that_have_lost_their_label_too() {
+    let change = |drive: &Drive| ["member-", "cluster-"].iter().for_each(|prefix| remove(drive, prefix));
+    expect_refused(0, &retired_folders(0)[0], change, "neither an identity nor a label");
+}
+
+#[test]
+fn a_members_identity_does_not_vouch_for_another_clusters_data() {
+    let folder = &retired_folders(0)[0];
+    Cluster::simulate(0, Layout::of(4), async |cluster| {
+        let drive = cluster.machine(3).drive();
+        cluster.machine(3).kill();
+        let identity = ["member-a", "member-b"].map(|name| (name, drive.read_file(name).unwrap()));
+        drive.restore(folder);
+        identity.into_iter().for_each(|(name, bytes)| drive.write_file(name, bytes.into()));
+        cluster.start(3);
+        cluster.sleep(secs(10)).await;
+        assert!(cluster.member(3).exit_reason().is_some_and(|reason| reason.contains("another cluster")));
+    });
+}
+
+#[test]
+fn a_folder_whose_identity_is_gone_or_damaged_rejoins_its_own_cluster_with_its_objects() {
+    for change in [lose_identity, damage_identity] {
+        Cluster::simulate(0, Layout::of(5), async |cluster| {
+            fill(&cluster).await;
+            let holder = locate(&cluster, "disk").await.1[0];
+            cluster.machine(holder).kill();
+            change(&cluster.machine(holder).drive());
+            cluster.start(holder);
+            cluster.sleep(secs(1)).await;
+            assert!(cluster.member(holder).exit_reason().is_some_and(|reason| reason.contains("--rejoin")));
+
+            cluster.prepare_to_rejoin(holder).await;
+            cluster.start(holder);
+            assert_eq!(cluster.until_healthy(RECOVERY).await.recovery.bytes_copied, 0);
+            expect_three_copies(&cluster, "disk").await;
+            expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+        });
+    }
+}
+
+/// Says whether the founder had yet to serve when it was stopped, after that many syncs.
+fn crash_founder(syncs: u64, crash: fn(&Machine)) -> bool {
+    Cluster::simulate(syncs, Layout::of(3), async |cluster| {
+        cluster.nodes().for_each(|index| cluster.destroy(index));
+        let founder = cluster.machine(0);
+        let due = founder.drive().counters().syncs + syncs;
+        cluster.found(0);
+        while founder.drive().counters().syncs < due && cluster.try_server(0).is_none() {
+            cluster.sleep(Duration::from_micros(100)).await;
+        }
+        let was_early = cluster.try_server(0).is_none();
+        crash(&founder);
+        cluster.found(0);
+        (1..3).for_each(|index| cluster.start(index));
+        cluster.until_healthy(RECOVERY).await;
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 1).await, 1, 1).await;
+        was_early
+    })
+}
+
+#[test]
+fn a_founder_that_crashes_at_any_step_of_its_first_start_starts_again() {
+    for crash in [Machine::kill, Machine::power_cut] {
+        let steps = (0..).take_while(|&syncs| crash_founder(syncs, crash)).count();
+        assert!(steps >= 10, "only {steps} steps");
+    }
+}
