@@ -104,15 +104,18 @@ impl Writer {
     }
 
     /// The removed copies that are next to be logged as such. Forgets those that the log never knew.
-    fn doomed(&self, in_the_way: &[ObjectId]) -> Vec<ObjectId> {
+    fn doomed(&self, in_the_way: &mut Vec<ObjectId>) -> Vec<ObjectId> {
         let mut index = self.shared.index.borrow_mut();
-        let doomed: Vec<_> = index.doomed.iter().copied().take(BURIALS_MAX).collect();
+        let mut doomed: Vec<_> = index.doomed.iter().copied().take(BURIALS_MAX).collect();
         // No commit is under way now, so those without a row were removed before they were ever made.
-        for &object in doomed.iter().chain(in_the_way) {
+        for &object in doomed.iter().chain(&*in_the_way) {
             if index.table.get(object).is_none() {
                 index.doomed.remove(&object);
             }
         }
+        // Staging may make one of those anew before the burials, and that copy is to stay.
+        doomed.retain(|object| index.doomed.contains(object));
+        in_the_way.retain(|object| index.doomed.contains(object));
         doomed
     }
 
@@ -126,8 +129,8 @@ impl Writer {
         // With this held, no staged write is under way, and later ones will see what the jobs have claimed.
         let appending = shared.appending.lock().await;
         let mut jobs = Jobs::gather(&shared);
-        let in_the_way = std::mem::take(&mut jobs.in_the_way);
-        let mut doomed = self.doomed(&in_the_way);
+        let mut in_the_way = std::mem::take(&mut jobs.in_the_way);
+        let mut doomed = self.doomed(&mut in_the_way);
         let log_has_room = shared.log.top_up().await;
         drop(appending);
         let mut batch = Batch::new(&shared, &allocator);

@@ -103,3 +103,32 @@ fn a_staged_write_that_finds_its_pages_gone_from_a_full_drive_is_refused() {
     assert_eq!((rig.store.info(staged(0)), rig.blocks(staged(1))), (None, stage(1, 8).blocks));
     rig.assert_empties();
 }
+
+/// A staged object is removed while a fetch of it has yet to store anything, and is stored `delay` later.
+fn stage_after_removal(is_fetched: bool, delay: Duration) {
+    let mut rig = Rig::new(1);
+    (1..=90).for_each(|slot| rig.merge(write(object(slot), 0..64, 1, 0)).unwrap());
+    rig.rest();
+    rig.power_cycle();
+    rig.rest();
+    let latency = Duration::from_millis(10);
+    rig.drive.set_latency(latency..=latency);
+    let late = ObjectId { birth: Position::FIRST_STAGED, ..object(100) };
+    let fetch = is_fetched.then(|| rig.store.transfer(late));
+    rig.store.remove(late);
+    // These keep the writer's batch waiting for the drive.
+    (1..=90).for_each(|slot| rig.store.remove(object(slot)));
+    rig.world.run_for(delay);
+    rig.merge(write(late, 0..8, late.birth.0, 0)).unwrap();
+    drop(fetch);
+    rig.rest();
+    assert!(rig.store.info(late).is_some(), "after {delay:?}, a copy that was answered for is gone");
+    assert_eq!(rig.store.usage().objects, 1);
+}
+
+#[test]
+fn a_copy_that_is_staged_after_its_removal_is_not_buried() {
+    for is_fetched in [false, true] {
+        (0..10).for_each(|millis| stage_after_removal(is_fetched, Duration::from_millis(millis)));
+    }
+}
