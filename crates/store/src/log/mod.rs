@@ -28,6 +28,8 @@ const PAGES_PER_FILE: u64 = 256 * MIB;
 const HEADROOM: u64 = MIB / 4;
 /// An answer waits only for the first mirror's fsync. The second is synced once in this many pages.
 const MIRROR_LAG_MAX: u64 = 64;
+/// How many pages are searched for the end of a commit. Few commits are a tenth as long.
+const LOOK_AHEAD: usize = 4 * MIB as usize;
 
 /// A place between two commits.
 #[derive(Clone, Copy)]
@@ -106,22 +108,37 @@ impl Log {
         if self.head.is_readable().await { Ok(()) } else { Err(Unreadable::Drive) }
     }
 
-    /// `None` only if what both mirrors really hold is no good.
+    /// `None` only if what both mirrors really hold is no good, or is on a bad sector where the log may end.
     async fn read_surely<T>(
         &self,
         number: u64,
         decode: impl Fn(&Bytes) -> Option<T>,
     ) -> Result<Option<T>, FileError> {
-        let mut outcome = Ok(None);
+        let mut failures = Vec::new();
         for mirror in &self.mirrors {
             let read = mirror.read_surely(&self.witness, number, |bytes| decode(bytes).is_some());
             match read.await.map(|it| decode(&it)) {
                 Ok(None) => {}
                 Ok(found) => return Ok(found),
-                Err(error) => outcome = Err(error),
+                Err(error) => failures.push((mirror, error)),
             }
         }
-        outcome
+        // A power cut can leave the sector that was being written unreadable, and the other mirror without the page.
+        for (mirror, error) in failures {
+            if !mirror.is_on_bad_sector(&self.witness, number).await || self.goes_on_far_after(number).await {
+                return Err(error);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether later commits show that both mirrors once had this page synced. It isn't a torn end then, and what
+    /// follows is too much to give up while the sector may yet be read.
+    async fn goes_on_far_after(&self, number: u64) -> bool {
+        let numbers: Vec<u64> = (number + MIRROR_LAG_MAX..).take(LOOK_AHEAD).collect();
+        let pages = numbers.iter().zip(self.mirrors[0].read(&numbers, Via::Drive).await);
+        let mut good = pages.filter_map(|(&number, bytes)| Page::decode(number, &bytes));
+        good.any(|page| page.last) && good.next().is_some()
     }
 
     /// Reads the next `count` pages of both mirrors, going round and round. Nothing else reads them until the

@@ -1,7 +1,8 @@
 //! Damage in chosen places, and what it costs.
 
+use kelpie_fake::Drive;
 use kelpie_store::{OpenError, ReadError, Space, Store};
-use kelpie_types::{BlockMask, Position, crc32c};
+use kelpie_types::{BLOCK_SIZE, BlockMask, Position, crc32c};
 
 use crate::rig::{Rig, data, object, write};
 
@@ -39,6 +40,48 @@ fn scrubbing_mends_either_mirror_of_the_log() {
     assert_eq!(rig.blocks(a), write(a, [0], 1, 0).blocks);
 }
 
+fn newest_log_page(drive: &Drive) -> u64 {
+    let log = drive.read_file("store-log-a-0").unwrap();
+    (log.iter().rposition(|&byte| byte != 0).unwrap() / BLOCK_SIZE * BLOCK_SIZE) as u64
+}
+
+/// The second mirror is synced only now and then, so after a power cut the first has the newest pages alone.
+#[test]
+fn a_bad_sector_in_the_logs_newest_page_costs_no_more_than_a_flipped_bit() {
+    let spoilers: [fn(&Drive, u64); 3] = [
+        |drive, at| drive.flip_bit_at("store-log-a-0", at),
+        |drive, at| drive.break_sector("store-log-a-0", at),
+        |drive, at| ["store-log-a-0", "store-log-b-0"].iter().for_each(|name| drive.break_sector(name, at)),
+    ];
+    for spoil in spoilers {
+        let mut rig = Rig::new(0);
+        rig.merge(write(object(1), 0..8, 1, 0)).unwrap();
+        rig.rest();
+        rig.merge(write(object(2), [0], 1, 0)).unwrap();
+        rig.machine.power_cut_losing_all();
+        spoil(&rig.drive, newest_log_page(&rig.drive));
+        rig.boot();
+        rig.merge(write(object(2), [0], 1, 0)).unwrap();
+        rig.power_cycle();
+        assert_eq!(rig.blocks(object(1)), write(object(1), 0..8, 1, 0).blocks);
+        assert_eq!(rig.blocks(object(2)), write(object(2), [0], 1, 0).blocks);
+    }
+}
+
+#[test]
+fn bad_sectors_far_from_the_logs_end_do_not_cut_it() {
+    let rig = Rig::new(0);
+    rig.merge(write(object(0), [0], 1, 0)).unwrap();
+    let early = newest_log_page(&rig.drive);
+    (1..80).for_each(|slot| rig.merge(write(object(slot), [0], 1, 0)).unwrap());
+    rig.machine.kill();
+    let before = rig.drive.read_file("store-log-a-0");
+    ["store-log-a-0", "store-log-b-0"].iter().for_each(|name| rig.drive.break_sector(name, early));
+    let env = rig.machine.boot().env();
+    assert!(rig.run(Store::open(env.rt, env.folder, rig.options)).is_err());
+    assert!(rig.drive.read_file("store-log-a-0") == before);
+}
+
 #[test]
 fn a_copy_whose_map_is_lost_is_forgotten_alone() {
     let (mut rig, a, b) = (Rig::new(0), object(0), object(1));
@@ -62,7 +105,7 @@ fn a_copy_whose_map_is_lost_is_forgotten_alone() {
 
 #[test]
 fn a_failed_write_or_fsync_halts_the_node() {
-    for fail in [kelpie_fake::Drive::fail_writes, kelpie_fake::Drive::fail_syncs] {
+    for fail in [Drive::fail_writes, Drive::fail_syncs] {
         let rig = Rig::new(0);
         fail(&rig.drive, 1.0);
         let store = rig.store.clone();
