@@ -145,11 +145,14 @@ impl Drives {
         let mut sources = self.holding(object);
         sources.retain(|source| !Rc::ptr_eq(source, &target));
         let mut is_settled = !best.damaged;
+        let mut has_come_back = false;
         for source in &sources {
             self.copy_between(source, &target, object).await;
+            // The holder may have dropped it meanwhile, and doesn't expect to have it again.
+            has_come_back |= source.store.info(object).is_none();
             is_settled &= drop_source(source, &target, object);
         }
-        if self.info(object).is_some_and(|now| now.coverage != best.coverage) {
+        if self.info(object).is_some_and(|now| has_come_back || now.coverage != best.coverage) {
             self.changes.borrow_mut().gained.insert(object.partition());
             self.changed.notify();
         }
@@ -202,4 +205,59 @@ fn drop_source(source: &Volume, target: &Volume, object: ObjectId) -> bool {
         source.store.remove(object);
     }
     is_covered
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kelpie_front::{DriveAction, DriveCommand};
+    use kelpie_store::Space;
+    use kelpie_types::{BlockData, Change, ClusterId};
+
+    use super::*;
+    use crate::Config;
+
+    /// Drops the node's only copy `delay` after its drive began to drain. Says whether the move brought it back.
+    fn drop_while_moving(delay: Duration) -> bool {
+        let world = kelpie_fake::World::new(0);
+        let (machine, paths) = (world.machine("a:1"), ["/a".to_owned(), "/b".to_owned()]);
+        paths.iter().for_each(|path| drop(machine.mount_new(path)));
+        let process = machine.boot();
+        let (env, mounts) = (process.env(), Rc::new(process.clone()));
+        let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
+        world.run(async {
+            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config).await.unwrap();
+            drives.set_cluster(ClusterId(1));
+            env.rt.sleep(Duration::from_secs(1)).await;
+            let (object, coverage) = (ObjectId::default(), Coverage::span(Position(4), Position(5)));
+            let content = Content::Data(BlockData::new(object, 0, vec![1; BLOCK_SIZE].into()));
+            let blocks = vec![Block { index: 0, position: Position(5), floor: Position(4), content }];
+            drives
+                .merge(vec![Change { object, coverage: coverage.clone(), blocks }], Space::Normal)
+                .await
+                .unwrap();
+
+            let listed = drives.describe();
+            let path = listed.drives.into_iter().find(|drive| drive.objects == 1).unwrap().path;
+            let drain =
+                DriveCommand { path, action: DriveAction::Drain { on: true }, revision: listed.revision };
+            drives.execute(drain).await.unwrap();
+            env.rt.sleep(delay).await;
+            drives.changes.take();
+            assert!(drives.remove_covered(object, &coverage));
+            env.rt.sleep(Duration::from_secs(1)).await;
+            let is_back = drives.info(object).is_some();
+            let is_reported = drives.changes.take().gained.contains(&object.partition());
+            assert_eq!(is_back, is_reported, "after {delay:?}: a copy came back unnoticed");
+            is_back
+        })
+    }
+
+    #[test]
+    fn a_copy_that_a_move_brings_back_after_it_was_dropped_is_reported() {
+        let outcomes: Vec<_> =
+            (0..40).map(|step| drop_while_moving(Duration::from_micros(100 * step))).collect();
+        assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+    }
 }

@@ -1,0 +1,23 @@
+# Bug 63: a patch that is dropped while it moves between drives keeps health `degraded`
+
+Status: fixed.
+
+## How it showed
+
+While drives were draining, `status` said for minutes that some copies held only recent writes, with nothing to copy.
+
+## Cause
+
+The holder dropped a surplus patch while the mover was writing it to another drive, and considered its partition settled. The move then landed with the same coverage, so the mover reported nothing.
+
+## Fix
+
+If a move's source has gone by the time that it ends, and the node has the object, the mover reports the partition as gained. The holder then compares it again, and drops the patch.
+
+## Cost
+
+None.
+
+## Tests
+
+`a_copy_that_a_move_brings_back_after_it_was_dropped_is_reported` drops the copy at 40 moments of a move, and fails without the fix.
