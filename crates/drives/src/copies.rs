@@ -135,8 +135,17 @@ impl Drives {
         self.best(object).map(|(_, copy)| copy)
     }
 
+    /// Even on a drive that is stalled, as its store's writer may be by waiting for that very map.
     pub fn is_map_on_bad_sectors(&self, object: ObjectId) -> bool {
-        self.best(object).is_some_and(|(volume, _)| volume.store.is_map_on_bad_sectors(object))
+        self.adopted().iter().any(|volume| volume.store.is_map_on_bad_sectors(object))
+    }
+
+    /// The objects that stalled drives have such a copy of.
+    pub fn stalled_on_bad_sectors(&self) -> Vec<ObjectId> {
+        let unreadable = |volume: Rc<Volume>| {
+            volume.store.damaged().into_iter().filter(move |&it| volume.store.is_map_on_bad_sectors(it))
+        };
+        self.adopted().into_iter().filter(|volume| !volume.is_serving()).flat_map(unreadable).collect()
     }
 
     /// What all the stores give, sorted and without repeats.

@@ -171,6 +171,12 @@ impl Drives {
         self.serving.borrow().clone()
     }
 
+    /// The open stores, serving or not, but for any that has yet to show whose it is, and may be another cluster's.
+    fn adopted(&self) -> placement::Volumes {
+        let listed = self.listed.borrow();
+        listed.iter().filter_map(|drive| drive.volume()).filter(|volume| volume.is_adopted.get()).collect()
+    }
+
     fn path_of(&self, drive: &Drive) -> String {
         drive.entry().path.unwrap_or_else(|| self.config.data_path.clone())
     }

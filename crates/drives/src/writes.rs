@@ -103,10 +103,19 @@ impl Drives {
 
     /// Removes garbage, even from drives that are stalled.
     pub fn remove(&self, object: ObjectId) {
-        let listed = self.listed.borrow();
-        let volumes = listed.iter().filter_map(|drive| drive.volume());
-        // One that has yet to show whose it is may be another cluster's.
-        volumes.filter(|volume| volume.is_adopted.get()).for_each(|volume| volume.store.remove(object));
+        self.adopted().iter().for_each(|volume| volume.store.remove(object));
+    }
+
+    /// Removes those copies of an object whose maps are on bad sectors, even from drives that are stalled, if they
+    /// cover no more than is `safe` elsewhere. Says whether there were any.
+    pub fn remove_unreadable(&self, object: ObjectId, safe: &Coverage) -> bool {
+        let mut volumes = self.adopted();
+        volumes.retain(|volume| {
+            let is_covered = volume.store.info(object).is_some_and(|it| safe.includes(&it.coverage));
+            is_covered && volume.store.is_map_on_bad_sectors(object)
+        });
+        volumes.iter().for_each(|volume| volume.store.remove(object));
+        !volumes.is_empty()
     }
 
     /// Removes those copies of an object that cover no more than is `safe` elsewhere, and says whether there

@@ -44,6 +44,11 @@ impl Holder {
                     stubborn.push(object);
                 }
             }
+            for object in self.store.stalled_on_bad_sectors() {
+                if self.drop_if_unreadable(object).await {
+                    wanted.insert(object.partition());
+                }
+            }
             if round % PATCH_INTERVALS == 0 {
                 let lasting = self.lasting_patches(&mut old_patches);
                 stubborn.extend(self.set_final_patches_aside(lasting).await);
@@ -143,13 +148,12 @@ impl Holder {
             let Ok(reply) = self.peers.call(holder, Inspect::verify(object), PATIENCE).await else {
                 continue;
             };
-            if let Some((theirs, mine)) = reply.held().next().zip(self.store.info(object))
+            if let Some(theirs) = reply.held().next()
                 && !theirs.damaged
-                && theirs.coverage.includes(&mine.coverage)
-                && self.store.is_map_on_bad_sectors(object)
+                && self.store.remove_unreadable(object, &theirs.coverage)
             {
                 tracing::warn!(%object, "dropping a copy whose block map is on bad sectors, to fetch it anew");
-                return self.store.remove_covered(object, &theirs.coverage);
+                return true;
             }
         }
         false

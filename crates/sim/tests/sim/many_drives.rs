@@ -218,6 +218,31 @@ fn a_drive_that_is_emptied_under_its_node_is_given_up_and_can_be_added_again() {
     });
 }
 
+/// Reads that are slow to fail keep the store's writer waiting until the drive is left aside.
+#[test]
+fn a_map_on_bad_sectors_costs_its_copy_and_not_its_drive() {
+    Cluster::simulate(0, Layout { drives: 2, ..with_maps_on_drives(3) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 1, 1).await;
+        widen_slot(&guest, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        restart(&cluster, VICTIM).await;
+        let path =
+            drives(&cluster, VICTIM).await.into_iter().max_by_key(|drive| drive.used_bytes).unwrap().path;
+        let (device, latency) = (cluster.machine(VICTIM).mounted(&path).unwrap(), Duration::from_millis(40));
+        leaves(&device, 1).into_iter().for_each(|offset| device.break_sector("store-data-0", offset));
+        device.set_latency(latency..=latency);
+
+        write_slots(&guest, 1, 2).await;
+        until(&cluster, &path, |drive| drive.state == DriveState::Stalled).await;
+        cluster.sleep(secs(60)).await;
+        assert_eq!(drive(&cluster, &path).await.state, DriveState::Ok, "one leaf has cost its whole drive");
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        expect_slots(&guest, 1, 2).await;
+    });
+}
+
 #[test]
 fn the_probe_of_a_drive_that_reads_rubbish_is_not_fooled_by_the_page_cache() {
     Cluster::simulate(0, layout(3), async |cluster| {
