@@ -3,6 +3,9 @@
 //! There are three nodes, so nobody can stand in for the one whose drive fails. How long guests wait is tested in
 //! the simulator, and printed here.
 
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::harness::{Cluster, Device, Image, Load, MIB, number, until};
@@ -95,7 +98,10 @@ struct Rig {
 impl Rig {
     /// Also gives what the disk `vm` holds.
     fn start(repair_after: &str) -> (Self, Image) {
-        let mut cluster = Cluster::plan(3, &[("repair-after", repair_after)]);
+        Self::launch(Cluster::plan(3, &[("repair-after", repair_after)]))
+    }
+
+    fn launch(mut cluster: Cluster) -> (Self, Image) {
         let (path, plain) = (cluster.plan_drive(VICTIM, "device"), cluster.plan_drive(VICTIM, "plain"));
         let device = Device::new(&cluster, "device");
         // A drive's share follows its size, so the plain one must be as small. A restart empties it.
@@ -182,6 +188,27 @@ fn a_device_that_hangs_is_repaired_and_used_again_when_it_answers() {
         await_objects(&rig.cluster, &rig.path);
     });
     rig.cluster.await_three_copies_and_no_more();
+}
+
+// Known issue: bug 52.
+#[test]
+#[should_panic(expected = "a hung drive keeps the data folder locked")]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
+fn a_node_with_a_hung_drive_can_be_killed_and_started_again() {
+    let mut cluster = Cluster::plan(3, &[]);
+    // With this engine a thread is sure to be in the probe's sync once the drive has stalled.
+    cluster.environment.push(("KELPIE_IO_ENGINE", "threads"));
+    let (rig, _) = Rig::launch(cluster);
+    rig.device.hang();
+    rig.await_drive(|drive| drive["state"] == "stalled");
+    rig.cluster.run(&format!("drive remove n1 {} --force", rig.path));
+    kill_process(Pid::from_raw(rig.cluster.pid(VICTIM) as i32).unwrap(), Signal::KILL).unwrap();
+    let folder = std::fs::File::open(rig.cluster.data(VICTIM)).unwrap();
+    let is_free = |_| {
+        std::thread::sleep(Duration::from_millis(100));
+        folder.try_lock().is_ok()
+    };
+    assert!((0..50).any(is_free), "a hung drive keeps the data folder locked");
 }
 
 #[test]
