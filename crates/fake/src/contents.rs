@@ -15,6 +15,13 @@ static ZEROS: [u8; ALIGNMENT] = [0; ALIGNMENT];
 /// By offset. Pages of zeros are left out.
 type Pages = BTreeMap<u64, Bytes>;
 
+fn flip_bit(pages: &mut Pages, offset: u64, bit: u8) {
+    let at = offset - offset % PAGE;
+    let mut page = pages.get(&at).map_or(&ZEROS[..], |page| page).to_vec();
+    page[(offset - at) as usize] ^= 1 << bit;
+    pages.insert(at, page.into());
+}
+
 pub(crate) enum Edit {
     Write(Range<u64>, Pages),
     Reserve(Range<u64>),
@@ -56,6 +63,15 @@ impl Edit {
         match self {
             Self::Write(range, _) | Self::Reserve(range) => range.clone(),
             Self::Punch(_) | Self::Truncate(_) => 0..0,
+        }
+    }
+
+    /// Does nothing unless it writes that byte.
+    pub fn flip_bit(&mut self, offset: u64, bit: u8) {
+        if let Self::Write(range, pages) = self
+            && range.contains(&offset)
+        {
+            flip_bit(pages, offset, bit);
         }
     }
 
@@ -182,10 +198,7 @@ impl Contents {
     /// Does nothing beyond the end of the file.
     pub fn flip_bit(&mut self, offset: u64, bit: u8) {
         if offset < self.size {
-            let at = offset - offset % PAGE;
-            let mut page = self.read(at, ALIGNMENT).to_vec();
-            page[(offset - at) as usize] ^= 1 << bit;
-            self.pages.insert(at, page.into());
+            flip_bit(&mut self.pages, offset, bit);
         }
     }
 }

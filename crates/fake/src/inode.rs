@@ -128,5 +128,7 @@ impl Inode {
     pub fn flip_bit(&mut self, offset: u64, bit: u8) {
         self.cached.flip_bit(offset, bit);
         self.durable.flip_bit(offset, bit);
+        // Or a sync would mend the durable page behind the back of the cached one.
+        self.pending.iter_mut().for_each(|pending| pending.edit.flip_bit(offset, bit));
     }
 }
