@@ -395,10 +395,11 @@ pub fn drain_under_load() {
             }
         };
         let longest = disk.under_load(&cluster, drains).await;
-        assert!(longest < secs(1), "a guest waited {longest:?}");
         cluster.sleep(2 * QUIET).await;
         expect_three_copies(&cluster, "disk").await;
         disk.expect_whole(&cluster).await;
+        // Last, so that a long wait doesn't hide a missing copy.
+        assert!(longest < secs(1), "a guest waited {longest:?}");
     });
 }
 
