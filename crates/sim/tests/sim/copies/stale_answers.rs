@@ -50,6 +50,7 @@ fn lost_slots(seed: u64, fault: Fault) -> Vec<u64> {
             cluster.destroy(index);
             cluster.start(index);
         }
+        cluster.confirm_voters().await;
         cluster.sleep(secs(60)).await;
         let (guest, mut lost) = (cluster.server(1).open("disk").await.unwrap(), Vec::new());
         for slot in 0..SLOTS {
