@@ -5,8 +5,10 @@
 
 use std::ffi::OsString;
 use std::fmt::Display;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use kelpie_env::Bounds;
 use kelpie_os::Engine;
@@ -66,6 +68,11 @@ pub fn bounds() -> Result<Bounds> {
 /// Where systemd waits to hear that the node has started.
 pub fn notify_socket() -> Option<OsString> {
     value("NOTIFY_SOCKET")
+}
+
+/// How long systemd lets the node go without a sign of life.
+pub fn watchdog_timeout() -> Result<Option<Duration>> {
+    Ok(parsed::<NonZeroU64>("WATCHDOG_USEC")?.map(|micros| Duration::from_micros(micros.get())))
 }
 
 fn value(name: &str) -> Option<OsString> {

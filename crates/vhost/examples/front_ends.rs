@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::BufMut;
 use kelpie_nbd_wire::transmission::{Command, Request, SimpleReply};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vhost::vhost_user::Frontend;
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -93,7 +94,8 @@ struct Vhost {
 
 impl Vhost {
     fn connect(socket: &str) -> Self {
-        let file = rustix::fs::memfd_create("guest", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+        let file = memfd_create("guest", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING).unwrap();
+        fcntl_add_seals(&file, SealFlags::SHRINK).unwrap();
         let file = Arc::new(std::fs::File::from(file));
         file.set_len(MEMORY_SIZE).unwrap();
         let range = (GuestAddress(0), MEMORY_SIZE as usize, Some(FileOffset::from_arc(file.clone(), 0)));

@@ -16,6 +16,7 @@ use vhost::vhost_user::{BackendReqHandler, Error, GpuBackend, Result, VhostUserB
 
 use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
 use crate::inflight;
+use crate::shared::{check_eventfd, check_memory, check_unix_socket};
 
 pub enum Command {
     Features(u64),
@@ -68,7 +69,7 @@ impl Control {
                 }
             };
             if !matches!(end, Error::Disconnected | Error::SocketBroken(_)) && !relay.session.is_closed() {
-                warn!(error = %end, "cannot understand a vhost-user client");
+                warn!(error = %end, "refused a vhost-user client");
             }
         })?;
         Ok(Self { messages, stream })
@@ -117,6 +118,7 @@ impl Relay {
             && let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = attached.drain().next()
             && let Some(socket) = sockets.next()
         {
+            check_unix_socket(&socket)?;
             self.tell(Command::Notices(socket))?;
         }
         Ok(())
@@ -173,10 +175,12 @@ impl VhostUserBackendReqHandler for Relay {
         files: Vec<File>,
         _: Option<bool>,
     ) -> Result<Option<Vec<u64>>> {
+        check_memory(files.iter().zip(regions.iter().map(|region| region.memory_size)))?;
         self.tell(Command::MemoryTable(regions.iter().copied().zip(files).collect())).map(|()| None)
     }
 
     fn set_log_base(&self, log: &VhostUserLog, file: File) -> Result<()> {
+        check_memory([(&file, log.mmap_size)])?;
         self.tell(Command::Log(*log, file))
     }
 
@@ -185,6 +189,7 @@ impl VhostUserBackendReqHandler for Relay {
     }
 
     fn set_inflight_fd(&self, shape: &VhostUserInflight, file: File) -> Result<()> {
+        check_memory([(&file, shape.mmap_size)])?;
         self.tell(Command::Inflight(*shape, file))
     }
 
@@ -217,10 +222,12 @@ impl VhostUserBackendReqHandler for Relay {
     }
 
     fn set_vring_kick(&self, index: u8, kick: Option<File>) -> Result<()> {
+        kick.iter().try_for_each(check_eventfd)?;
         self.ring(index, RingCommand::Kick(kick.ok_or(Error::InvalidOperation("rings aren't polled"))?))
     }
 
     fn set_vring_call(&self, index: u8, call: Option<File>) -> Result<()> {
+        call.iter().try_for_each(check_eventfd)?;
         self.ring(index, RingCommand::Call(call))
     }
 

@@ -14,6 +14,7 @@ mod config;
 mod control;
 mod folder;
 mod inflight;
+mod interrupt;
 mod mark;
 mod memory;
 mod note;
@@ -22,6 +23,7 @@ mod request;
 mod resize;
 mod ring;
 mod session;
+mod shared;
 mod unsaved;
 
 use std::fs::File;

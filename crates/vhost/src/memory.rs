@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
+use rustix::mm::{Advice, madvise};
 use vhost::vhost_user::message::{VhostUserLog, VhostUserMemoryRegion};
 use vm_memory::{
     Bytes, FileOffset, GuestAddress, GuestMemoryError, GuestMemoryMmap, GuestRegionMmap, MmapRegion,
@@ -37,13 +38,19 @@ impl UnreadLog {
     }
 }
 
-/// Checks the file's length, since touching a mapping beyond it would kill the node.
+/// Checks the file's length, since touching a mapping beyond it would kill the node. Its seal has been checked already.
 pub fn map(file: File, offset: u64, size: u64) -> Result<MmapRegion, Hangup> {
     let length = file.metadata()?.len();
     if offset.checked_add(size).is_none_or(|end| end > length) {
         return Err(Hangup::Protocol("shared memory is shorter than it claims"));
     }
-    Ok(MmapRegion::from_file(FileOffset::new(file, offset), size as usize).map_err(io::Error::other)?)
+    let region =
+        MmapRegion::from_file(FileOffset::new(file, offset), size as usize).map_err(io::Error::other)?;
+    // Or a core file would hold all of every guest's memory.
+    // SAFETY: the range is the mapping just made, and this advice changes neither its contents nor its protection.
+    unsafe { madvise(region.as_ptr().cast(), region.size(), Advice::LinuxDontDump) }
+        .map_err(io::Error::from)?;
+    Ok(region)
 }
 
 impl Memory {

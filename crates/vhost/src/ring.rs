@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::Write;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
@@ -15,6 +14,7 @@ use vm_memory::{Bytes, GuestAddress};
 use crate::chain::Chain;
 use crate::config::QUEUE_SIZE_MAX;
 use crate::inflight::Record;
+use crate::interrupt::Interrupt;
 use crate::memory::Memory;
 use crate::queued::Queued;
 use crate::{Hangup, watch};
@@ -24,7 +24,7 @@ pub struct Ring {
     pub enabled: bool,
     /// Set from start to stop.
     kick: Option<AsyncFd<File>>,
-    call: Option<File>,
+    call: Option<Interrupt>,
     record: Option<Record>,
     /// Heads that an earlier life took and didn't answer.
     inherited: VecDeque<u16>,
@@ -149,10 +149,7 @@ impl Ring {
     }
 
     pub fn set_call(&mut self, call: Option<File>) -> Result<(), Hangup> {
-        if let Some(call) = &call {
-            rustix::io::ioctl_fionbio(call, true).map_err(std::io::Error::from)?;
-        }
-        self.call = call;
+        self.call = call.map(Interrupt::new).transpose()?;
         // Answers may have been signalled on the old one, which nobody hears any more.
         if self.is_started() {
             self.interrupt();
@@ -258,9 +255,8 @@ impl Ring {
     }
 
     fn interrupt(&self) {
-        if let Some(mut call) = self.call.as_ref() {
-            // An eventfd only refuses when an interrupt is pending already.
-            let _ = call.write(&1_u64.to_ne_bytes());
+        if let Some(Err(error)) = self.call.as_ref().map(Interrupt::signal) {
+            warn!(%error, "cannot interrupt a guest");
         }
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{Ordering, fence};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vhost::vhost_user::message::{
     VhostUserConfigFlags, VhostUserInflight, VhostUserProtocolFeatures as Protocol, VhostUserVirtioFeatures,
 };
@@ -83,8 +83,10 @@ impl Ring {
             }
         });
 
-        let file = File::from(memfd_create("guest", MemfdFlags::CLOEXEC).map_err(std::io::Error::from)?);
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = File::from(memfd_create("guest", flags).map_err(std::io::Error::from)?);
         file.set_len(MEMORY_SIZE as u64)?;
+        fcntl_add_seals(&file, SealFlags::SHRINK).map_err(std::io::Error::from)?;
         let memory = MmapRegion::from_file(FileOffset::new(file.try_clone()?, 0), MEMORY_SIZE);
         let memory = memory.map_err(std::io::Error::other)?;
         let (kick, call) =

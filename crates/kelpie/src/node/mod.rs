@@ -51,6 +51,9 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     });
     logging::start(settings.log_format)?;
     kelpie_os::set_bounds(crate::environment::bounds()?);
+    if let Some(timeout) = crate::environment::watchdog_timeout()? {
+        rt.spawn(systemd::feed_watchdog(timeout));
+    }
     kelpie_os::shorten_time_slice();
     rt.spawn(crate::allocator::tend(rt.clone(), settings.cache_size));
 

@@ -1,16 +1,42 @@
-//! Telling systemd that the node has started.
+//! Telling systemd that the node has started, and that it hasn't hung since.
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::Duration;
 
 use crate::environment;
 
+/// So that a few may be late or lost.
+const FEEDS_PER_TIMEOUT: u32 = 8;
+
 /// So that `systemctl start` reports bad settings, and the command after it finds the API open.
 pub fn notify_ready() -> std::io::Result<()> {
+    notify(b"READY=1", Blocking::Yes)
+}
+
+/// It must run on the thread that serves guests, which is the one that it vouches for.
+pub async fn feed_watchdog(timeout: Duration) {
+    loop {
+        tokio::time::sleep(timeout / FEEDS_PER_TIMEOUT).await;
+        if let Err(error) = notify(b"WATCHDOG=1", Blocking::No) {
+            tracing::warn!(%error, "cannot tell systemd that the node is running");
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+enum Blocking {
+    Yes,
+    No,
+}
+
+fn notify(message: &[u8], blocking: Blocking) -> std::io::Result<()> {
     let Some(socket) = environment::notify_socket() else { return Ok(()) };
     let address = match socket.as_encoded_bytes().strip_prefix(b"@") {
         Some(name) => SocketAddr::from_abstract_name(name),
         None => SocketAddr::from_pathname(&socket),
     };
-    UnixDatagram::unbound()?.send_to_addr(b"READY=1", &address?).map(drop)
+    let sender = UnixDatagram::unbound()?;
+    sender.set_nonblocking(blocking == Blocking::No)?;
+    sender.send_to_addr(message, &address?).map(drop)
 }

@@ -191,3 +191,22 @@ fn a_host_that_boots_before_its_network_fails_in_a_way_that_systemd_retries() {
         assert_eq!((unit("Restart"), unit("RestartPreventExitStatus")), ("on-failure", "2"));
     });
 }
+
+#[test]
+fn a_running_node_keeps_systemds_watchdog_fed() {
+    assert!(unit("Restart") == "on-failure" && unit("WatchdogSec").parse::<u32>().unwrap() > 0);
+    let (mut cluster, folder) = (Cluster::plan(1, &[]), tempfile::tempdir().unwrap());
+    let path = folder.path().join("notify");
+    let systemd = std::os::unix::net::UnixDatagram::bind(&path).unwrap();
+    systemd.set_read_timeout(Some(GIVE_UP)).unwrap();
+    cluster.environment =
+        vec![("NOTIFY_SOCKET", path.display().to_string().leak()), ("WATCHDOG_USEC", "400000")];
+    cluster.found();
+    let mut heard = std::iter::repeat_with(|| {
+        let mut message = [0; 64];
+        let length = systemd.recv(&mut message).expect("the node has gone quiet");
+        String::from_utf8_lossy(&message[..length]).into_owned()
+    });
+    heard.find(|message| message == "READY=1");
+    assert!(heard.take(3).all(|message| message == "WATCHDOG=1"));
+}

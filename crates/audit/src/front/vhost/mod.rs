@@ -15,7 +15,6 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
-use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::Errno;
 
 use super::{Answer, invalid};
@@ -154,8 +153,7 @@ impl Device {
     /// Records how long each took, and the requests left in it.
     pub fn stop_for_migration(&self, journal: &Journal, session: Id) -> io::Result<()> {
         let control = self.control();
-        let log = File::from(memfd_create("dirty pages", MemfdFlags::CLOEXEC)?);
-        log.set_len(DIRTY_LOG_BYTES)?;
+        let log = queue::sealed_memory("dirty pages", DIRTY_LOG_BYTES)?;
         control.tell(Message::SetLogBase, &[DIRTY_LOG_BYTES, 0], &[log.as_fd()])?;
         control.reply(Message::SetLogBase)?;
         control.tell(Message::SetFeatures, &[self.features | LOG_ALL], &[])?;

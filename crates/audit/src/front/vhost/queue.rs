@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
 
 use rustix::event::{EventfdFlags, eventfd};
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vm_memory::{Bytes, FileOffset, MmapRegion, VolatileMemory};
 
 use crate::front::{Answer, UNFILLED, invalid};
@@ -63,10 +63,17 @@ pub struct Queue {
     reaped: u16,
 }
 
+/// As QEMU makes it.
+pub fn sealed_memory(name: &str, size: u64) -> io::Result<File> {
+    let file = File::from(memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    file.set_len(size)?;
+    fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(file)
+}
+
 impl Queue {
     pub fn new(base: u64, dialect: Dialect) -> io::Result<Queue> {
-        let file = File::from(memfd_create("guest", MemfdFlags::CLOEXEC)?);
-        file.set_len(REGION_BYTES)?;
+        let file = sealed_memory("guest", REGION_BYTES)?;
         let memory = MmapRegion::from_file(FileOffset::new(file.try_clone()?, 0), REGION_BYTES as usize)
             .map_err(io::Error::other)?;
         let kick = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
