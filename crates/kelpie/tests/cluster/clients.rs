@@ -98,3 +98,48 @@ fn an_ext4_image_comes_out_of_another_node_identical_and_clean() {
     cluster.await_checkpoints();
     cluster.await_three_copies_and_no_more();
 }
+
+/// QEMU reads, is idle while its node restarts, and reads again once all is well. Returns what it said.
+fn read_around_a_restart(options: &str) -> String {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::process::{Command, Stdio};
+
+    let mut cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 4M");
+    let export = cluster.attach("vm", 0, "");
+    let (host, port) = cluster.flag(0, "nbd").split_once(':').unwrap();
+    let disk =
+        format!("driver=nbd,export={export},server.type=inet,server.host={host},server.port={port}{options}");
+    let mut command = Command::new("qemu-io");
+    let mut qemu =
+        command.args(["--image-opts", &disk]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut output) = (qemu.stdin.take().unwrap(), BufReader::new(qemu.stdout.take().unwrap()));
+    let mut said = String::new();
+    writeln!(input, "read 0 4k").unwrap();
+    output.read_line(&mut said).unwrap();
+    assert!(said.contains("read 4096/4096"), "{said}");
+
+    cluster.stop(0);
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    writeln!(input, "read 0 512").unwrap();
+    drop(input);
+    output.read_to_string(&mut said).unwrap();
+    qemu.wait().unwrap();
+    said
+}
+
+#[test]
+fn an_idle_qemu_that_is_set_to_reconnect_never_notices_its_nodes_restart() {
+    let said = read_around_a_restart(",reconnect-delay=600");
+    assert!(said.contains("read 512/512"), "{said}");
+}
+
+/// libvirt before 9.2 has no way to give QEMU a `reconnect-delay`.
+// Known issue: bug 85.
+#[test]
+#[should_panic(expected = "read failed: Input/output error")]
+fn an_idle_qemu_as_older_libvirts_start_it_never_notices_its_nodes_restart() {
+    let said = read_around_a_restart("");
+    assert!(said.contains("read 512/512"), "{said}");
+}

@@ -1,0 +1,27 @@
+# Bug 85: under libvirt 9.0, an idle NBD guest pauses long after its node's restart
+
+Status: open.
+
+Known issue: Under libvirt before 9.2, as on Debian 12, an NBD guest that is idle while its node restarts pauses at its next request, however much later that is, until `virsh resume`. Use vhost-user there, or migrate the VM away first.
+
+## How it showed
+
+With the guide's XML, a VM was still `running` 20 s after health was `ok` again, and stopped at its next read. An operator who resumes paused VMs after the restart misses it.
+
+## Cause
+
+QEMU reads from its NBD socket only while it awaits a reply, so an idle one doesn't see the hang-up. Its next request finds the connection broken. Without `reconnect-delay`, which that libvirt can't set,
+QEMU fails that request instead of sending it again.
+
+## What was tried
+
+No fix. The guide and the runbook now say what happens. The node has no way to wake an idle client. It would have to hand its connections on to its next process, or the guide
+would have to give QEMU the disk behind libvirt's back, with `<qemu:commandline>`.
+
+## Cost
+
+None.
+
+## Tests
+
+`an_idle_qemu_as_older_libvirts_start_it_never_notices_its_nodes_restart` runs QEMU's NBD driver without `reconnect-delay`, and is expected to fail. Its control sets that option. Neither uses libvirt itself.
