@@ -47,8 +47,8 @@ function hmac(key, text) {
 }
 
 /** Returns a function that GETs a path of the API, and resolves to its JSON. */
-export function connect(secret) {
-  const key = hmac(utf8(secret.trim()), "kelpie api v1");
+export function connect(dashboardKey) {
+  const key = hmac(utf8(dashboardKey.trim()), "kelpie dashboard v1");
   return async (target) => {
     const options = { cache: "no-store", signal: AbortSignal.timeout(10_000) };
     const nonce = await (await fetch("/v1/nonce", options)).text();
@@ -56,7 +56,7 @@ export function connect(secret) {
     const signature = hex(hmac(key, ["request", "GET", target, ...stated].join("\n")));
     const headers = { Authorization: `Kelpie ${[...stated, signature].join(".")}` };
     const reply = await fetch(target, { ...options, headers });
-    if (reply.status === 401) throw new Error("That is not this cluster's secret.");
+    if (reply.status === 401) throw new Error("That is not this cluster's dashboard key.");
     const body = new Uint8Array(await reply.arrayBuffer());
     const proof = hex(hmac(key, ["reply", signature, reply.status, hex(sha256(body))].join("\n")));
     if (reply.headers.get("Kelpie-Signature") !== proof) throw new Error("The reply is not signed.");

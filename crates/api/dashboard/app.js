@@ -1,4 +1,4 @@
-// Asks for the secret, then polls the cluster's status and draws it.
+// Asks for the dashboard key, then polls the cluster's status and draws it.
 
 import { connect } from "./api.js";
 import { drawCharts, record } from "./charts.js";
@@ -17,7 +17,7 @@ byId("find-host").oninput = drawRacks;
 byId("find-disk").oninput = drawLineage;
 byId("gate").onsubmit = async (event) => {
   event.preventDefault();
-  const get = connect(byId("secret").value);
+  const get = connect(byId("key").value);
   try {
     const about = await get("/v1/node");
     byId("source").textContent = `seen from ${about.name}, version ${about.version}`;
@@ -25,7 +25,7 @@ byId("gate").onsubmit = async (event) => {
     byId("refusal").textContent = error.message;
     return;
   }
-  byId("secret").value = "";
+  byId("key").value = "";
   byId("gate").hidden = true;
   byId("board").hidden = false;
   // A status asks every node, so a large cluster is asked less often.

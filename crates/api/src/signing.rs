@@ -28,7 +28,21 @@ pub(crate) struct Credential {
 impl Key {
     /// `secret` is the text of the secret file.
     pub fn new(secret: &[u8]) -> Self {
-        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret.trim_ascii()), b"kelpie api v1");
+        Self::derive(secret, "kelpie api v1")
+    }
+
+    /// The text that the dashboard asks for. Its page comes over plain HTTP, so it is never given the secret.
+    pub fn dashboard_key(&self) -> String {
+        self.sign("dashboard")
+    }
+
+    /// What the dashboard signs with. A node takes it only for GET.
+    pub fn for_dashboard(dashboard_key: &str) -> Self {
+        Self::derive(dashboard_key.as_bytes(), "kelpie dashboard v1")
+    }
+
+    fn derive(text: &[u8], purpose: &str) -> Self {
+        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, text.trim_ascii()), purpose.as_bytes());
         Self(hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref()))
     }
 

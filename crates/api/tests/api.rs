@@ -83,6 +83,29 @@ async fn a_wrong_secret_is_a_definite_no() {
     assert_eq!(node.state().administered, []);
 }
 
+#[tokio::test]
+async fn the_dashboards_key_can_look_and_do_nothing_else() {
+    let (node, _server, address) = start();
+    client(&address).change("a", CREATE).await.unwrap();
+    let text = Key::new(SECRET).dashboard_key();
+    let viewer = Client::new(&address, Key::for_dashboard(&text));
+    assert_eq!(viewer.disks().await.unwrap().len(), 1);
+    viewer.status().await.unwrap();
+
+    for thief in [viewer, Client::new(&address, Key::new(text.as_bytes()))] {
+        assert_eq!(thief.change("b", CREATE).await, Err(Fault::Unauthorized.into()));
+        let command = ClusterCommand::ScrubRate { rate: None };
+        assert!(thief.administer(command).await.is_err());
+        assert_eq!(thief.open("a").await.err(), Some(Fault::Unauthorized.into()));
+    }
+    assert_eq!(node.state().executed, 1);
+    assert_eq!(node.state().administered, []);
+
+    // Or operators would go on typing the secret into the page.
+    let with_secret = Client::new(&address, Key::for_dashboard(str::from_utf8(SECRET).unwrap()));
+    assert_eq!(with_secret.disks().await.err(), Some(Fault::Unauthorized.into()));
+}
+
 #[test]
 fn every_described_path_needs_a_signature_unless_it_says_otherwise() {
     let (_node, _server, address) = start();

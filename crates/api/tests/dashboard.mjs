@@ -1,6 +1,6 @@
 // Drives the dashboard of a running node in headless Chromium, and saves a picture of it.
 //
-//   node dashboard.mjs HOST:PORT SECRET_FILE PICTURE.png [light|dark] [SECONDS]
+//   node dashboard.mjs HOST:PORT KEY_FILE PICTURE.png [light|dark] [SECONDS]
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -9,8 +9,8 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const [address, secretFile, picture, scheme = "dark", seconds = 5] = process.argv.slice(2);
-const secret = readFileSync(secretFile, "utf8").trim();
+const [address, keyFile, picture, scheme = "dark", seconds = 5] = process.argv.slice(2);
+const key = readFileSync(keyFile, "utf8").trim();
 // A name other than localhost makes the origin insecure, as it is on a real network.
 const origin = "http://kelpie.test";
 const profile = mkdtempSync(`${tmpdir()}/kelpie-chromium-`);
@@ -34,7 +34,7 @@ let sessionId;
 const call = (method, params) =>
   new Promise((resolve) => browser.stdio[3].write(`${JSON.stringify({ id: waiting.push(resolve), sessionId, method, params })}\0`));
 const evaluate = async (expression) => (await call("Runtime.evaluate", { expression, returnByValue: true }))?.result.value;
-const enter = (text) => evaluate(`secret.value = ${JSON.stringify(text)}; gate.requestSubmit()`);
+const enter = (text) => evaluate(`key.value = ${JSON.stringify(text)}; gate.requestSubmit()`);
 
 async function until(expression) {
   for (let tries = 0; tries < 300; tries++, await sleep(100)) if (await evaluate(expression)) return;
@@ -50,16 +50,16 @@ try {
   await call("Page.navigate", { url: origin });
   await until("Boolean(window.gate?.onsubmit) && !isSecureContext");
 
-  await enter("not the secret");
-  await until("refusal.textContent.includes('secret') && board.hidden");
-  await enter(secret);
+  await enter("not the key");
+  await until("refusal.textContent.includes('dashboard key') && board.hidden");
+  await enter(key);
   await until("verdict.textContent && racks.querySelector('.node') && lineage.textContent");
   await until("/\\d/.test(requests.querySelector('dd').textContent)");
   await sleep(seconds * 1000);
 
   const sent = events.filter(({ method }) => method === "Network.requestWillBeSent").map(({ params }) => params.request);
   assert.deepEqual(sent.map(({ url }) => url).filter((url) => !url.startsWith(`${origin}/`) && url !== "data:,"), []);
-  assert.ok(!JSON.stringify(sent).includes(secret), "the secret was sent");
+  assert.ok(!JSON.stringify(sent).includes(key), "the key was sent");
   assert.deepEqual(events.filter(({ method }) => method === "Runtime.exceptionThrown"), []);
   assert.equal(await evaluate("stale.textContent"), "");
 

@@ -35,6 +35,8 @@ pub enum Command {
     Down(local::Folder),
     /// Print a new cluster secret
     Secret,
+    /// Print the key that the dashboard asks for; it can look at the cluster, and change nothing
+    DashboardKey,
     /// Run one node, in the foreground
     Node(Box<node::Flags>),
     #[command(flatten)]

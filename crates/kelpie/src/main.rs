@@ -38,6 +38,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
         Command::Up(up) => local::up(up, output).await,
         Command::Down(folder) => local::down(folder, output).await,
         Command::Secret => secret::print(),
+        Command::DashboardKey => output::write(format_args!("{}\n", target.key()?.dashboard_key())),
         Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
         Command::Manage(command) => command.run(&target, output).await,
         Command::Bench(bench) => bench.run(output),

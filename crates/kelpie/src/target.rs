@@ -28,9 +28,28 @@ pub struct Target {
     pub secret_file: Option<PathBuf>,
 }
 
+struct Found {
+    key: Key,
+    api: Option<String>,
+    local: Option<Manifest>,
+}
+
 impl Target {
-    /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
     pub async fn client(&self) -> Result<Client> {
+        let Found { key, api, local } = self.find()?;
+        match (api, local) {
+            (Some(api), _) => Ok(Client::new(api.trim_start_matches("http://").trim_end_matches('/'), key)),
+            (None, Some(local)) if !local.nodes.is_empty() => any_node(&local, &key).await,
+            (None, _) => Ok(Client::new(PACKAGED_API, key)),
+        }
+    }
+
+    pub fn key(&self) -> Result<Key> {
+        Ok(self.find()?.key)
+    }
+
+    /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
+    fn find(&self) -> Result<Found> {
         let api = self.api.clone().or(environment::api()?);
         let secret_file = self.secret_file.clone().or_else(environment::secret_file);
         let local = match (&api, &secret_file, environment::state_dir()) {
@@ -44,12 +63,7 @@ impl Target {
                 Some(_) => "the API needs the cluster's secret: give --secret-file or set KELPIE_SECRET_FILE",
                 None => "no cluster found: start one with `kelpie up`, or give --api and --secret-file",
             }))?;
-        let key = api_key(&read_secret(&secret_file)?);
-        match (api, local) {
-            (Some(api), _) => Ok(Client::new(api.trim_start_matches("http://").trim_end_matches('/'), key)),
-            (None, Some(local)) if !local.nodes.is_empty() => any_node(&local, &key).await,
-            (None, _) => Ok(Client::new(PACKAGED_API, key)),
-        }
+        Ok(Found { key: api_key(&read_secret(&secret_file)?), api, local })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Serves the dashboard over an invented cluster, for work on its looks. None of its figures is real.
 //!
-//! `cargo run -p kelpie-pretend --example dashboard -- NODES ADDRESS`; the secret is `demo`.
+//! `cargo run -p kelpie-pretend --example dashboard -- NODES ADDRESS`; it prints the key.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ fn main() {
     let address = std::env::args().nth(2).unwrap_or("127.0.0.1:7401".into());
     let (node, _server, address) = Pretend::serve(&address, b"demo");
     invent(&mut node.state(), nodes);
-    println!("http://{address}/");
+    println!("http://{address}/ {}", kelpie_api::Key::new(b"demo").dashboard_key());
     for tick in 0u32.. {
         advance(&mut node.state(), nodes, f64::from(tick) * TICK.as_secs_f64());
         std::thread::sleep(TICK);

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::HeaderValue;
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
@@ -22,7 +22,14 @@ const NONCE_LIFE: Duration = Duration::from_secs(30);
 
 pub(super) struct Guard {
     pub key: Key,
+    dashboard: Key,
     pub nonces: Nonces,
+}
+
+impl Guard {
+    pub fn new(key: Key) -> Self {
+        Self { dashboard: Key::for_dashboard(&key.dashboard_key()), key, nonces: Nonces::new() }
+    }
 }
 
 /// A nonce is its own proof of when this process issued it, so asking for them uses no memory. Only
@@ -64,27 +71,34 @@ impl Nonces {
 /// Refusals here go unsigned. Otherwise an attacker could deliver a request, replay it, and hand the
 /// client a genuine "no" for a command that took effect.
 pub(super) async fn check(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    let (credential, request) = match admit(&guard, request).await {
+    let (key, credential, request) = match admit(&guard, request).await {
         Ok(admitted) => admitted,
         Err(fault) => return fault.into_response(),
     };
     let (mut head, body) = next.run(request).await.into_parts();
     let body = to_bytes(body, usize::MAX).await.expect("handlers reply from memory");
-    let signature = guard.key.sign_reply(&credential, head.status.as_u16(), &body);
+    let signature = key.sign_reply(&credential, head.status.as_u16(), &body);
     head.headers.insert(REPLY_HEADER, signature.try_into().expect("hex suits a header"));
     head.headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Response::from_parts(head, Body::from(body))
 }
 
-async fn admit(guard: &Guard, request: Request) -> Result<(Credential, Request), Fault> {
+async fn admit(guard: &Guard, request: Request) -> Result<(&Key, Credential, Request), Fault> {
     let (mut head, body) = request.into_parts();
     let target = head.uri.path_and_query().map_or("", |target| target.as_str());
     let credential = (head.headers.get(AUTHORIZATION))
         .and_then(|header| Credential::parse(header.to_str().ok()?))
-        .filter(|credential| guard.key.signed_request(credential, head.method.as_str(), target))
-        .filter(|credential| guard.nonces.spend(&credential.nonce, Instant::now()).is_some())
         .ok_or(Fault::Unauthorized)?;
-    if let Some(Trusted(trusted)) = head.extensions.get() {
+    let signed_with = |key: &Key| key.signed_request(&credential, head.method.as_str(), target);
+    let has_secret = signed_with(&guard.key);
+    let key = match has_secret {
+        true => &guard.key,
+        false if head.method == Method::GET && signed_with(&guard.dashboard) => &guard.dashboard,
+        false => return Err(Fault::Unauthorized),
+    };
+    guard.nonces.spend(&credential.nonce, Instant::now()).ok_or(Fault::Unauthorized)?;
+    // Those who can only look mustn't be able to keep the operator out.
+    if has_secret && let Some(Trusted(trusted)) = head.extensions.get() {
         trusted.store(true, Ordering::Relaxed);
     }
     let Ok(Ok(body)) = tokio::time::timeout(READ_LIMIT, to_bytes(body, BODY_SIZE_MAX)).await else {
@@ -94,7 +108,7 @@ async fn admit(guard: &Guard, request: Request) -> Result<(Credential, Request),
         return Err(Fault::Unauthorized);
     }
     head.extensions.insert(credential.clone());
-    Ok((credential, Request::from_parts(head, Body::from(body))))
+    Ok((key, credential, Request::from_parts(head, Body::from(body))))
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use serde::Deserialize;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
 
-use super::guard::{self, Guard, Nonces};
+use super::guard::{self, Guard};
 use super::link::Link;
 use super::{dashboard, metrics, session};
 use crate::bodies::{Execute, Reserve};
@@ -47,7 +47,7 @@ pub fn openapi() -> String {
 }
 
 pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Router {
-    let guard = Arc::new(Guard { key, nonces: Nonces::new() });
+    let guard = Arc::new(Guard::new(key));
     // Anybody may ask for it, and building it each time would let a stranger take up the API's one thread.
     let description = ([("content-type", "application/json")], Bytes::from(openapi()));
     let open = Router::new()

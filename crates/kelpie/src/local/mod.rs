@@ -130,7 +130,7 @@ fn welcome(manifest: &Manifest, ended: &BTreeSet<usize>, dir: &Path, up: &Up) ->
          qemu-io -f raw nbd://{one}/demo -c 'write -P 42 0 1M'\n  \
          qemu-io -f raw nbd://{other}/demo -c 'read -P 42 0 1M'\n  \
          kelpie status\n\n\
-         The dashboard is at http://{api}/ and wants the secret in {secret}.\n\
+         The dashboard is at http://{api}/ and wants what `kelpie dashboard-key` prints.\n\
          {stop} stops the cluster and keeps its data.",
         nodes = running.len(),
         dir = dir.display(),

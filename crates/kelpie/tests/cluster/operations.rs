@@ -133,7 +133,8 @@ fn the_dashboard_shows_a_running_cluster_in_a_browser() {
     let image = cluster.fill("vm", MIB);
     let load = Load::start(cluster.connect(1, "vm"), image);
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../api/tests/dashboard.mjs");
-    cluster.shell(&format!("node '{script}' {} secret picture.png dark 1", cluster.flag(0, "api")));
+    cluster.shell("$KELPIE dashboard-key --secret-file secret > key");
+    cluster.shell(&format!("node '{script}' {} key picture.png dark 1", cluster.flag(0, "api")));
     load.finish();
 }
 

@@ -210,3 +210,19 @@ fn a_running_node_keeps_systemds_watchdog_fed() {
     heard.find(|message| message == "READY=1");
     assert!(heard.take(3).all(|message| message == "WATCHDOG=1"));
 }
+
+// Known issue: bug 41.
+#[test]
+#[should_panic(expected = "a stranger on the API's port kept the node from its guests")]
+fn a_node_comes_back_though_a_local_user_has_taken_its_apis_port() {
+    let mut cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 4M");
+    cluster.kill(&[0]);
+    let _stranger = std::net::TcpListener::bind(cluster.flag(0, "api"));
+    cluster.spawn(0);
+    eventually("the node to serve", || {
+        let was_refused = cluster.log(0).contains(&format!("listen on {}", cluster.flag(0, "api")));
+        assert!(!was_refused, "a stranger on the API's port kept the node from its guests");
+        cluster.try_connect(0, "vm")
+    });
+}
