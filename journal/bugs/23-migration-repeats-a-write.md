@@ -20,11 +20,11 @@ Answering in ring order would have cured this bug, but not 24 or 25.
 
 The hand-over is committed after the stop is answered, and only once QEMU has cleared its log of pages. Committed before, it would be false if the node died before answering: QEMU then drops that log.
 
-Not tried: offering `VHOST_USER_PROTOCOL_F_STATUS`. QEMU would then wait for an answer after starting the rings, so a stranded guest could be kept from running at all. As it is, that guest runs, and could carry wrong pages to its other disks or its network.
+The guest doesn't run meanwhile: see [bug 25](25-migration-forgets-reads.md).
 
 ## Cost
 
-- Availability: if the source's node is away when the guest stops, or dies in the moment before the hand-over is committed, the guest must be resumed at the source or booted again. Its requests at the destination wait without limit, as they do in an outage before it has been let in.
+- Availability: if the source's node is away when the guest stops, or dies in the moment before the hand-over is committed, the guest must be resumed at the source or booted again. Until then the destination's QEMU is blocked, as it is in an outage before its guest has been let in.
 - A saved VM can be restored only once, and not if it was paused while its node was away.
 - A snapshot has no log, so QEMU refuses to migrate or save a VM that has one over vhost-user.
 - Each start and stop of the rings commits a record. A booting guest attaches a bare name at its first request, and no longer when its rings start.

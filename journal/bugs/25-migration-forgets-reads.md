@@ -14,15 +14,17 @@ On a hang-up QEMU drops the log of written pages unread, and gives the next sess
 
 - A log that comes after logging has begun gets all of the guest's memory marked (`vhost/memory.rs`).
 - If the node isn't back by the end, there is no hand-over, and the destination serves nothing ([bug 23](23-migration-repeats-a-write.md)). A hand-over waits until QEMU has cleared the log.
+- Serving nothing wasn't enough. With only that, a guest whose source's node was killed at random ran on at the destination, and failed one of its own checks of its files. So the node now offers the status messages, and holds back its answer to the one that QEMU sends before it runs the guest (`vhost/status.rs`).
+  QEMU before 7.2 doesn't send it, and 7.2 runs the guest without its disk if the destination's node dies during the wait.
 - An idle guest's rings would look the same at a later hand-over. So each start puts a random number in a spare entry of each used ring, which the hand-over covers. A ring whose entries all have different heads has no spare one, and goes without.
 
 ## Cost
 
-After a restart QEMU sends all memory again: 464 MiB in the original case, against 244. A stranded guest still has the wrong pages in its memory, but can't write them to this disk.
+After a restart QEMU sends all memory again: 464 MiB in the original case, against 244. Every migration's pause is longer by two commits.
 
 ## Tests
 
 `a_page_that_was_written_before_a_restart_is_in_the_log_that_follows`, `a_guest_is_handed_over_only_once_qemu_has_read_the_log_of_pages` and `a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` fail without the fix.
-The last two also fail with only the wait for the log and the random number taken out.
+`a_guest_does_not_run_until_it_has_been_handed_over` fails without the held answer. The second and third also fail with only the wait for the log and the random number taken out.
 
 In the original case the file is right at the destination if the node is back. If it is away, the destination is served nothing, and the file is right when the guest is resumed at the source.

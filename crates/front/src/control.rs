@@ -153,7 +153,7 @@ pub enum Refusal {
     DeviceReplaced,
     #[error(
         "the node that the guest left has not handed it over, so it may have arrived without pages or answers; \
-         stop this QEMU, and resume the guest at its source or boot it again"
+         kill this QEMU, and resume the guest at its source or boot it again"
     )]
     NotHandedOver,
     #[error("the guest had lost cached writes before it came here; boot it again in a new QEMU")]

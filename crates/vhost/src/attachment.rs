@@ -175,7 +175,7 @@ impl<E: Exports> Application<E> {
                 Ok(()) => break,
                 Err(Error::Refused(cause @ Refusal::NotHandedOver)) if began.elapsed() >= HAND_OVER_WAIT => {
                     if !std::mem::replace(&mut is_logged, true) {
-                        error!(disk = &*self.target.name, %cause, "serving nothing to a guest that has arrived");
+                        error!(disk = &*self.target.name, %cause, "keeping a guest that has arrived from running");
                     }
                     is_recorded = is_recorded
                         || self.exports.change_device(export, DeviceChange::Strand(run)).await.is_ok();
@@ -186,8 +186,11 @@ impl<E: Exports> Application<E> {
                     self.mark.set_standing(Standing::Admitted);
                     return Err(refusal);
                 }
-                Err(Error::Refused(Refusal::NotHandedOver | Refusal::Superseded))
-                | Err(Error::Unavailable | Error::Unknown) => sleep(RETRY).await,
+                // The guest is stopped meanwhile, so at first it is looked for often.
+                Err(Error::Refused(Refusal::NotHandedOver)) => sleep(RETRY.min(began.elapsed())).await,
+                Err(Error::Refused(Refusal::Superseded) | Error::Unavailable | Error::Unknown) => {
+                    sleep(RETRY).await
+                }
                 Err(Error::Refused(refusal)) => return Err(refusal),
             }
         }

@@ -20,7 +20,8 @@ pub const PROTOCOL_FEATURES: Protocol = Protocol::MQ
     .union(Protocol::CONFIG)
     .union(Protocol::INFLIGHT_SHMFD)
     .union(Protocol::LOG_SHMFD)
-    .union(Protocol::BACKEND_REQ);
+    .union(Protocol::BACKEND_REQ)
+    .union(Protocol::STATUS);
 
 pub fn features(read_only: bool) -> u64 {
     let always = [

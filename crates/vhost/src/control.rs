@@ -17,6 +17,7 @@ use vhost::vhost_user::{BackendReqHandler, Error, GpuBackend, Result, VhostUserB
 use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
 use crate::inflight;
 use crate::shared::{check_eventfd, check_memory, check_unix_socket};
+use crate::status::Status;
 
 pub enum Command {
     Features(u64),
@@ -27,6 +28,8 @@ pub enum Command {
     Notices(OwnedFd),
     /// Answered with the disk's size.
     GetSize,
+    /// Answered with one if the guest may run.
+    MayRun,
     Ring(usize, RingCommand),
 }
 
@@ -63,8 +66,13 @@ impl Control {
         let (decoded, peeked) = (stream.try_clone()?, stream.try_clone()?);
         std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
             let mut handler = BackendReqHandler::from_stream(decoded, relay.clone());
+            let mut status = Status::default();
             let end = loop {
-                if let Err(error) = relay.catch_notices(&peeked).and_then(|()| handler.handle_request()) {
+                let handled = relay.peek(&peeked).and_then(|code| match Status::is_about(code) {
+                    true => status.handle(&peeked, || Ok(relay.ask(Command::MayRun)? == 1)),
+                    false => handler.handle_request(),
+                });
+                if let Err(error) = handled {
                     break error;
                 }
             };
@@ -103,9 +111,11 @@ impl Relay {
         self.tell(Command::Ring(index.into() as usize, command))
     }
 
+    /// Returns the next message's code.
+    ///
     /// The `vhost` crate hides the notice socket in a type that can't announce a new config, so take a
     /// copy while its message is still waiting to be read.
-    fn catch_notices(&self, stream: &UnixStream) -> Result<()> {
+    fn peek(&self, stream: &UnixStream) -> Result<u32> {
         let mut code = [0; 4];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut attached = RecvAncillaryBuffer::new(&mut space);
@@ -121,7 +131,7 @@ impl Relay {
             check_unix_socket(&socket)?;
             self.tell(Command::Notices(socket))?;
         }
-        Ok(())
+        Ok(u32::from_ne_bytes(code))
     }
 }
 

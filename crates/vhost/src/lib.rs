@@ -24,6 +24,7 @@ mod resize;
 mod ring;
 mod session;
 mod shared;
+mod status;
 mod unsaved;
 
 use std::fs::File;

@@ -32,6 +32,7 @@ impl<E: Exports> Session<E> {
             }
             Command::Notices(socket) => self.size.notify_on(socket),
             Command::GetSize => return self.tell_size().await,
+            Command::MayRun => return Ok(u64::from(!self.is_awaiting_hand_over())),
             Command::Ring(index, command) => return self.obey_for_ring(index, command).await,
         }
         Ok(0)

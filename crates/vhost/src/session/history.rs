@@ -93,6 +93,11 @@ impl<E: Exports> Session<E> {
         matches!(self.mark.standing(), Standing::Blank | Standing::New)
     }
 
+    /// The guest has come from another QEMU, and isn't known to have all its pages.
+    pub(super) fn is_awaiting_hand_over(&self) -> bool {
+        self.is_undecided() && self.rings.iter().any(|ring| ring.has_been_used(&self.memory.borrow()))
+    }
+
     /// By its first request, a guest has almost surely started every ring that it had used before.
     pub(super) fn apply_if_booting(&mut self) {
         let now = Instant::now();

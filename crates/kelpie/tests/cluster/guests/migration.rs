@@ -1,5 +1,7 @@
 //! Stock QEMU moves a busy guest with a reservation between two nodes, and meets trouble at every step.
 
+use std::time::Duration;
+
 use serde_json::json;
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
@@ -143,8 +145,9 @@ fn a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carri
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
     source.begin_migration(&destination);
     cluster.kill(&[0]);
-    source.finish_migration(&destination);
+    source.finish_sending();
     until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
+    assert!(!destination.runs_within(Duration::from_secs(2)), "the guest runs without its pages");
     cluster.revive(&[0]);
     let attached_to = || cluster.run("disk show vm")["attached_to"].clone();
     source.command("cont", json!({}));

@@ -5,6 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
 
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde_json::{Value, json};
@@ -116,12 +117,27 @@ impl Vm {
 
     #[track_caller]
     pub fn finish_migration(&self, destination: &Self) {
+        self.finish_sending();
+        destination.await_completion();
+    }
+
+    #[track_caller]
+    pub fn finish_sending(&self) {
         // However slow this machine is, the guest mustn't be able to dirty its memory faster for ever.
         self.command("migrate-set-parameters", json!({"max-bandwidth": 128 << 20, "downtime-limit": 5000}));
-        for side in [self, destination] {
-            let state = side.await_migration_status(&["completed", "failed"]);
-            assert_eq!(state["status"], "completed", "{state}");
-        }
+        self.await_completion();
+    }
+
+    #[track_caller]
+    fn await_completion(&self) {
+        let state = self.await_migration_status(&["completed", "failed"]);
+        assert_eq!(state["status"], "completed", "{state}");
+    }
+
+    /// Whether the guest's shell answers within this time.
+    pub fn runs_within(&self, time: Duration) -> bool {
+        writeln!(self.child.stdin.as_ref().unwrap(), "true").unwrap();
+        self.console.recv_timeout(time).is_ok()
     }
 
     #[track_caller]
