@@ -1,6 +1,6 @@
 //! `kelpie node`: joins the protocols to this machine's sockets, files and signals.
 //!
-//! A node's life: settle its `settings`, take its `claims`, serve while `joining` the cluster and after, save, and stop.
+//! A node's life: settle its `settings`, take its `claims`, open its folder, serve while `joining` the cluster and after, save, and stop.
 
 mod address;
 mod claims;
@@ -43,7 +43,7 @@ enum Ending {
 pub async fn run(rt: Rt, settings: Settings) -> Result {
     let mut stop = pin!(stop_request()?);
     let mut retire = signal(SignalKind::user_defined1()).doing("catch SIGUSR1")?;
-    let ending = Box::pin(async {
+    let mut ending = Box::pin(async {
         tokio::select! {
             () = &mut stop => Ending::Stop,
             _ = retire.recv() => Ending::Retire,
@@ -59,32 +59,41 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 
     let Claims { secret, folder, peers, heartbeats: socket, api, front_ends, socket_directories } =
         Claims::take(&rt, &settings)?;
-    let exports = Rc::new(Joining::default());
-    let nbd = kelpie_nbd::Server::new(exports.clone(), front_ends.nbd_options.clone());
-    // Before systemd is told, since it then starts the VMs that need these sockets.
-    let sockets = Sockets::start(&settings.name, socket_directories, exports.clone(), nbd.clone());
     let (api, calls) =
         kelpie_api::Server::start(api, api_key(&secret), &settings.name).doing("start the API")?;
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(name = settings.name, address = settings.advertise, version, "starting");
-    if let Err(error) = systemd::notify_ready() {
-        tracing::warn!(%error, "cannot tell systemd that the node has started");
-    }
 
     let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
     let network = PeerNetwork::new(rt.clone(), &secret);
     let holder_thread = HolderThread::new(network.clone(), folder.clone());
     let env =
         Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: holder_thread.clone() };
-    let joining = async {
+    let opened = async {
         if settings.rejoin {
             Node::prepare_to_rejoin(&env, &config(&settings)).await.on("rejoin with", &settings.data)?;
         }
-        let (opening, heartbeats) =
-            Node::open(env, config(&settings)).await.on("start on", &settings.data)?;
-        let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
-        std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
-        peers.serve(&secret, Destination::new(&rt, opening.service()), holder_thread.destination());
+        Node::open(env, config(&settings)).await.on("start on", &settings.data)
+    };
+    let (opening, heartbeats) = tokio::select! {
+        opened = opened => opened?,
+        _ = &mut ending => return Ok(()),
+    };
+    let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
+    std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
+    peers.serve(&secret, Destination::new(&rt, opening.service()), holder_thread.destination());
+
+    // Guests are let in only now. QEMU 7.2 never reconnects if the node exits while greeting it, and
+    // the time limits of their requests would run during a slow start.
+    let exports = Rc::new(Joining::default());
+    let nbd = kelpie_nbd::Server::new(exports.clone(), front_ends.nbd_options.clone());
+    // Before systemd is told, since it then starts the VMs that need these sockets.
+    let sockets = Sockets::start(&settings.name, socket_directories, exports.clone(), nbd.clone());
+    if let Err(error) = systemd::notify_ready() {
+        tracing::warn!(%error, "cannot tell systemd that the node has started");
+    }
+
+    let joining = async {
         let node = match opening.join().await {
             // It is already running under its old identity.
             Err(error) if error.calls_for_restart(settings.rejoin) => return start_again(),

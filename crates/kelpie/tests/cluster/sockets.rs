@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::Shutdown;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 
@@ -209,6 +209,28 @@ fn a_process_is_served_again_only_if_it_gave_its_disk_up_before_a_plain_detach()
     cluster.run("disk detach vm --node n0");
     attach(&cluster, &path, "");
     assert!(Client::connect_unix(&path, "").is_err());
+}
+
+/// A QEMU that was let in would hang if the start then failed, and get errors if it was slow.
+#[test]
+fn a_node_listens_for_its_vms_only_once_it_has_opened_its_folder() {
+    let (mut cluster, top) = start();
+    let (path, old) = (top.path().join("sockets/vm"), top.path().join("old"));
+    cluster.attach("vm", 0, &format!("--vhost {}", path.display()));
+    cluster.stop(0);
+    // Listening makes a new socket. A link keeps the old one's number from being used again.
+    fs::hard_link(&path, &old).unwrap();
+    let has_listened = || path.metadata().unwrap().ino() != old.metadata().unwrap().ino();
+
+    let files = cluster.files(0, "member").into_iter().map(|file| (fs::read(&file).unwrap(), file));
+    let files: Vec<_> = files.collect();
+    files.iter().for_each(|(_, file)| fs::write(file, pattern(BLOCK)).unwrap());
+    cluster.refused_start(0);
+    assert!(!has_listened(), "a node that couldn't start let its VMs connect");
+
+    files.iter().for_each(|(contents, file)| fs::write(file, contents).unwrap());
+    cluster.revive(&[0]);
+    assert!(has_listened() && greet_vhost(&path).is_some());
 }
 
 /// A connection on which the node has answered vhost-user's first question.
