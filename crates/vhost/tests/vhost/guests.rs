@@ -6,7 +6,7 @@ use kelpie_ramdisk::{Call, RamDisk};
 use tokio::time::timeout;
 
 use crate::vm::Vm;
-use crate::{MIB, Node, SIZE, run};
+use crate::{MIB, Node, SIZE, run, until};
 
 /// Four writers that each read back what they wrote, past the page cache, until told to stop.
 const START_LOAD: &str = "for job in 1 2 3 4; do (while [ ! -e /tmp/stop ]; do \
@@ -110,4 +110,77 @@ fn a_busy_guest_migrates_with_never_two_writers() {
         assert_eq!(destination.run("tr -cd x </tmp/late | wc -c").await, "4096");
         assert_eq!(disk.most_clients(), 1);
     });
+}
+
+/// QEMU tries to reconnect every second.
+const RECONNECTION: Duration = Duration::from_secs(10);
+
+/// The guest's driver lets go of the device and takes it again, as in a reboot.
+async fn outlives_a_restart(is_stopped_meanwhile: bool, mut node: Node, disk: &RamDisk) {
+    let socket = node.socket("disk").await;
+    let mut vm = Vm::boot(&[&socket]).await;
+    let driver = "/sys/bus/virtio/drivers/virtio_blk";
+    vm.run(&format!("echo virtio0 >{driver}/unbind")).await;
+    let take_again = format!("echo virtio0 >{driver}/bind");
+    if !is_stopped_meanwhile {
+        vm.run(&take_again).await;
+    }
+    node.stop().await;
+    vm.run("sleep 1").await;
+    node.restart(&socket).await;
+    if is_stopped_meanwhile {
+        vm.run(&format!("{take_again} &")).await;
+    }
+    // The control must not fail on a slow machine.
+    let limit = if is_stopped_meanwhile { RECONNECTION } else { 30 * RECONNECTION };
+    timeout(limit, disk.until_clients(1)).await.expect("QEMU never reconnected its stopped device");
+}
+
+#[test]
+fn a_guest_that_has_rebooted_outlives_its_nodes_restart() {
+    run(async |node, disk| outlives_a_restart(false, node, &disk).await);
+}
+
+// Known issue: bug 54.
+#[test]
+#[should_panic(expected = "QEMU never reconnected its stopped device")]
+fn a_guest_that_is_rebooting_outlives_its_nodes_restart() {
+    run(async |node, disk| outlives_a_restart(true, node, &disk).await);
+}
+
+/// The steps of `virsh save` and `virsh restore`, around a restart of the node in which the guest makes a request.
+async fn is_saved_and_restored(is_paused_meanwhile: bool, mut node: Node, disk: &RamDisk) {
+    let socket = node.socket("disk").await;
+    let mut vm = Vm::boot(&[&socket]).await;
+    node.stop().await;
+    vm.run("echo kept | dd of=/dev/vda bs=4k conv=sync oflag=direct status=none &").await;
+    vm.run("until [ $(awk '{print $2}' /sys/block/vda/inflight) = 1 ]; do sleep 0.1; done; sleep 1").await;
+    if is_paused_meanwhile {
+        vm.monitor("stop").await;
+    }
+    node.restart(&socket).await;
+    until(|| disk.contents(0, 4) == b"kept").await;
+    vm.monitor("stop").await;
+    let saved = node.folder.path().join("saved");
+    vm.monitor(&format!("migrate \"exec:cat >{}\"", saved.display())).await;
+    assert!(vm.monitor("info migrate").await.contains("Migration status: completed"));
+    drop(vm);
+    disk.until_clients(0).await;
+
+    let mut vm = Vm::launch(&[&socket], &["-incoming", &format!("exec:cat {}", saved.display())]).await;
+    assert!(vm.is_loaded().await, "QEMU can't load the VM that it saved");
+    vm.monitor("cont").await;
+    assert_eq!(vm.run("wait; dd if=/dev/vda bs=4k count=1 iflag=direct status=none | head -1").await, "kept");
+}
+
+#[test]
+fn a_vm_that_is_saved_after_its_nodes_restart_is_restored() {
+    run(async |node, disk| is_saved_and_restored(false, node, &disk).await);
+}
+
+// Known issue: bug 55.
+#[test]
+#[should_panic(expected = "QEMU can't load the VM that it saved")]
+fn a_vm_that_is_saved_during_its_nodes_restart_is_restored() {
+    run(async |node, disk| is_saved_and_restored(true, node, &disk).await);
 }

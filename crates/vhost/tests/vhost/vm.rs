@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -67,16 +68,30 @@ impl Vm {
         output
     }
 
+    /// Waits for a saved VM to be read in. QEMU exits if it can't be.
+    pub async fn is_loaded(&mut self) -> bool {
+        while self.child.try_wait().unwrap().is_none() {
+            if self.try_monitor("info status").await.is_some_and(|status| !status.contains("inmigrate")) {
+                return true;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        false
+    }
+
     pub async fn monitor(&self, command: &str) -> String {
-        let path = self.folder.path().join("monitor");
-        until(|| path.exists()).await;
-        let mut monitor = BufReader::new(UnixStream::connect(path).await.unwrap());
-        monitor.write_all(format!("{command}\n").as_bytes()).await.unwrap();
+        until(|| self.folder.path().join("monitor").exists()).await;
+        self.try_monitor(command).await.expect("QEMU has ended")
+    }
+
+    async fn try_monitor(&self, command: &str) -> Option<String> {
+        let mut monitor = BufReader::new(UnixStream::connect(self.folder.path().join("monitor")).await.ok()?);
+        monitor.write_all(format!("{command}\n").as_bytes()).await.ok()?;
         let mut output = Vec::new();
         // One prompt comes before the command, and one after.
         while String::from_utf8_lossy(&output).matches("(qemu)").count() < 2 {
-            assert_ne!(monitor.read_until(b')', &mut output).await.unwrap(), 0);
+            monitor.read_until(b')', &mut output).await.ok().filter(|&count| count > 0)?;
         }
-        String::from_utf8_lossy(&output).into_owned()
+        Some(String::from_utf8_lossy(&output).into_owned())
     }
 }

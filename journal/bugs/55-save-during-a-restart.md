@@ -1,0 +1,25 @@
+# Bug 55: a VM that is saved during its node's restart can't be restored
+
+Status: open.
+
+Known issue: with QEMU 7.2, a vhost-user VM that is paused while its node is away and then saved can't be restored, and has to be booted again; its disk is unharmed. Resume it before saving it.
+
+## How it showed
+
+The VM was paused while its node was away, and saved once that was back. The restore failed with `VQ 0 size 0x80 < last_avail_idx 0x9 - used_idx 0xa`.
+
+## Cause
+
+QEMU starts a paused VM's rings when it reconnects, and doesn't stop them to save it. The node answers a waiting request, and QEMU saves the index from before that. The node can't see that the VM is paused.
+
+## What was tried
+
+Nothing that cures it. Since [bug 23](23-migration-repeats-a-write.md)'s fix such a VM has no hand-over, so even with no request waiting it is kept from running after a restore, and `disk show` says why. No newer QEMU has been tried.
+
+## Cost
+
+None.
+
+## Tests
+
+`a_vm_that_is_saved_during_its_nodes_restart_is_restored` is expected to fail. Its control, `a_vm_that_is_saved_after_its_nodes_restart_is_restored`, passes.
