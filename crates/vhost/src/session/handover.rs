@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use kelpie_front::{DeviceChange, Error, Exports, PATIENCE, Parting, is_snapshot};
 use tokio::time::{sleep, timeout};
-use tracing::warn;
+use tracing::{info, warn};
 
 use super::Session;
 use crate::attachment::RETRY;
@@ -78,10 +78,14 @@ impl<E: Exports> Session<E> {
             }
             drop(volume);
             let change = DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() });
-            while let Err(Error::Unavailable | Error::Unknown) =
-                exports.change_device(&target.export, change).await
-            {
-                sleep(RETRY).await;
+            loop {
+                match exports.change_device(&target.export, change).await {
+                    Err(Error::Unavailable | Error::Unknown) => sleep(RETRY).await,
+                    Ok(()) if is_logging => {
+                        return info!(disk = &*target.name, "handed a migrating guest over");
+                    }
+                    Ok(()) | Err(Error::Refused(_)) => return,
+                }
             }
         };
         self.handover = Some(Handover {

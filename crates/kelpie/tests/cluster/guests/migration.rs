@@ -49,7 +49,13 @@ fn migrate(
             source.cancel_migration();
             break 'steps None;
         }
+        let hand_overs = || cluster.log(from).matches("handed a migrating guest over").count();
+        let before = hand_overs();
         source.finish_migration(&destination);
+        // A crash in the moment before that leaves the guest at the source, which is another test's subject.
+        if front_end == Vhost {
+            until("the source's node to hand the guest over", hand_overs, |&now| now > before);
+        }
         if !goes_on(cluster, Step::Copied, None) {
             drop(destination);
             source.command("cont", json!({}));
