@@ -35,4 +35,7 @@ The guest doesn't run meanwhile: see [bug 25](25-migration-forgets-reads.md).
 In `vhost/tests/vhost/migration.rs`, whose driver now reconnects and migrates as QEMU 7.2 does: `a_migration_that_ends_while_the_sources_node_is_away_runs_no_request_again`, `a_saved_guest_is_restored_unless_it_has_been_served_since` and
 `a_guest_with_a_snapshot_is_not_offered_migration_nor_served_if_it_moves_all_the_same`. Each fails without the fix. With real QEMU and nodes: `a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source`.
 
-In the original case, with the node stopped or dead, the destination answers nothing, `disk show` names it, and the block keeps its saved data. With the node back in time the migration finishes, and each request is answered once.
+In the original case, with the node stopped or dead, the destination never runs the guest, `disk show` names it, and the block keeps its saved data. With the node back in time the migration finishes, and each request is answered once.
+
+A Linux guest on ext4 was also migrated 70 times under checked reads and writes, with either node stopped or killed at a random moment. 32 finished. 25 were stranded and reported. In 13 the destination's node restarted
+while its QEMU waited, and that QEMU hung ([bug 54](54-restart-during-a-reboot.md)). All 38 that didn't finish carried on at the source. No byte was wrong, on the disk or in the guest's cache, and `e2fsck` was clean at every tenth.

@@ -23,4 +23,4 @@ A commit at each reconnection and resumption. A guest that has been served at th
 
 `the_old_qemu_gets_only_errors_once_the_destination_has_been_served` fails without the fix. `a_reset_gets_a_guest_in_only_at_the_node_that_served_the_last` and `a_delayed_record_changes_nothing` check the rule itself.
 
-In the original case there is no hand-over, so the later write is never answered. Resumed at the source, the guest reads the last write that was, and has no complaints.
+In the original case there is no hand-over, so the guest never runs at the destination. Resumed at the source, it finishes its write, reads it back, and has no complaints.

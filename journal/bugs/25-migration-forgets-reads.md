@@ -27,4 +27,4 @@ After a restart QEMU sends all memory again: 464 MiB in the original case, again
 `a_page_that_was_written_before_a_restart_is_in_the_log_that_follows`, `a_guest_is_handed_over_only_once_qemu_has_read_the_log_of_pages` and `a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` fail without the fix.
 `a_guest_does_not_run_until_it_has_been_handed_over` fails without the held answer. The second and third also fail with only the wait for the log and the random number taken out.
 
-In the original case the file is right at the destination if the node is back. If it is away, the destination is served nothing, and the file is right when the guest is resumed at the source.
+In the original case the file is right at the destination if the node is back. If it is away, the guest never runs there, and the file is right when the guest is resumed at the source.

@@ -24,4 +24,4 @@ After a loss, a reboot is no longer enough: the VM's QEMU must be stopped and st
 ## Tests
 
 `a_loss_is_forgiven_to_a_new_qemu_but_not_for_a_reset_of_the_device` and `a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation` fail without the fix.
-`a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_its_qemu_is_restarted` has a real guest. In the original case, `fsync` and reads now fail after the guest wakes.
+`a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_its_qemu_is_restarted` has a real guest. In the original case, `fsync` and reads now fail after the guest wakes. Since a node with no keepers now answers no cached write, that case loses its write by a kill under load instead; without the fix, that shows the bug too.

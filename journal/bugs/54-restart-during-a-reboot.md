@@ -7,6 +7,7 @@ Known issue: with QEMU 7.2, a vhost-user guest whose node restarts while its dev
 ## How it showed
 
 A guest rebooted as its node was restarted, and hung in its firmware or kernel. QEMU said `running`, and a reset didn't help.
+A migration whose destination's node restarts meets the same fault: it completes, the guest runs there without its disk, and Kelpie reports nothing.
 
 ## Cause
 
