@@ -35,3 +35,4 @@ but only if some node has been harmed since health was ok, and some set lacks a 
 In the simulator, `old_sets::a_saved_write_survives_*` check the refusal, the advice, the stakes and then the data, and `one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out` follows the advice.
 `power_cuts::a_node_that_is_late_with_one_report_is_not_put_up_for_removal` has the late report. All failed without the fix, and the two controls in `old_sets` passed.
 The model's five `pointers_*_out` scenarios each go on from an old set without `LostSeatHearsAll`, and are safe with it.
+On real processes, the original case now refuses the disks while the node is paused, and reads them right once it resumes.

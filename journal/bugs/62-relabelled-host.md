@@ -21,3 +21,4 @@ If a new label leaves a log's keepers on two hosts, its writes wait until the mo
 ## Tests
 
 `racks::logs_settle_whenever_a_node_is_given_another_host`, in the simulator. It failed without the fix.
+The original case, on real processes, now returns to `ok` each time.

@@ -21,3 +21,4 @@ A node's answer about its holdings now carries whole rosters, and its pointers.
 ## Tests
 
 `stakes::a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_before_a_move`, in the simulator, which also checks that a true loss of three is reported. It failed without the fix.
+On real processes, the original removal now succeeds without `--yes`, and the last write is there.

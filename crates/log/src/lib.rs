@@ -50,7 +50,7 @@ pub use writer::{Deposed, Writer};
 
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long a keeper that is alive gets for an answer that follows a sync. A drive that takes longer counts as sick.
+/// How long a keeper that is alive gets for an answer that follows a sync.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(8);
 /// How many of a node's logs move to its own keepers at once. Each such move copies a tail.
 const FOLLOWS_AT_ONCE: usize = 2;

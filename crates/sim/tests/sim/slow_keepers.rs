@@ -11,8 +11,8 @@ use crate::rig::*;
 
 /// A synced write is two operations of the fake drive.
 const SYNCS_IN_1100_MS: Duration = Duration::from_millis(550);
-/// At four seconds a drive counts as sick.
 const SYNCS_IN_3800_MS: Duration = Duration::from_millis(1900);
+const SYNCS_IN_5000_MS: Duration = Duration::from_millis(2500);
 const SYNCS_IN_600_MS: Duration = Duration::from_millis(300);
 
 async fn expect_to_open(cluster: &Cluster) {
@@ -59,6 +59,13 @@ fn disks_open_after_a_power_cut_with_one_slow_drive_of_five() {
 fn disks_open_with_one_slow_drive_of_three() {
     on_three_hosts(SYNCS_IN_1100_MS);
     on_three_hosts(SYNCS_IN_3800_MS);
+}
+
+// Known issue: bug 48.
+#[test]
+#[should_panic(expected = "no disk opens: [Up, Up, Up, Up, Up]")]
+fn disks_open_after_a_power_cut_with_a_drive_that_is_almost_slow_enough_to_be_marked_down() {
+    after_a_power_cut(SYNCS_IN_5000_MS);
 }
 
 #[test]
