@@ -1,11 +1,20 @@
 //! Clients that stall or flood.
 
-use std::time::Duration;
+use std::io::{IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
 
 use kelpie_nbd::Options;
 use kelpie_ramdisk::Call;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
 
 use crate::client::*;
+use crate::link::{TellTale, on_the_real_clock};
+use crate::overtaking::open_bare;
 use crate::{MIB, SIZE, pattern, run, settle};
 
 #[test]
@@ -92,4 +101,46 @@ fn a_full_server_drops_its_oldest_handshake() {
         assert_eq!(tokio::io::copy(&mut ours, &mut tokio::io::sink()).await.unwrap(), 0);
         assert_eq!(first.ask(FLUSH, 0, 0, 0).await.errno, 0);
     });
+}
+
+/// Sends a flush over a Unix socket, and with it a TCP socket that has unsent data, and takes `linger` to close.
+fn flush_with_a_descriptor(linger: Option<Duration>) {
+    on_the_real_clock(Options::default(), async |rig| {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("nbd");
+        rig.listen(&format!("unix:{}", path.display()));
+        let mut client = UnixStream::connect(&path).await.unwrap();
+        open_bare(&mut client).await;
+
+        let (tell_tale, deaf) = (TellTale::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut gift = TcpStream::connect(deaf.local_addr().unwrap()).unwrap();
+        gift.set_nonblocking(true).unwrap();
+        while gift.write(&[0; 1 << 16]).is_ok() {}
+        socket2::SockRef::from(&gift).set_linger(linger).unwrap();
+        let (mut space, descriptors) =
+            ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [gift.as_fd()]);
+        let mut attached = SendAncillaryBuffer::new(&mut space);
+        assert!(attached.push(SendAncillaryMessage::ScmRights(&descriptors)));
+        sendmsg(&client, &[IoSlice::new(&request(FLUSH, 0, 0, 0))], &mut attached, SendFlags::empty())
+            .unwrap();
+        drop(gift);
+        tell_tale.wait();
+
+        // The server shares this thread, and so has yet to read it.
+        let began = Instant::now();
+        client.read_exact(&mut [0; 16]).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(8), "closing a client's descriptor held the thread");
+    });
+}
+
+#[test]
+fn a_descriptor_that_comes_with_a_request_is_ignored() {
+    flush_with_a_descriptor(None);
+}
+
+// Known issue: bug 108.
+#[test]
+#[should_panic(expected = "closing a client's descriptor held the thread")]
+fn a_descriptor_that_is_slow_to_close_does_not_stop_the_node() {
+    flush_with_a_descriptor(Some(Duration::from_secs(10)));
 }
