@@ -28,6 +28,7 @@ A gateway that is dead, paused or cut off while the keepers are well loses its d
 
 ## Tests
 
-`a_gateway_keeps_its_disk_while_most_of_its_keepers_stutter`, `a_gateway_keeps_its_disk_while_its_rival_stutters` and `a_gateway_keeps_its_disk_when_its_keepers_come_back_with_slow_drives`, in the simulator. The first fails without the fix.
+`a_gateway_that_is_back_in_time_keeps_its_disk_even_if_its_keepers_then_pause`, in the simulator, fails without the first rule, and without the second. No test fails without the third.
+`a_gateway_keeps_its_disk_while_most_of_its_keepers_stutter` and `a_gateway_keeps_its_disk_while_its_rival_stutters` strike at random, and seldom meet the bug.
 The original case now refuses the rival 583 times in a minute, and takes no disk.
 The tests of the five seconds in `failover.rs` are unchanged.

@@ -272,12 +272,12 @@ fn rivals_that_are_refused_never_fence_the_gateway() {
 
 const MOMENT: Duration = Duration::from_millis(30);
 
-/// Node 0 is never disturbed, while `harass` has its way with three of the other keepers. Node 1 wants the disk.
+/// Node 6 is never disturbed, while `harass` has its way with three of the other keepers. Node 1 wants the disk.
 fn keeps_its_disk(seed: u64, harass: impl AsyncFn(&Cluster, &[usize])) {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
         let keepers = draw_log(&cluster, "disk", &guest, 0).await;
-        let slow: Vec<_> = keepers.into_iter().filter(|&node| node > 1).take(3).collect();
+        let slow: Vec<_> = keepers.into_iter().filter(|&node| node != 1 && node != 6).take(3).collect();
         let writing = async {
             loop {
                 let written = guest.write(0, block(1)).await;
@@ -333,14 +333,33 @@ fn a_gateway_keeps_its_disk_while_its_rival_stutters() {
     }
 }
 
+/// Node 6 loses its log while it is cut off from the keepers, and is back just as it is invited to reclaim that.
 #[test]
-fn a_gateway_keeps_its_disk_when_its_keepers_come_back_with_slow_drives() {
-    for seed in 0..20 {
-        keeps_its_disk(seed, async |cluster, slow| {
-            let latency = secs(1) / 3..=secs(1) / 2;
-            slow.iter().for_each(|&node| cluster.machine(node).drive().set_latency(latency.clone()));
-            stutter(cluster, slow, secs(7)..=secs(9), MOMENT).await;
-            cluster.sleep(secs(10)).await;
+fn a_gateway_that_is_back_in_time_keeps_its_disk_even_if_its_keepers_then_pause() {
+    for (seed, keepers_pause) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
+            write_slots(&guest, 1, 1).await;
+            cluster.sleep(crate::resting::REST).await;
+            let (mut keepers, _) = locate(&cluster, "disk").await;
+            keepers.retain(|&keeper| keeper != 1 && keeper != 6);
+            keepers
+                .iter()
+                .for_each(|&keeper| cluster.world.cut(&cluster.machine(keeper), &cluster.machine(6)));
+            let meanwhile = async {
+                cluster.sleep(Duration::from_millis(1100)).await;
+                cluster.world.heal();
+                if keepers_pause {
+                    keepers.iter().for_each(|&keeper| cluster.server(keeper).process.pause());
+                    cluster.sleep(secs(3)).await;
+                    keepers.iter().for_each(|&keeper| cluster.server(keeper).process.resume());
+                }
+            };
+            let rival = cluster.server(1);
+            let (opened, ()) = futures::join!(rival.open("disk"), meanwhile);
+            let in_use = Some(Refusal::InUse { node: "n6".into() }.into());
+            assert_eq!(opened.err(), in_use, "seed {seed}, keepers pause: {keepers_pause}");
+            expect_slots(&guest, 1, 1).await;
         });
     }
 }
