@@ -118,6 +118,12 @@ impl Drives {
         !volumes.is_empty()
     }
 
+    /// Whether a crash could still bring back a copy that was removed.
+    pub fn has_unsaved_removals(&self) -> bool {
+        let listed = self.listed.borrow();
+        listed.iter().filter_map(|drive| drive.volume()).any(|volume| volume.store.has_unsaved_removals())
+    }
+
     /// Removes those copies of an object that cover no more than is `safe` elsewhere, and says whether there
     /// were any. A lesser copy may have a patch that the best lacks, and that nobody has been offered.
     pub fn remove_covered(&self, object: ObjectId, safe: &Coverage) -> bool {

@@ -7,6 +7,7 @@ mod client;
 mod collect;
 mod messages;
 mod recovery;
+mod rejoining;
 mod scrub;
 mod seen_damage;
 mod serve;
@@ -14,6 +15,7 @@ mod verify;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -24,11 +26,12 @@ pub use client::{
 use kelpie_drives::Drives;
 use kelpie_env::{Folder, Instant, Pacer, Signal};
 use kelpie_epoch::Usage;
-use kelpie_peers::Peers;
+use kelpie_peers::{Call, Peers};
 pub use kelpie_store::Space;
-use kelpie_types::{ObjectId, Partition};
+use kelpie_types::{DiskId, NodeId, ObjectId, Partition, Position};
 pub use messages::{Garbage, Reading};
 use recovery::{Cause, Pass};
+pub use rejoining::{is_rejoining, mark_as_rejoining};
 pub use scrub::ScrubReport;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +44,9 @@ const STAGING_NODES: usize = 5;
 pub trait Auditor {
     /// Frees whatever of these copies can be proved dead. It may do nothing if proof can't be had.
     fn audit(&self, objects: Vec<ObjectId>) -> kelpie_env::Local<'_, ()>;
+
+    /// The positions that records which salvages of the disk's log have lost may have had. `None` if it can't be told now.
+    fn lost_positions(&self, disk: DiskId) -> kelpie_env::Local<'_, Option<Vec<Range<Position>>>>;
 }
 
 pub struct Holder {
@@ -66,6 +72,7 @@ pub struct Holder {
     returned: Signal,
     probed: Signal,
     write_time: Cell<Duration>,
+    rejoining: rejoining::Rejoining,
     scrubber: scrub::Scrubber,
     verifier: verify::Verifier,
     seen_damage: seen_damage::SeenDamage,
@@ -91,6 +98,8 @@ pub struct HolderReport {
     pub bytes_copied: u64,
     pub scrub: ScrubReport,
     pub checked_bytes: u64,
+    /// It serves nothing until it has screened the copies that it brought back.
+    pub is_rejoining: bool,
 }
 
 impl HolderReport {
@@ -106,6 +115,7 @@ impl Holder {
         store: Rc<Drives>,
         folder: Rc<dyn Folder>,
         scrub_period: Duration,
+        is_rejoining: bool,
     ) -> Rc<Self> {
         let holder = Rc::new(Self {
             seen_damage: seen_damage::SeenDamage::load(folder.clone(), &store).await,
@@ -122,6 +132,7 @@ impl Holder {
             returned: Signal::default(),
             probed: Signal::default(),
             write_time: Cell::default(),
+            rejoining: rejoining::Rejoining::new(folder.clone(), is_rejoining),
             scrubber: scrub::Scrubber::new(scrub_period, folder),
             verifier: verify::Verifier::default(),
             ruined_copies: Cell::new(0),
@@ -130,27 +141,50 @@ impl Holder {
             unannounced: RefCell::default(),
         });
         holder.store.partitions().into_iter().for_each(|partition| holder.doubt(partition, Cause::Started));
-        peers.serve(&holder, Self::read);
-        peers.serve(&holder, Self::merge);
-        peers.serve(&holder, Self::stage);
-        peers.serve(&holder, Self::probe_store);
-        peers.serve(&holder, Self::free);
-        peers.serve(&holder, Self::take_doubts);
-        peers.serve(&holder, Self::inspect);
-        peers.serve(&holder, Self::verify);
-        peers.serve(&holder, Self::outrun);
-        peers.serve(&holder, Self::missed);
-        peers.serve(&holder, Self::compare);
-        peers.serve(&holder, Self::consider_offer);
-        peers.serve(&holder, Self::fetch);
+        peers.serve(&holder, Self::answer_screening);
         peers.serve(&holder, Self::export);
         peers.serve(&holder, Self::resend);
+        holder.serve_copies();
         holder
+    }
+
+    fn serve_copies(self: &Rc<Self>) {
+        self.serve_once_screened(Self::read);
+        self.serve_once_screened(Self::merge);
+        self.serve_once_screened(Self::stage);
+        self.serve_once_screened(Self::probe_store);
+        self.serve_once_screened(Self::free);
+        self.serve_once_screened(Self::take_doubts);
+        self.serve_once_screened(Self::inspect);
+        self.serve_once_screened(Self::verify);
+        self.serve_once_screened(Self::outrun);
+        self.serve_once_screened(Self::missed);
+        self.serve_once_screened(Self::compare);
+        self.serve_once_screened(Self::consider_offer);
+        self.serve_once_screened(Self::fetch);
+    }
+
+    fn serve_once_screened<C: Call, F: Future<Output = C::Reply> + 'static>(
+        self: &Rc<Self>,
+        handler: impl Fn(Rc<Self>, NodeId, C) -> F + 'static,
+    ) {
+        if self.rejoining.is_under_way.get() {
+            self.peers.decline::<C>()
+        } else {
+            self.peers.serve(self, handler)
+        }
     }
 
     /// Recovers, mends and scrubs for as long as the node lives. Call it once the node has an epoch.
     pub fn run(self: &Rc<Self>, auditor: Rc<dyn Auditor>) {
-        let rt = self.peers.rt();
+        let (rt, this) = (self.peers.rt(), self.clone());
+        if self.rejoining.is_under_way.get() {
+            return rt.spawn(async move {
+                this.screen_copies(&*auditor).await;
+                this.serve_copies();
+                this.run(auditor);
+            });
+        }
         rt.spawn(self.clone().follow_epochs());
         rt.spawn(self.clone().follow_drives());
         rt.spawn(self.clone().follow_fetches());
@@ -209,6 +243,7 @@ impl Holder {
             seen_damaged: self.count_unmarked_damage(),
             bytes_copied: self.intake.bytes_copied(),
             scrub: self.scrubber.report(self.peers.rt().unix_time()),
+            is_rejoining: self.rejoining.is_under_way.get(),
             checked_bytes: self.verifier.bytes_read.get(),
         }
     }

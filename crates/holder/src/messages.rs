@@ -316,3 +316,8 @@ pub(crate) struct Resend {
     pub blocks: Vec<(u16, Position)>,
 }
 call!(Resend -> Vec<Block>, Lane::Repair);
+
+/// Asks for a copy that a rejoining node's could disagree with.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Screen(pub ObjectId);
+call!(Screen -> Presence, Lane::Repair);

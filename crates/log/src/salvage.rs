@@ -1,9 +1,14 @@
 //! What a log remembers of having lost committed records.
 
-use kelpie_types::Position;
+use std::ops::Range;
+
+use kelpie_types::{LogId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::answers::Answers;
+use crate::answers::{Answers, Trust};
+use crate::poll::Purpose;
+use crate::roster::Roster;
+use crate::{Logs, Unavailable};
 
 /// More positions than any lost tail can have taken.
 const LOST_TAIL_MAX: u64 = 1 << 32;
@@ -14,7 +19,7 @@ pub struct Salvage {
     pub number: u16,
     /// The mark that it began from. Lost records may have had any later position, even those of the records
     /// that it took up: the keepers that are left can't tell whether those were ever committed.
-    pub intact_through: Position,
+    intact_through: Position,
 }
 
 impl Salvage {
@@ -33,15 +38,34 @@ impl Salvage {
     pub fn leap(self) -> u64 {
         u64::from(self.number) * LOST_TAIL_MAX
     }
+
+    pub fn lost_positions(self) -> Range<Position> {
+        let after = |distance| Position(self.intact_through.0.saturating_add(distance));
+        after(1)..after(self.leap())
+    }
+}
+
+impl Logs {
+    /// Every salvage of the log, without disturbing its writer. One that no node has has had none.
+    pub async fn salvages(&self, log: LogId) -> Result<Vec<Salvage>, Unavailable> {
+        let answers = self.poll(log, Purpose::Look).await;
+        let has_answered = |node| answers.by_node.contains_key(&node);
+        let mut seats = answers.roster.iter().flat_map(Roster::all_seats);
+        let all_have_answered = answers.view.keepers(log.partition()).into_iter().all(has_answered)
+            && seats.all(|seat| answers.trust(seat) != Trust::Silent);
+        let is_newest = answers.has_trusted_majority() || all_have_answered;
+        is_newest
+            .then(|| answers.roster.iter().flat_map(|it| it.salvages.clone()).collect())
+            .ok_or(Unavailable)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use kelpie_epoch::{Epoch, View};
-    use kelpie_types::LogId;
 
     use super::*;
-    use crate::roster::{Roster, Stamp};
+    use crate::roster::Stamp;
 
     fn salvage(losses_accepted: u64, heard_of: &[Salvage]) -> Salvage {
         let mut answers =

@@ -6,6 +6,7 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,9 +16,10 @@ use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Serv
 use kelpie_epoch::{Epoch, View, Views};
 use kelpie_front::DriveStatus;
 use kelpie_holder::{Auditor, Holder, HolderReport};
+use kelpie_log::Salvage;
 use kelpie_membership::Membership;
 use kelpie_peers::{Peers, Sent, Sibling};
-use kelpie_types::{NodeId, ObjectId};
+use kelpie_types::{DiskId, NodeId, ObjectId, Position};
 use tokio::sync::{oneshot, watch};
 
 use crate::Node;
@@ -77,6 +79,14 @@ impl Auditor for HolderThread {
         let node = self.node.get().expect("it is told of the node before it runs");
         Box::pin(node.ask(async move |node| node.audit(objects).await))
     }
+
+    fn lost_positions(&self, disk: DiskId) -> Local<'_, Option<Vec<Range<Position>>>> {
+        let node = self.node.get().expect("it is told of the node before it runs");
+        Box::pin(node.ask(async move |node| {
+            let salvages = node.logs.salvages(disk.into()).await.ok()?;
+            Some(salvages.into_iter().map(Salvage::lost_positions).collect())
+        }))
+    }
 }
 
 impl HolderThread {
@@ -110,11 +120,12 @@ impl HolderThread {
         scrub_period: Duration,
     ) -> Result<(Remote<Self>, Sibling), StartError> {
         let store = Drives::open(rt.clone(), folder.clone(), mounts, config).await?;
+        let is_rejoining = kelpie_holder::is_rejoining(&*folder).await?;
         let (views, receiver) = watch::channel(View::new(epoch));
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =
             Peers::new(rt.clone(), me, network, receiver, Members { membership, moved: moved.clone() });
-        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period).await;
+        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period, is_rejoining).await;
         let sibling = peers.introduce();
         let this = Rc::new(Self { holder, folder, peers, views, moved, node: OnceCell::new() });
         serve(this.clone());

@@ -118,12 +118,18 @@ impl StartError {
     }
 }
 
+/// Readies a folder for a new identity.
+async fn keep_only_objects(env: &Env) -> Result<(), kelpie_env::FileError> {
+    kelpie_holder::mark_as_rejoining(&*env.folder).await?;
+    Wal::erase(&*env.folder).await
+}
+
 impl Node {
     /// Before [`open`](Self::open): turns a node that knows that it was removed or replaced, or whose identity is
     /// lost, into a new one that has only its objects. In the last case it waits until its own cluster answers.
     pub async fn prepare_to_rejoin(env: &Env, config: &Config) -> Result<(), StartError> {
         let contents = label::contents_of(&*env.folder).await?;
-        let erase_logs = async || Wal::erase(&*env.folder).await;
+        let erase_logs = async || keep_only_objects(env).await;
         Ok(kelpie_membership::renew_identity(env, &config.membership, &contents, erase_logs).await?)
     }
 
@@ -131,7 +137,7 @@ impl Node {
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
         let contents = label::contents_of(&*env.folder).await?;
         let cluster = contents.check(&env).await?;
-        let erase_logs = async || Wal::erase(&*env.folder).await;
+        let erase_logs = async || keep_only_objects(&env).await;
         let (membership, heartbeats) = Membership::open(env.clone(), config.membership, erase_logs).await?;
         let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
         let (wal, store) = futures::join!(

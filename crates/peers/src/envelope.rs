@@ -42,6 +42,7 @@ pub enum Kind {
     ProbeStore = 44,
     Outrun = 45,
     Missed = 46,
+    Screen = 49,
     Verify = 43,
 
     Catalog = 50,

@@ -137,6 +137,11 @@ impl Store {
         self.shared.remove(object);
     }
 
+    /// Whether a crash could still bring back a copy that was removed.
+    pub fn has_unsaved_removals(&self) -> bool {
+        !self.shared.index.borrow().doomed.is_empty()
+    }
+
     pub fn info(&self, object: ObjectId) -> Option<CopyInfo> {
         let mut info = self.shared.index.borrow().info(object)?;
         info.damaged |= self.shared.unreadable.borrow().contains_key(&object);

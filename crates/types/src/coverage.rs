@@ -72,6 +72,19 @@ impl Coverage {
         other.0.iter().for_each(|&(from, to)| self.add(from, to));
     }
 
+    #[must_use]
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = Self::default();
+        for &(mut from, to) in &self.0 {
+            for &(start, end) in &other.0 {
+                rest.add(from, start.min(to));
+                from = from.max(end);
+            }
+            rest.add(from, to);
+        }
+        rest
+    }
+
     fn add(&mut self, mut from: Position, mut to: Position) {
         if from >= to {
             return;
@@ -106,6 +119,8 @@ mod tests {
                 let since = (0..=p).rev().find(|&earlier| !has(earlier));
                 prop_assert_eq!(Some(coverage.unbroken_since(Position(p)).0), since);
             }
+            let rest = Coverage::span(Position(3), Position(25)).without(&coverage);
+            prop_assert!((0..32).all(|p| rest.contains(Position(p)) == ((4..=25).contains(&p) && !has(p))));
             let version = (1..).take_while(|&p| has(p)).count() as u64;
             prop_assert_eq!(coverage.version(), Position(version));
             prop_assert!(coverage.includes(&Coverage::up_to(Position(version))));

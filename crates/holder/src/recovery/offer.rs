@@ -206,8 +206,10 @@ impl Holder {
         }
         for copies in self.in_offers(&copies) {
             let lacking = self.offer(batch, target, copies).await;
+            // Blocks may be damaged on every copy. Those are reported as damage, and aren't work that will end.
             lacking
                 .iter()
+                .filter(|(_, copy, found)| !(copy.damaged && *found == Match::Damaged))
                 .for_each(|(job, ..)| batch.doubts.set_lacking(job.claim.partition, |count| count + 1));
             // The target may lack them because they were freed while this node was away.
             if self.may_hold_garbage.get() {

@@ -177,6 +177,12 @@ impl RollCall<'_> {
             )
         }),
         those(&|r| r.epoch != view.number).map(|names| format!("not yet on epoch {}: {names}", view.number)),
+        those(&|r| r.holder.is_rejoining).map(|names| {
+            format!(
+                "rejoining, and serving no objects until those of salvaged disks are screened: {names}; that waits \
+                 for nodes that are down, and for drives that are out of use to return or be removed"
+            )
+        }),
         total(|r| r.holder.doubted_partitions).map(|count| {
             format!(
                 "recovery has {count} partitions to compare, and up to {objects_left} objects to copy{paused}"

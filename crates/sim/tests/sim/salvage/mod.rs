@@ -2,6 +2,7 @@
 
 mod given_up;
 mod holds;
+mod rejoining;
 mod unfinished;
 
 use kelpie_front::{ClusterCommand, Control, Stakes};

@@ -1,0 +1,263 @@
+//! What a host that was given up brings back may fill a hole, and never replaces anything.
+
+use std::collections::BTreeSet;
+
+use kelpie_front::{CacheMode, ClusterCommand, Control};
+use kelpie_node::StagingPolicy;
+use kelpie_sim::{Cluster, Layout};
+
+use super::{accept_loss, cut_off};
+use crate::rig::*;
+
+const BLOCKS: u64 = 8;
+const SLOTS: u64 = 20;
+
+/// What each block reads as through a node, if it can be read.
+async fn image(cluster: &Cluster, node: usize, export: &str, offsets: &[u64]) -> Vec<Option<u64>> {
+    let guest = cluster.server(node).open(export).await.unwrap();
+    let reads = offsets.iter().map(async |&offset| guest.read(offset, BLOCK).await.ok());
+    let blocks = futures::future::join_all(reads).await.into_iter();
+    blocks.map(|bytes| Some(u64::from_le_bytes(bytes?.as_chunks().0[0]))).collect()
+}
+
+/// Also restarts the others, so that no cache answers for the copies.
+async fn rejoin(cluster: &Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&index| cluster.start(index));
+    cluster.sleep(secs(10)).await;
+    for &index in nodes {
+        assert!(cluster.member(index).exit_reason().is_some_and(|reason| reason.contains("removed")));
+        cluster.prepare_to_rejoin(index).await;
+    }
+    nodes.iter().for_each(|&index| cluster.start(index));
+    cluster.sleep(RECOVERY).await;
+    cluster.nodes().filter(|&node| cluster.try_server(node).is_some()).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10)).await;
+}
+
+async fn holders_of(cluster: &Cluster, slot: u64) -> Vec<usize> {
+    let found =
+        cluster.any_server().await.call(async move |node| node.locate("disk", slot * SLOT).await).await;
+    found.unwrap().unwrap().holders.iter().map(|name| cluster.index_of(name)).collect()
+}
+
+/// Every slot saves a 1. Then two hosts are away while it saves a 2, and the other three are lost.
+#[test]
+fn hosts_that_rejoin_replace_no_block_that_survived_and_bring_back_those_that_did_not() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (spared, lost) = ([0, 1], [2, 3, 4]);
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        write_slots(&guest, SLOTS, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        let mut survivors = Vec::new();
+        for slot in 0..SLOTS {
+            survivors.extend(
+                (holders_of(&cluster, slot).await.iter().any(|it| spared.contains(it))).then_some(slot),
+            );
+        }
+        assert!(survivors.len() < SLOTS as usize, "some slot has its only copies on the three");
+        spared.iter().for_each(|&index| cluster.machine(index).kill());
+        for slot in &survivors {
+            guest.write(slot * SLOT, block(2)).await.unwrap();
+        }
+        cluster.sleep(4 * QUIET).await;
+        lost.iter().for_each(|&index| cluster.machine(index).power_cut());
+        spared.iter().for_each(|&index| cluster.start(index));
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(10)).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        cluster.sleep(secs(30)).await;
+
+        let offsets: Vec<_> = (0..SLOTS).map(|slot| slot * SLOT).collect();
+        let before: Vec<_> = (0..SLOTS).map(|slot| survivors.contains(&slot).then_some(1)).collect();
+        assert_eq!(image(&cluster, 0, "disk", &offsets).await, before);
+        rejoin(&cluster, &lost).await;
+        assert_eq!(
+            image(&cluster, 1, "disk", &offsets).await,
+            [Some(1); SLOTS as usize],
+            "blocks were destroyed"
+        );
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+/// The salvage's write-back leaves the survivors a patch, whose older part is only on the three.
+#[test]
+fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (spared, lost) = ([0, 1], [2, 3, 4]);
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        let mut slot = 0;
+        while holders_of(&cluster, slot).await.iter().any(|it| spared.contains(it)) {
+            slot += 1;
+        }
+        let offsets: Vec<_> = (0..3).map(|index| slot * SLOT + index * BLOCK as u64).collect();
+        guest.write(offsets[0], block(7)).await.unwrap();
+        snapshot(&cluster, "disk", "old").await;
+        guest.write(offsets[0], block(1).repeat(2)).await.unwrap();
+        cluster.sleep(4 * QUIET).await;
+        // With two of the three cut off from the gateway, this is on the spared keepers.
+        lost[1..]
+            .iter()
+            .for_each(|&node| cluster.world.cut(&cluster.machine(lost[0]), &cluster.machine(node)));
+        guest.write(offsets[2], block(2)).await.unwrap();
+        spared.iter().for_each(|&index| cluster.machine(index).kill());
+        cluster.world.heal();
+        for offset in [offsets[0], offsets[2]] {
+            guest.write(offset, block(3)).await.unwrap();
+        }
+        cluster.sleep(4 * QUIET).await;
+        lost.iter().for_each(|&index| cluster.machine(index).power_cut());
+        spared.iter().for_each(|&index| cluster.start(index));
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(10)).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        cluster.sleep(secs(30)).await;
+        let before = image(&cluster, 0, "disk", &offsets).await;
+        assert_eq!(before, [None, None, Some(2)]);
+
+        rejoin(&cluster, &lost).await;
+        // The first block's 1 was replaced, and neither the 3 nor the snapshot's 7 may stand in for it.
+        assert_eq!(image(&cluster, 1, "disk", &offsets).await, [None, Some(1), Some(2)]);
+        assert_eq!(image(&cluster, 1, "disk@old", &offsets[..1]).await, [Some(7)]);
+    });
+}
+
+/// Two keepers, one of them the gateway, are cut off while the guest writes 2s, which are never answered. The VM is
+/// started among the other three, and saves 3s. Then those three are lost, and the loss is accepted.
+/// Gives the different things that a snapshot, taken after that, reads as.
+fn readings(
+    seed: u64,
+    nodes: usize,
+    writes_while_cut_off: bool,
+    they_rejoin: bool,
+) -> BTreeSet<Vec<Option<u64>>> {
+    Cluster::simulate(seed, Layout::of(nodes), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        guest.write(BLOCKS * BLOCK as u64, block(1)).await.unwrap();
+        drop(guest);
+        cluster.sleep(4 * QUIET).await;
+        let (mut keepers, holders) = locate(&cluster, "disk").await;
+        keepers.sort_by_key(|index| holders.contains(index));
+        keepers.swap(1, 4);
+        let (spared, lost) = keepers.split_at(2);
+
+        // As if it had much else to do.
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        let old = cluster.server(spared[0]).open("disk").await.unwrap();
+        // Or the log would move to other nodes, once the two were marked down.
+        cluster.halt_agreement(nodes > 5);
+        cut_off(&cluster, spared);
+        let blocks = (0..BLOCKS).chain([BLOCKS + 1; 8]).filter(|_| writes_while_cut_off);
+        let writes = futures::future::join_all(blocks.map(|index| old.write(index * BLOCK as u64, block(2))));
+        let _ = cluster.rt().timeout(secs(1), writes).await;
+        cluster.start(spared[0]);
+
+        let new = cluster.server(lost[0]).open("disk").await.unwrap();
+        for index in 0..BLOCKS {
+            new.write(index * BLOCK as u64, block(3)).await.unwrap();
+        }
+        cluster.sleep(QUIET).await;
+        lost.iter().for_each(|&index| cluster.machine(index).power_cut());
+        cluster.world.heal();
+        cluster.halt_agreement(false);
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(30)).await;
+        assert_eq!(cluster.server(spared[0]).administer(accept_loss(&cluster, lost)).await, Some(Ok(())));
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        snapshot(&cluster, "disk", "after").await;
+        let offsets: Vec<_> = (0..BLOCKS).map(|index| index * BLOCK as u64).collect();
+        let mut readings = BTreeSet::from([image(&cluster, spared[0], "disk@after", &offsets).await]);
+
+        if they_rejoin {
+            rejoin(&cluster, lost).await;
+        }
+        cluster.until_healthy(RECOVERY).await;
+        for node in cluster.nodes().filter(|&node| cluster.try_server(node).is_some()) {
+            readings.insert(image(&cluster, node, "disk@after", &offsets).await);
+        }
+        // Reads have their favourite copy.
+        for holder in holders_of(&cluster, 0).await {
+            let reader = spared[usize::from(spared[0] == holder)];
+            cluster.machine(holder).kill();
+            cluster.start(reader);
+            cluster.sleep(secs(10)).await;
+            if cluster.nodes().filter(|&node| cluster.try_server(node).is_some()).count() >= 3 {
+                readings.insert(image(&cluster, reader, "disk@after", &offsets).await);
+            }
+            cluster.start(holder);
+            cluster.until_healthy(RECOVERY).await;
+        }
+        readings
+    })
+}
+
+fn expect_one_reading(nodes: usize, writes_while_cut_off: bool, they_rejoin: bool) {
+    for seed in 0..3 {
+        let readings = readings(seed, nodes, writes_while_cut_off, they_rejoin);
+        assert_eq!(readings.len(), 1, "wrong answer: one snapshot reads as {readings:?}");
+    }
+}
+
+#[test]
+fn a_snapshot_taken_after_a_salvage_is_not_changed_by_hosts_that_rejoin_with_another_history() {
+    expect_one_reading(5, true, true);
+}
+
+#[test]
+fn a_snapshot_taken_after_a_salvage_is_not_changed_by_hosts_that_rejoin_with_the_same_history() {
+    expect_one_reading(5, false, true);
+}
+
+#[test]
+fn a_snapshot_taken_after_a_salvage_is_not_changed_while_the_hosts_stay_away() {
+    expect_one_reading(5, true, false);
+}
+
+/// Among more than five nodes, a holder that is no keeper survives with the 3s.
+// Known issue: bug 99.
+#[test]
+#[should_panic(expected = "one snapshot reads as")]
+fn a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_another_history() {
+    expect_one_reading(9, true, false);
+}
+
+#[test]
+fn a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_the_only_history() {
+    expect_one_reading(9, false, false);
+}
+
+/// Three hosts had all the copies of a staged write, and of some slots of another disk.
+#[test]
+fn disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_damaged() {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(1, Layout { staging, ..Layout::of(7) }, async |cluster| {
+        write_slots(&create(&cluster, "whole", CacheMode::Writethrough, 0).await, 100, 1).await;
+        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        cluster.sleep(4 * QUIET).await;
+        let (keepers, mut slot) = (locate(&cluster, "disk").await.0, 0);
+        while holders_of(&cluster, slot).await.iter().all(|holder| keepers.contains(holder)) {
+            slot += 1;
+        }
+        let lost = holders_of(&cluster, slot).await;
+        let rest: Vec<_> = cluster.nodes().filter(|node| !lost.contains(node)).collect();
+        let guest = cluster.server(rest[0]).open("disk").await.unwrap();
+        guest.write(slot * SLOT, block(2).repeat(32)).await.unwrap();
+        cluster.nodes().for_each(|index| cluster.machine(index).kill());
+        rest.iter().for_each(|&index| cluster.start(index));
+        cluster.sleep(secs(10)).await;
+        administer(&cluster, accept_loss(&cluster, &lost)).await;
+        cluster.sleep(RECOVERY).await;
+        let loss = async || cluster.server(rest[0]).status().await.unwrap().problems.remove(0);
+        assert!(loss().await.contains("in: disk, whole;"), "{}", loss().await);
+
+        rejoin(&cluster, &lost).await;
+        cluster.sleep(RECOVERY).await;
+        assert!(loss().await.contains("in: disk;"), "{}", loss().await);
+        assert_eq!(cluster.server(rest[0]).status().await.unwrap().recovery.objects_left, 0);
+        open(&cluster, "disk").await.write(slot * SLOT, block(3).repeat(32)).await.unwrap();
+        cluster.until_healthy(2 * RECOVERY).await;
+        expect_slots(&open(&cluster, "whole").await, 100, 1).await;
+    });
+}
