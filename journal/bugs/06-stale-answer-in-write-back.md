@@ -26,4 +26,4 @@ A report of damage makes the node's neighbours compare the digests of all the pa
 
 ## Tests
 
-`copies::stale_answers` in the simulator: with epochs, with agreement halted, and with recovery paused. All three fail without the fix, and the control passes. The objects' model now lets health return to `ok`, and is unsafe without the rule `AnswersEndWithLoss`. The change to staging has no test of its own. The original script on real processes no longer shows the bug.
+`copies::stale_answers` in the simulator: with epochs, with agreement halted, and with recovery paused. All three fail without the fix, and the control passes. The objects' model now lets health return to `ok`, and is unsafe without the rule `AnswersEndWithLoss`. The change to staging has no test of its own. The original script on real processes no longer shows the bug. Since the fix for bug 2, its last step also takes `kelpie cluster confirm-voter`.
