@@ -39,3 +39,5 @@ In the original case, with the node stopped or dead, the destination never runs 
 
 A Linux guest on ext4 was also migrated 70 times under checked reads and writes, with either node stopped or killed at a random moment. 32 finished. 25 were stranded and reported. In 13 the destination's node restarted
 while its QEMU waited, and that QEMU hung ([bug 54](54-restart-during-a-reboot.md)). All 38 that didn't finish carried on at the source. No byte was wrong, on the disk or in the guest's cache, and `e2fsck` was clean at every tenth.
+
+The same series over NBD couldn't be completed: twice the guest's kernel crashed after a migration, within ten. It also crashed with no fault at all on commit 6fbfada. Over NBD the node never touches the guest's memory, so QEMU's emulator is suspected; that hasn't been traced.
