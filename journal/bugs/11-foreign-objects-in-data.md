@@ -29,5 +29,5 @@ Format: two more files in the data directory. A folder whose identity files were
 ## Tests
 
 `another_clusters_objects_are_refused_with_their_identity_gone_or_damaged`, `so_is_its_drive_as_a_data_directory`, `so_are_objects_that_have_lost_their_label_too` and `a_members_identity_does_not_vouch_for_another_clusters_data`
-fail without the check. The first three try a plain start, `--bootstrap` and `--rejoin`, and compare every byte of the folder. The control is `a_folder_whose_identity_is_gone_or_damaged_rejoins_its_own_cluster_with_its_objects`.
+fail without the check. The first three try a plain start, `--bootstrap` and `--rejoin`, and compare every byte of the folder. `a_folder_whose_identity_is_gone_or_damaged_rejoins_its_own_cluster_with_its_objects` shows that the advice works.
 In the original cases the folder is now refused, and the disk reads as it was saved.

@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`a_copy_that_a_move_brings_back_after_it_was_dropped_is_reported` drops the copy at 40 moments of a move, and fails without the fix.
+`a_copy_that_a_move_brings_back_after_it_was_dropped_is_reported` drops the copy at 40 moments of a move, and fails without the fix. The original case, which is a race, was run once and did not show it.

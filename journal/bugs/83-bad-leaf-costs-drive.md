@@ -20,4 +20,4 @@ None. The drive is still left aside for the seconds that it takes to prove the s
 
 ## Tests
 
-`a_map_on_bad_sectors_costs_its_copy_and_not_its_drive` fails without the fix.
+`a_map_on_bad_sectors_costs_its_copy_and_not_its_drive` fails without the fix. In the original case the copy is now dropped and fetched anew.
