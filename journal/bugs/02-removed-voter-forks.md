@@ -20,7 +20,8 @@ With fewer than five voters, of which two or more are not in their seated incarn
 in the same case, until the epoch lists the new incarnations (`log/src/answers.rs`). The word is `kelpie cluster confirm-voter`, or a command that gives up one of the voters. `status` says what to check first.
 
 Nothing weaker will do: with two rolled back, the three hosts have the very bytes that a plain power cut would have left them ([the argument](../../docs/epochs.md#three-or-four-voters)).
-What is left is [bug 90](90-two-of-three-cut-off-and-given-up.md).
+A former voter that starts on an *older copy* of its folder, beside two other losses, is a third loss. The model forks there even with five voters, and to them it looks like any power cut.
+What is left within two losses is [bug 90](90-two-of-three-cut-off-and-given-up.md).
 
 ## Cost
 

@@ -51,6 +51,7 @@ impl Epochs {
             Action::RollBack { host, epoch, accepted } => {
                 let host = &mut state.hosts[host];
                 host.lose(Directory::RolledBack, host.next_epoch());
+                host.is_rolled_back = self.scenario.retirements > 0;
                 (host.epoch, host.promised, host.accepted) = (epoch, accepted, accepted);
                 if self.keeps(Rule::RollbackEndsIncarnation) {
                     host.end_incarnation();
@@ -66,7 +67,8 @@ impl Epochs {
             Action::Retire { host } => {
                 let gone = state.hosts.iter().filter(|host| host.directory == Directory::Gone).count();
                 let host = &mut state.hosts[host];
-                (host.directory == Directory::Gone && newest >= host.repaired_in).then_some(())?;
+                (host.directory == Directory::Gone && !host.is_rolled_back && newest >= host.repaired_in)
+                    .then_some(())?;
                 if (gone, self.voter_count(0)) == (2, 3) && self.keeps(Rule::OneOfTwoGoneIsSwitchedOff) {
                     host.end_incarnation();
                 }
@@ -87,7 +89,7 @@ impl Epochs {
             host.end_incarnation();
             host.was_gone = Default::default();
         }
-        (host.directory, host.repaired_in) = (Directory::Intact, 0);
+        (host.directory, host.repaired_in, host.is_rolled_back) = (Directory::Intact, 0, false);
         Some(())
     }
 
