@@ -26,3 +26,5 @@ After a catalog shard was salvaged, a survey also waits for nodes that are `out`
 
 In the simulator's `salvage::given_up`: `a_keeper_that_restarts_during_accept_loss_is_not_given_up`, `a_keeper_whose_drive_hangs_during_accept_loss_is_not_given_up` and
 `a_silent_node_that_is_out_must_be_named_too`, with the control `a_keeper_that_stays_well_during_accept_loss_keeps_its_write`.
+
+The three failed without the fix. The original script now ends the first command as unknown, and reads the saved write after the second.

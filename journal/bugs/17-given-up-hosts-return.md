@@ -26,3 +26,5 @@ A host that was given up needs `--rejoin`. Format: the epoch lists the nodes who
 
 `salvage::given_up::writes_saved_after_accept_loss_outlast_the_return_of_the_hosts_that_were_given_up`, with its control.
 Two tests of the membership expected given-up nodes to be `out`, and to come back by themselves. They now expect them to be removed, and to stay so.
+
+The test failed without the fix.

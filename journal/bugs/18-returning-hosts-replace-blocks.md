@@ -26,3 +26,5 @@ Only the first eight nodes in placement order are asked, so a sole copy that lie
 ## Tests
 
 In the simulator's `salvage::rejoining`: `hosts_that_rejoin_replace_no_block_that_survived_and_bring_back_those_that_did_not` and `hosts_that_rejoin_complete_a_patch_without_their_later_writes`.
+
+Both failed without the fix. The original script reads every block as before, whether the hosts just power on or rejoin.

@@ -24,3 +24,5 @@ As for bug 18.
 ## Tests
 
 `salvage::rejoining::a_snapshot_taken_after_a_salvage_is_not_changed_by_hosts_that_rejoin_with_another_history`, with two controls. It reads through every node, and again with each holder stopped in turn.
+
+It failed without the fix, with two readings.

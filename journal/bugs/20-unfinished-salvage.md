@@ -26,3 +26,5 @@ Format and protocol: rosters have two more fields, and the records of a salvage 
 
 `salvage::unfinished::a_new_disk_is_blank_after_a_salvage_that_could_not_finish` in the simulator, with its control. For the second salvage there are only unit tests:
 `a_second_salvage_leaps_past_all_that_followed_a_leap_which_its_keepers_missed` and `a_salvage_that_missed_an_earlier_one_hands_out_none_of_its_ids_again`.
+
+The simulator's test failed without the fix.

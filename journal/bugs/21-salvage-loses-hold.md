@@ -26,3 +26,5 @@ Format: a disk's state and records have more to say of a salvage.
 
 In the simulator's `salvage::holds`: `a_clone_whose_hold_was_lost_outlives_its_image`, `a_clone_whose_hold_was_lost_outlives_an_image_that_is_deleted_at_once` and
 `a_clone_whose_snapshot_was_lost_outlives_its_image`, with a control. Each ends by deleting the clone, and sees everything freed. The stopped disk's case has no test of its own.
+
+The three failed without the fix.

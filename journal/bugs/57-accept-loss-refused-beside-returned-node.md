@@ -22,3 +22,5 @@ None. The stakes have one more field, `answering`.
 ## Tests
 
 `membership::a_node_that_was_marked_down_and_is_back_is_not_among_the_lost`, on real processes.
+
+It failed without the fix. In the original script the command now succeeds through either node.

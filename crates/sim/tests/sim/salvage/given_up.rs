@@ -137,8 +137,9 @@ fn save_after_giving_up(seed: u64, they_return: bool) {
         }
         for pause in [secs(2), RECOVERY] {
             cluster.sleep(pause).await;
-            for (index, disk) in disks.iter().enumerate() {
-                expect_slots(&cluster.server((index + 1) % 4).open(disk).await.unwrap(), 1, 2).await;
+            for disk in &disks {
+                let server = if they_return { cluster.any_server().await } else { cluster.server(0) };
+                expect_slots(&server.open(disk).await.unwrap(), 1, 2).await;
             }
         }
         let has_stopped = |node| cluster.member(node).exit_reason().is_some_and(|it| it.contains("removed"));

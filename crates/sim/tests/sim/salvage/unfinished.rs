@@ -36,7 +36,7 @@ fn accept_loss_and_reinstall(seed: u64, has_third_host: bool) {
         let outcome = server.administer(accept_loss(&cluster, &DOOMED)).await;
         assert_eq!(outcome, Some(Ok(())));
         DOOMED.iter().for_each(|&index| cluster.start(index));
-        cluster.until_healthy(RECOVERY).await;
+        cluster.sleep(RECOVERY).await;
 
         let disks = server.call(async |node| node.disks().await).await.unwrap().unwrap();
         for number in 0..48 {
@@ -45,6 +45,7 @@ fn accept_loss_and_reinstall(seed: u64, has_third_host: bool) {
         }
         let [recovered] = &disks[..] else { panic!("{disks:?}") };
         expect_slots(&open(&cluster, &recovered.name).await, 4, SECRET).await;
+        cluster.until_healthy(RECOVERY).await;
     });
 }
 
