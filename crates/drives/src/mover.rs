@@ -7,6 +7,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
@@ -145,9 +146,9 @@ impl Drives {
         let mut sources = self.holding(object);
         sources.retain(|source| !Rc::ptr_eq(source, &target));
         let mut is_settled = !best.damaged;
-        let mut has_come_back = false;
+        let (mut has_come_back, mut pause) = (false, Duration::ZERO);
         for source in &sources {
-            self.copy_between(source, &target, object).await;
+            pause += self.copy_between(source, &target, object).await.unwrap_or_default();
             // The holder may have dropped it meanwhile, and doesn't expect to have it again.
             has_come_back |= source.store.info(object).is_none();
             is_settled &= drop_source(source, &target, object);
@@ -156,18 +157,27 @@ impl Drives {
             self.changes.borrow_mut().gained.insert(object.partition());
             self.changed.notify();
         }
+        // Only now, so that the source has no time to grow between the copy and its removal.
+        self.rt.sleep(pause).await;
         is_settled
     }
 
     /// Gives the target what it lacks of the source's copy. `None` if that was cut short.
-    async fn copy_between(&self, source: &Volume, target: &Volume, object: ObjectId) -> Option<()> {
+    ///
+    /// Guests have the drives for at least half of the time, however quick those are. So each chunk is followed by
+    /// a pause as long as it took. The last one's is returned, for the caller to make.
+    async fn copy_between(&self, source: &Volume, target: &Volume, object: ObjectId) -> Option<Duration> {
         let (transfer, wanted) = (target.store.transfer(object), source.store.info(object)?.coverage);
         let sound = target.store.info(object).filter(|copy| !copy.damaged).map(|copy| copy.coverage);
         if sound.as_ref().is_some_and(|sound| sound.includes(&wanted)) {
-            return Some(());
+            return Some(Duration::ZERO);
         }
         let (except, mut from) = (sound.unwrap_or_default(), Some((0, Position::ZERO)));
+        let mut pause = None;
         while let Some(start) = from {
+            if let Some(pause) = pause {
+                self.rt.sleep(pause).await;
+            }
             let began = self.rt.now();
             let chunk =
                 source.attempt(source.store.export(object, &except, start, CHUNK_BYTES)).await?.ok()?;
@@ -184,12 +194,9 @@ impl Drives {
             }
             stored.ok()?;
             source.moved_bytes.update(|total| total + bytes as u64);
-            // Guests have the drives for at least half of the time, however quick those are.
-            if from.is_some() {
-                self.rt.sleep(self.rt.now() - began).await;
-            }
+            pause = Some(self.rt.now() - began);
         }
-        Some(())
+        pause
     }
 }
 
@@ -209,8 +216,6 @@ fn drop_source(source: &Volume, target: &Volume, object: ObjectId) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use kelpie_front::{DriveAction, DriveCommand};
     use kelpie_store::Space;
     use kelpie_types::{BlockData, Change, ClusterId};
