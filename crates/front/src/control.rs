@@ -153,11 +153,16 @@ pub enum Refusal {
     DeviceReplaced,
     #[error(
         "the node that the guest left has not handed it over, so it may have arrived without pages or answers; \
-         kill this QEMU, and resume the guest at its source or boot it again"
+         kill this QEMU, and resume the guest at its source, or boot it again if its disk hangs there"
     )]
     NotHandedOver,
-    #[error("the guest had lost cached writes before it came here; boot it again in a new QEMU")]
+    #[error("the guest has lost cached writes; boot it again in a new QEMU")]
     ArrivedWithLoss,
+    #[error(
+        "cached writes were lost at another node, and this may be the guest that wrote them; \
+         stop it, and give it a new reservation with `kelpie disk attach --force`"
+    )]
+    LostElsewhere,
     #[error("node {node} does not answer, and its VM may still be running; if it is not, add --force")]
     NodeSilent { node: String },
     #[error(

@@ -81,10 +81,16 @@ impl DeviceState {
         self.served.as_ref().map(|served| served.run)
     }
 
+    /// Where that one was.
+    pub fn node(&self) -> Option<&str> {
+        self.served.as_ref().map(|served| &*served.node)
+    }
+
     /// Whether the record changes anything, unless it is refused.
     pub fn vet(&self, record: &DeviceRecord) -> Result<bool, Refusal> {
         let served = self.served.as_ref();
         let same_device = |run: DeviceRun| served.filter(|served| served.run.device == run.device);
+        let parting = served.and_then(|served| served.handed_over);
         match record.change {
             DeviceChange::Start(run, origin) => match (same_device(run), origin) {
                 (Some(served), _) => Ok(run.number > served.run.number),
@@ -93,15 +99,17 @@ impl DeviceState {
                 (None, Origin::Reset) if served.is_some_and(|served| served.node != record.node) => {
                     Err(Refusal::DeviceReplaced)
                 }
+                // It may be that guest, restored into a reservation that knows of no loss.
+                (None, Origin::Reset) if parting.is_some_and(|left| left.has_lost_writes) => {
+                    Err(Refusal::ArrivedWithLoss)
+                }
                 (None, Origin::Boot | Origin::Reset) if record.seen == self.run() => Ok(true),
                 (None, Origin::Boot | Origin::Reset) => Err(Refusal::Superseded),
-                (None, Origin::Arrival { rings }) => {
-                    match served.and_then(|served| served.handed_over).filter(|left| left.rings == rings) {
-                        None => Err(Refusal::NotHandedOver),
-                        Some(left) if left.has_lost_writes => Err(Refusal::ArrivedWithLoss),
-                        Some(_) => Ok(true),
-                    }
-                }
+                (None, Origin::Arrival { rings }) => match parting.filter(|left| left.rings == rings) {
+                    None => Err(Refusal::NotHandedOver),
+                    Some(left) if left.has_lost_writes => Err(Refusal::ArrivedWithLoss),
+                    Some(_) => Ok(true),
+                },
             },
             DeviceChange::HandOver(run, _) => {
                 Ok(served.is_some_and(|served| served.run == run && served.handed_over.is_none()))

@@ -66,10 +66,6 @@ impl<V: 'static> Attachment<V> {
         self.state = State::Deferred;
     }
 
-    pub fn refuse(&mut self) {
-        *self = Self { volume: None, state: State::Refused };
-    }
-
     pub fn open<E: Exports<Volume = V>>(&mut self, application: Application<E>) {
         self.state = State::Opening(Box::pin(application.pursue(self.volume.clone())));
     }

@@ -31,11 +31,6 @@ impl Unsaved {
         self.flushed.get() < self.written.get()
     }
 
-    /// An earlier session ended with writes unsaved.
-    pub fn inherited(&self) -> bool {
-        !self.any() && self.marked() == Writes::Unsaved
-    }
-
     pub fn marked(&self) -> Writes {
         self.mark.borrow().as_ref().map_or(Writes::Unknown, Mark::writes)
     }

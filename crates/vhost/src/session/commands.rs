@@ -32,7 +32,10 @@ impl<E: Exports> Session<E> {
             }
             Command::Notices(socket) => self.size.notify_on(socket),
             Command::GetSize => return self.tell_size().await,
-            Command::MayRun => return Ok(u64::from(!self.is_awaiting_hand_over())),
+            Command::MayRun => {
+                self.note_question_of_status();
+                return Ok(u64::from(!self.is_awaiting_hand_over()));
+            }
             Command::Ring(index, command) => return self.obey_for_ring(index, command).await,
         }
         Ok(0)

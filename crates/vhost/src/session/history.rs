@@ -7,13 +7,12 @@
 //! | blank, in a new QEMU    | unused    | is booting                   | even if writes were lost            |
 //! | blank, in any other     | unused    | has rebooted, or woken       | unless writes were lost             |
 //!
-//! A guest must never carry on without writes that were answered and then lost. For a disk that is opened by
-//! name, only the mark in QEMU's memory knows. A reservation remembers a loss itself, even through a
-//! migration. But it has to assume one after every crash of its node, unless the session vouches for the guest.
+//! A guest must never carry on without writes that were answered and then lost. A disk that is opened by
+//! name caches none. A reservation remembers a loss itself, even through a migration.
+//! But it has to assume one after every crash of its node, unless the session vouches for the guest.
 
 use kelpie_front::{Exports, Origin, is_reserved};
 use tokio::time::Instant;
-use tracing::error;
 
 use super::Session;
 use crate::attachment::{Application, Earlier};
@@ -27,6 +26,8 @@ pub(super) struct History {
     is_new_qemu: bool,
     /// Since the rings last started, they have been judged to be unused.
     is_taken_for_unused: bool,
+    /// QEMU has yet to say that it has started the last ring.
+    is_starting: bool,
 }
 
 impl History {
@@ -39,6 +40,8 @@ impl History {
 impl<E: Exports> Session<E> {
     /// QEMU brings a blank mark when the guest resets the device, which Linux also does to suspend.
     pub(super) fn keep_mark(&mut self, mark: Mark) {
+        // Its guest has never been served, so it can't have lost anything.
+        self.history.is_new_qemu |= matches!(self.mark.standing(), Standing::New | Standing::Booted);
         self.unsaved.keep_in(mark.clone());
         self.mark = mark;
         // This session has been serving the guest, so it knows what to put there.
@@ -98,8 +101,17 @@ impl<E: Exports> Session<E> {
         self.is_undecided() && self.rings.iter().any(|ring| ring.has_been_used(&self.memory.borrow()))
     }
 
-    /// By its first request, a guest has almost surely started every ring that it had used before.
+    /// A QEMU that asks for the status does so before it starts the first ring, and again after the last.
+    pub(super) fn note_question_of_status(&mut self) {
+        self.history.is_starting = !self.rings.iter().any(Ring::is_started);
+    }
+
+    /// A guest may arrive with a request in an unused ring, while a used one has yet to start. If its QEMU doesn't
+    /// say when all have started, [`Self::note_started`] has to take the judgement back.
     pub(super) fn apply_if_booting(&mut self) {
+        if self.history.is_starting {
+            return;
+        }
         let now = Instant::now();
         self.rings.iter_mut().for_each(|ring| ring.note_queue(&self.memory.borrow(), now));
         if self.rings.iter().filter_map(Ring::queued_since).next().is_none() {
@@ -119,13 +131,6 @@ impl<E: Exports> Session<E> {
     fn apply(&mut self, origin: Origin) {
         self.history.is_new_qemu = false;
         let earlier = if !is_reserved(&self.target.export) {
-            if self.unsaved.inherited() {
-                error!(
-                    disk = &*self.target.name,
-                    "a guest's unflushed writes may have been lost, so its requests will fail until it reboots"
-                );
-                return self.attachment.refuse();
-            }
             Earlier::Unknown
         } else if self.unsaved.marked() == Writes::Saved {
             Earlier::Flushed

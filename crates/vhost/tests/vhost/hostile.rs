@@ -89,6 +89,17 @@ fn memory_that_could_be_taken_from_under_the_node_is_refused() {
     });
 }
 
+// Known issue: bug 114.
+#[test]
+#[should_panic(expected = "a VM with memory-backend-file is refused")]
+fn memory_in_a_shared_file_is_served() {
+    run(async |node, _| {
+        let file = of_size(tempfile::tempfile().unwrap(), MEMORY_SIZE);
+        let connection = offer(&node.socket("disk").await, as_guest_memory, &file).await;
+        connection.expect("a VM with memory-backend-file is refused");
+    });
+}
+
 #[test]
 fn a_guests_memory_is_left_out_of_core_files() {
     run(async |node, _| {

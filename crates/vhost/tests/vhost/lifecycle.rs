@@ -102,58 +102,6 @@ fn a_node_that_is_shutting_down_leaves_requests_to_its_next_life() {
 }
 
 #[test]
-fn a_guest_that_may_have_lost_writes_gets_errors_until_it_reboots() {
-    run(async |mut node, disk| {
-        disk.claim_writeback();
-        let socket = node.socket("disk").await;
-        let mut driver = Driver::start(&socket).await;
-        // No flush can finish.
-        disk.hold(0..1);
-        assert_eq!(driver.ask(OUT, 8, 512).await, OK);
-        for _ in 0..2 {
-            node.kill().await;
-            disk.until_clients(0).await;
-            disk.hold(0..0);
-            node.restart(&socket).await;
-            driver.connect(&socket).await;
-            driver.start_ring().await;
-            assert_eq!([driver.ask(FLUSH, 0, 0).await, driver.ask(IN, 8, 512).await], [IOERR; 2]);
-        }
-        node.stop().await;
-        node.restart(&socket).await;
-        let mut driver = Driver::start(&socket).await;
-        assert_eq!(driver.ask(IN, 8, 512).await, OK);
-    });
-}
-
-#[test]
-fn a_writeback_guest_carries_on_if_its_writes_were_saved() {
-    run(async |mut node, disk| {
-        disk.claim_writeback();
-        let socket = node.socket("disk").await;
-        let mut driver = Driver::start(&socket).await;
-        for saved_by in ["the guest", "a clean stop", "waiting"] {
-            assert_eq!(driver.ask(OUT, 8, 512).await, OK);
-            match saved_by {
-                "the guest" => assert_eq!(driver.ask(FLUSH, 0, 0).await, OK),
-                "waiting" => disk.until_calls(|calls| calls.last() == Some(&Call::Flush)).await,
-                _ => {}
-            }
-            if saved_by == "a clean stop" {
-                node.stop().await
-            } else {
-                node.kill().await
-            }
-            disk.until_clients(0).await;
-            node.restart(&socket).await;
-            driver.connect(&socket).await;
-            driver.start_ring().await;
-            assert_eq!(driver.ask(IN, 8, 512).await, OK, "saved by {saved_by}");
-        }
-    });
-}
-
-#[test]
 fn a_pause_waits_for_requests_and_keeps_the_disk() {
     run(async |node, disk| {
         let mut driver = Driver::start(&node.socket("disk").await).await;

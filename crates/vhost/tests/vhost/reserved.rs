@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{Error, IoError, OutagePolicy};
-use kelpie_ramdisk::RamDisk;
+use kelpie_ramdisk::{Call, RamDisk};
 use kelpie_vhost::{Target, serve_client};
 use tokio::net::UnixListener;
-use tokio::task::spawn_local;
+use tokio::sync::Notify;
+use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::*;
@@ -16,17 +17,99 @@ use crate::{MIB, Node, SIZE, run};
 
 const EXPORT: &str = "_reserved";
 
+/// One life of the node that serves the socket.
+struct Server {
+    task: JoinHandle<()>,
+    stop: Rc<Notify>,
+}
+
+impl Server {
+    fn start(node: &Node, socket: &Path, outage: OutagePolicy) -> Self {
+        let (listener, disks) = (UnixListener::bind(socket).unwrap(), node.disks.clone());
+        let target = Target { name: "vm".into(), export: EXPORT.into(), outage };
+        let stop = Rc::new(Notify::new());
+        let stopping = stop.clone();
+        let task = spawn_local(async move {
+            let mut is_stopping = false;
+            while !is_stopping {
+                let (stream, _) = listener.accept().await.unwrap();
+                let stop = async {
+                    stopping.notified().await;
+                    is_stopping = true;
+                };
+                serve_client(disks.clone(), target.clone(), stream, stop).await;
+            }
+        });
+        Self { task, stop }
+    }
+
+    /// The next life finds that the reservation has had to assume a loss.
+    async fn restart(self, node: &Node, socket: &Path, disk: &RamDisk, is_clean: bool) -> Self {
+        if is_clean {
+            self.stop.notify_one()
+        } else {
+            self.task.abort()
+        }
+        assert_eq!(self.task.await.is_ok(), is_clean);
+        disk.until_clients(0).await;
+        disk.hold(0..0);
+        disk.fail(0..SIZE, IoError::WritesLost);
+        std::fs::remove_file(socket).unwrap();
+        Self::start(node, socket, OutagePolicy::Fail)
+    }
+}
+
+fn reserve(node: &Node) -> (PathBuf, Rc<RamDisk>) {
+    (node.folder.path().join("own"), node.disks.add(EXPORT, SIZE))
+}
+
 fn listen(node: &Node, outage: OutagePolicy) -> (PathBuf, Rc<RamDisk>) {
-    let (disk, path) = (node.disks.add(EXPORT, SIZE), node.folder.path().join("own"));
-    let (listener, disks) = (UnixListener::bind(&path).unwrap(), node.disks.clone());
-    let target = Target { name: "vm".into(), export: EXPORT.into(), outage };
-    spawn_local(async move {
-        loop {
-            let (stream, _) = listener.accept().await.unwrap();
-            serve_client(disks.clone(), target.clone(), stream, std::future::pending::<()>()).await;
+    let (socket, disk) = reserve(node);
+    Server::start(node, &socket, outage);
+    (socket, disk)
+}
+
+#[test]
+fn a_guest_that_may_have_lost_writes_gets_errors_until_it_reboots() {
+    run(async |node, _| {
+        let (socket, disk) = reserve(&node);
+        let mut server = Server::start(&node, &socket, OutagePolicy::Fail);
+        disk.claim_writeback();
+        let mut driver = Driver::boot(&socket).await;
+        // No flush can finish.
+        disk.hold(0..1);
+        assert_eq!(driver.ask(OUT, 8, 512).await, OK);
+        for _ in 0..2 {
+            server = server.restart(&node, &socket, &disk, false).await;
+            driver.connect(&socket).await;
+            driver.start_ring().await;
+            assert_eq!([driver.ask(FLUSH, 0, 0).await, driver.ask(IN, 8, 512).await], [IOERR; 2]);
+        }
+        server.restart(&node, &socket, &disk, true).await;
+        assert_eq!(Driver::boot(&socket).await.ask(IN, 8, 512).await, OK);
+    });
+}
+
+#[test]
+fn a_writeback_guest_carries_on_if_its_writes_were_saved() {
+    run(async |node, _| {
+        let (socket, disk) = reserve(&node);
+        let mut server = Server::start(&node, &socket, OutagePolicy::Fail);
+        disk.claim_writeback();
+        let mut driver = Driver::boot(&socket).await;
+        for saved_by in ["the guest", "a clean stop", "waiting"] {
+            assert_eq!(driver.ask(OUT, 8, 512).await, OK);
+            match saved_by {
+                "the guest" => assert_eq!(driver.ask(FLUSH, 0, 0).await, OK),
+                "waiting" => disk.until_calls(|calls| calls.last() == Some(&Call::Flush)).await,
+                _ => {}
+            }
+            server = server.restart(&node, &socket, &disk, saved_by == "a clean stop").await;
+            driver.connect(&socket).await;
+            driver.start_ring().await;
+            assert_eq!(driver.ask(IN, 8, 512).await, OK, "saved by {saved_by}");
         }
     });
-    (path, disk)
 }
 
 /// A guest that has been told of a write which is then lost.
@@ -68,6 +151,56 @@ fn a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation() {
         disk.fail(0..0, IoError::WritesLost);
         restored.plug_in(&socket).await;
         assert_eq!(restored.ask(FLUSH, 0, 0).await, IOERR);
+        restored.reset_device().await;
+        assert_eq!(restored.ask(FLUSH, 0, 0).await, IOERR, "a suspend has hidden the loss");
+        drop(restored);
+        assert_eq!(Driver::boot(&socket).await.ask(FLUSH, 0, 0).await, OK);
+    });
+}
+
+/// The firmware starts the rings of a disk that it doesn't read, and the kernel then resets the device.
+#[test]
+fn a_qemu_is_still_new_after_a_restart_of_its_node_before_its_first_request() {
+    run(async |node, _| {
+        let (socket, disk) = reserve(&node);
+        let server = Server::start(&node, &socket, OutagePolicy::Fail);
+        let mut driver = Driver::boot(&socket).await;
+        server.restart(&node, &socket, &disk, false).await;
+        driver.connect(&socket).await;
+        driver.start_ring().await;
+        driver.reset_device().await;
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+    });
+}
+
+#[test]
+fn a_qemu_is_still_new_if_its_guest_has_only_had_errors_in_an_outage() {
+    run(async |node, _| {
+        let (socket, disk) = listen(&node, OutagePolicy::Fail);
+        disk.fail(0..SIZE, IoError::WritesLost);
+        let mut driver = Driver::boot(&socket).await;
+        disk.refuse_clients(Some(Error::Unavailable));
+        tokio::time::pause();
+        assert_eq!(driver.ask(IN, 0, 512).await, IOERR);
+        tokio::time::resume();
+        driver.reset_device().await;
+        disk.refuse_clients(None);
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+    });
+}
+
+// Known issue: bug 112.
+#[test]
+#[should_panic(expected = "its flush succeeded over a lost write")]
+fn a_loss_follows_a_guest_that_is_saved_while_it_is_suspended() {
+    run(async |node, _| {
+        let (socket, disk) = listen(&node, OutagePolicy::Fail);
+        let mut driver = lose_a_write(&socket, &disk).await;
+        driver.suspend().await;
+        let mut moved = driver.copy();
+        drop(driver);
+        moved.plug_in(&socket).await;
+        assert_eq!(moved.ask(FLUSH, 0, 0).await, IOERR, "its flush succeeded over a lost write");
     });
 }
 
