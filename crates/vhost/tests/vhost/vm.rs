@@ -34,15 +34,19 @@ impl Vm {
         let folder = tempfile::tempdir().unwrap();
         let mut qemu = Command::new("qemu-system-x86_64");
         // Emulation works everywhere, which KVM doesn't.
-        qemu.args("-accel tcg -smp 2 -m 256 -nodefaults -display none -no-reboot -serial stdio".split(' '))
-            .args(
-                "-object memory-backend-memfd,id=ram,size=256M,share=on -machine q35,memory-backend=ram"
-                    .split(' '),
-            )
-            .args(["-kernel", &format!("{image}/vmlinuz"), "-initrd", &format!("{image}/initrd")])
-            .args(["-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check"])
-            .args(["-monitor", &format!("unix:{}/monitor,server=on,wait=off", folder.path().display())])
-            .args(extra);
+        // The memory is 8 KiB short of 256 MiB. If it is a multiple of 256 KiB, QEMU before 9.0 misses some of an emulated
+        // CPU's writes during a migration, and the guest may crash.
+        qemu.args(
+            "-accel tcg -smp 2 -m 262136K -nodefaults -display none -no-reboot -serial stdio".split(' '),
+        )
+        .args(
+            "-object memory-backend-memfd,id=ram,size=262136K,share=on -machine q35,memory-backend=ram"
+                .split(' '),
+        )
+        .args(["-kernel", &format!("{image}/vmlinuz"), "-initrd", &format!("{image}/initrd")])
+        .args(["-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check"])
+        .args(["-monitor", &format!("unix:{}/monitor,server=on,wait=off", folder.path().display())])
+        .args(extra);
         for (index, socket) in sockets.iter().enumerate() {
             qemu.args(["-chardev", &format!("socket,id=disk{index},path={},reconnect=1", socket.display())]);
             qemu.args(["-device", &format!("vhost-user-blk-pci,chardev=disk{index}")]);

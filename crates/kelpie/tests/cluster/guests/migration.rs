@@ -28,10 +28,13 @@ const STEPS: [Step; 5] = [Step::Allowed, Step::Awaited, Step::Copying, Step::Cop
 
 /// Moves the guest from node `from` to the other of n0 and n1. After each step `goes_on` may make
 /// trouble, and says whether to carry on. Returns the QEMU that has the guest in the end.
+///
+/// If the guest `is_stranded` at the destination, it does what the node advises.
 fn migrate(
     cluster: &mut Cluster,
     front_end: FrontEnd,
     (source, from): (Vm, usize),
+    is_stranded: impl Fn(&Cluster) -> bool,
     mut goes_on: impl FnMut(&mut Cluster, Step, Option<&Vm>) -> bool,
 ) -> Vm {
     let to = 1 - from;
@@ -49,19 +52,16 @@ fn migrate(
             source.cancel_migration();
             break 'steps None;
         }
-        let hand_overs = || cluster.log(from).matches("handed a migrating guest over").count();
-        let before = hand_overs();
         source.finish_migration(&destination);
-        // A crash in the moment before that leaves the guest at the source, which is another test's subject.
-        if front_end == Vhost {
-            until("the source's node to hand the guest over", hand_overs, |&now| now > before);
-        }
         if !goes_on(cluster, Step::Copied, None) {
             drop(destination);
             source.command("cont", json!({}));
             break 'steps None;
         }
-        destination.command("cont", json!({}));
+        if !destination.resumes_unless(|| is_stranded(cluster)) {
+            give_up(cluster, destination, to);
+            return boot_again(cluster, source, from);
+        }
         assert!(goes_on(cluster, Step::Resumed, Some(&destination)), "it is too late to go back");
         Some(destination)
     };
@@ -81,6 +81,27 @@ fn migrate(
     vm
 }
 
+/// The guest must have been kept from running and from its disk, with the reason given.
+fn give_up(cluster: &Cluster, destination: Vm, node: usize) {
+    assert!(!destination.runs_within(Duration::from_secs(2)), "the guest runs without its pages");
+    assert_eq!(cluster.metric(node, "guest_written_bytes_total"), 0);
+    assert!(cluster.log(node).contains("has not handed it over"));
+    drop(destination);
+    cluster.run(&format!("disk detach vm --node n{node}"));
+    assert!(cluster.run("disk show vm")["stranded_at"].is_null());
+}
+
+/// The source's device had stopped when its node died, so resuming doesn't bring its disk back (bug 54).
+fn boot_again(cluster: &Cluster, source: Vm, node: usize) -> Vm {
+    source.command("cont", json!({}));
+    let synced = files::synced(&source);
+    drop(source);
+    let vm = Vm::boot(&Vhost.arguments(cluster, node, "vm"));
+    files::assert_found(&vm, &synced);
+    files::start_load(&vm);
+    vm
+}
+
 fn busy_guest(cluster: &Cluster, front_end: FrontEnd) -> Vm {
     let vm = Vm::boot(&front_end.attach(cluster, 0, ""));
     files::start_load(&vm);
@@ -93,10 +114,16 @@ fn is_abandoned_at_each_step(front_end: FrontEnd, cache: &str) {
     let mut vm = busy_guest(&cluster, front_end);
     let abandoned = STEPS[..4].iter().map(|&last| (0, Some(last)));
     for (from, last) in abandoned.chain([(0, None), (1, None)]) {
-        vm = migrate(&mut cluster, front_end, (vm, from), |_, step, running| {
-            running.into_iter().for_each(files::await_progress);
-            Some(step) != last
-        });
+        vm = migrate(
+            &mut cluster,
+            front_end,
+            (vm, from),
+            |_| false,
+            |_, step, running| {
+                running.into_iter().for_each(files::await_progress);
+                Some(step) != last
+            },
+        );
     }
     files::finish(&cluster, vm);
 }
@@ -114,7 +141,13 @@ fn a_migration_over_vhost_can_be_abandoned_at_each_step_or_finished() {
 fn survives_restarts_at_each_step(front_end: FrontEnd, cache: &str, end: fn(&mut Cluster, usize)) {
     let (mut cluster, _sockets) = start(cache);
     let vm = busy_guest(&cluster, front_end);
-    let vm = migrate(&mut cluster, front_end, (vm, 0), |cluster, step, running| {
+    // Bug 111: the source's node may have died in the moment between the guest's stop and its hand-over.
+    let is_stranded = |cluster: &Cluster| {
+        front_end == Vhost
+            && !cluster.log(0).contains("handed a migrating guest over")
+            && cluster.run("disk show vm")["stranded_at"] == "n1"
+    };
+    let vm = migrate(&mut cluster, front_end, (vm, 0), is_stranded, |cluster, step, running| {
         // QEMU 7.2 never sets a vhost-user device up again if its back end, whosever that is, goes away
         // while the guest isn't running there. So a QEMU that is waiting for the guest can't be put to that.
         let destination_waits = !matches!(step, Step::Allowed | Step::Resumed);
@@ -144,26 +177,36 @@ fn a_migration_over_vhost_survives_a_crash_of_the_source_at_each_step() {
     survives_restarts_at_each_step(Vhost, "writethrough", |cluster, node| cluster.kill(&[node]));
 }
 
-#[test]
-fn a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let source = busy_guest(&cluster, Vhost);
-    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+/// Returns the source's QEMU and the destination's. The source's node is left dead.
+fn strand(cluster: &mut Cluster) -> (Vm, Vm) {
+    let source = busy_guest(cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(cluster, 1));
     source.begin_migration(&destination);
     cluster.kill(&[0]);
     source.finish_sending();
     until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
-    assert!(!destination.runs_within(Duration::from_secs(2)), "the guest runs without its pages");
+    (source, destination)
+}
+
+#[test]
+fn a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let (source, destination) = strand(&mut cluster);
     cluster.revive(&[0]);
-    let attached_to = || cluster.run("disk show vm")["attached_to"].clone();
     source.command("cont", json!({}));
     files::await_progress(&source);
-    assert_eq!(attached_to(), "n0");
-    assert_eq!(cluster.metric(1, "guest_written_bytes_total"), 0);
-    assert!(cluster.log(1).contains("has not handed it over"));
-
-    drop(destination);
-    cluster.run("disk detach vm --node n1");
-    assert!(cluster.run("disk show vm")["stranded_at"].is_null());
+    assert_eq!(cluster.run("disk show vm")["attached_to"], "n0");
+    give_up(&cluster, destination, 1);
     files::finish(&cluster, source);
+}
+
+// Known issue: bug 25.
+#[test]
+#[should_panic(expected = "the stranded guest runs once its node has gone")]
+fn a_stranded_guest_does_not_run_when_the_destinations_node_stops() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let (_source, destination) = strand(&mut cluster);
+    cluster.stop(1);
+    let is_running = destination.command("query-status", json!({}))["running"] == true;
+    assert!(!is_running, "the stranded guest runs once its node has gone");
 }

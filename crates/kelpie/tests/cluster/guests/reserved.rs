@@ -186,6 +186,25 @@ fn migrating_does_not_hide_a_loss_from_a_vhost_guest() {
     destination.run(ALL_FAIL);
 }
 
+#[test]
+fn migrating_does_not_hide_a_loss_from_a_vhost_guest_that_is_suspended() {
+    let (mut cluster, _sockets) = start("writeback");
+    let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
+    lose_writes(&mut cluster, &vm);
+    cluster.revive(&[GATEWAY]);
+    vm.run(ALL_FAIL);
+    vm.suspend();
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    vm.migrate_to(&destination);
+    destination.await_waking();
+    destination.run(ALL_FAIL);
+    assert!(cluster.log(1).contains("kelpie disk attach --force"));
+
+    drop((vm, destination));
+    let vm = Vm::boot(&Vhost.attach(&cluster, 1, "--force"));
+    vm.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct conv=fsync");
+}
+
 fn is_unplugged_and_plugged_in_again_at_the_same_path(front_end: FrontEnd) {
     let (cluster, _sockets) = start("writethrough");
     let disk = front_end.attach(&cluster, GATEWAY, "");

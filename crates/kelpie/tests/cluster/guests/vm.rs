@@ -14,8 +14,11 @@ use tempfile::TempDir;
 use crate::harness::{GIVE_UP, eventually, until};
 
 /// Emulation works everywhere, which KVM doesn't.
-const MACHINE: &str = "-accel tcg -m 256 -nodefaults -display none -no-reboot -serial stdio \
-    -object memory-backend-memfd,id=ram,size=256M,share=on -machine q35,memory-backend=ram";
+///
+/// The memory is 8 KiB short of 256 MiB. If it is a multiple of 256 KiB, QEMU before 9.0 misses some of an emulated
+/// CPU's writes during a migration, and the guest may crash.
+const MACHINE: &str = "-accel tcg -m 262136K -nodefaults -display none -no-reboot -serial stdio \
+    -object memory-backend-memfd,id=ram,size=262136K,share=on -machine q35,memory-backend=ram";
 
 pub struct Vm {
     child: Child,
@@ -87,14 +90,31 @@ impl Vm {
 
     #[track_caller]
     pub fn command(&self, name: &str, arguments: Value) -> Value {
+        let reply = read_reply(self.send(name, arguments)).expect("QEMU has ended or is stuck");
+        reply.get("return").unwrap_or_else(|| panic!("{name}: {reply}")).clone()
+    }
+
+    #[track_caller]
+    fn send(&self, name: &str, arguments: Value) -> UnixStream {
         let mut qmp = eventually("QEMU's monitor", || UnixStream::connect(self.folder.path().join("qmp")));
         qmp.set_read_timeout(Some(GIVE_UP)).unwrap();
         let request = json!({"execute": name, "arguments": arguments, "id": "ours"});
         write!(qmp, "{}{request}", json!({"execute": "qmp_capabilities"})).unwrap();
-        let mut messages =
-            serde_json::Deserializer::from_reader(qmp).into_iter::<Value>().map(Result::unwrap);
-        let reply = messages.find(|message| message["id"] == "ours").expect("QEMU has ended");
-        reply.get("return").unwrap_or_else(|| panic!("{name}: {reply}")).clone()
+        qmp
+    }
+
+    /// Lets a paused guest run. QEMU doesn't answer for as long as its back end holds it.
+    #[track_caller]
+    pub fn resumes_unless(&self, is_held: impl Fn() -> bool) -> bool {
+        let qmp = self.send("cont", json!({}));
+        let reply = std::thread::spawn(|| read_reply(qmp));
+        until("the guest to run", || reply.is_finished() || is_held(), |&is_settled| is_settled);
+        if !reply.is_finished() {
+            return false;
+        }
+        let reply = reply.join().unwrap().expect("QEMU has ended or is stuck");
+        assert!(reply.get("return").is_some(), "cont: {reply}");
+        true
     }
 
     fn migration_address(&self) -> Value {
@@ -156,6 +176,20 @@ impl Vm {
         )
     }
 
+    /// To RAM.
+    #[track_caller]
+    pub fn suspend(&self) {
+        writeln!(self.child.stdin.as_ref().unwrap(), "echo mem >/sys/power/state").unwrap();
+        let status = || self.command("query-status", json!({}));
+        until("the guest to suspend", status, |state| state["status"] == "suspended");
+    }
+
+    /// QEMU 7.2 wakes a suspended guest when it migrates.
+    #[track_caller]
+    pub fn await_waking(&self) {
+        self.read_until("<<done 0>>");
+    }
+
     /// Resets the machine, in the same QEMU.
     #[track_caller]
     pub fn reboot(&self) {
@@ -163,6 +197,11 @@ impl Vm {
         self.command("system_reset", json!({}));
         self.read_until("<<ready>>");
     }
+}
+
+fn read_reply(qmp: UnixStream) -> Option<Value> {
+    let mut messages = serde_json::Deserializer::from_reader(qmp).into_iter::<Value>().map_while(Result::ok);
+    messages.find(|message| message["id"] == "ours")
 }
 
 /// Pulls the plug.
