@@ -24,9 +24,9 @@ The guest doesn't run meanwhile: see [bug 25](25-migration-forgets-reads.md).
 
 ## Cost
 
-- Availability: if the source's node is away when the guest stops, or dies in the moment before the hand-over is committed, the guest must be resumed at the source or booted again. Until then the destination's QEMU is blocked, as it is in an outage before its guest has been let in.
+- Availability: if the source's node is away when the guest stops, or dies in the moment before the hand-over is committed, the guest must be resumed at the source or booted again ([bug 111](111-restart-strands-a-migration.md)). Until then the destination's QEMU is blocked, as it is in an outage before its guest has been let in.
 - A saved VM can be restored only once, and not if it was paused while its node was away.
-- A snapshot has no log, so QEMU refuses to migrate or save a VM that has one over vhost-user.
+- A snapshot has no log, so QEMU refuses to migrate or save a VM that has one over vhost-user ([bug 113](113-snapshot-blocks-migration.md)).
 - Each start and stop of the rings commits a record. A booting guest attaches a bare name at its first request, and no longer when its rings start.
 - Formats: a new record, a new field in checkpoints, and 24 more bytes in the memory that QEMU keeps.
 
@@ -40,4 +40,14 @@ In the original case, with the node stopped or dead, the destination never runs 
 A Linux guest on ext4 was also migrated 70 times under checked reads and writes, with either node stopped or killed at a random moment. 32 finished. 25 were stranded and reported. In 13 the destination's node restarted
 while its QEMU waited, and that QEMU hung ([bug 54](54-restart-during-a-reboot.md)). All 38 that didn't finish carried on at the source. No byte was wrong, on the disk or in the guest's cache, and `e2fsck` was clean at every tenth.
 
-The same series over NBD couldn't be completed: twice the guest's kernel crashed after a migration, within ten. It also crashed with no fault at all on commit 6fbfada. Over NBD the node never touches the guest's memory, so QEMU's emulator is suspected; that hasn't been traced.
+The same series over NBD couldn't be completed: twice the guest's kernel crashed after a migration, within ten. It also crashed with no fault at all on commit 6fbfada. Over NBD the node never touches the guest's memory; see below for the likely cause.
+
+## Attack
+
+A review read the rule against QEMU 7.2's source, and ran these.
+
+- A guest arrived with the first ever request of its first ring waiting. It was taken for one that boots, and served, before its used ring had started. That displaced the source and voided the hand-over.
+  The node now judges nothing between QEMU's question of status before the rings and its question after them. `a_guest_arrives_with_the_first_ever_request_of_its_first_ring_waiting` failed without that. QEMU before 7.2 doesn't ask, and still has the race.
+- The test that crashes the source at each step had been made to wait for the hand-over. It no longer waits, and checks either outcome in full (bug 111).
+- The kernel crashes. QEMU before 9.0 misses some of an emulated CPU's writes during a migration if the memory is a multiple of 256 KiB (its commit 03bfc2188f). A busy guest with no disk was migrated in several passes, and the two QEMUs' memories compared.
+  They differed 15 times in 20 with 256 MiB, and never in 20 with 8 KiB less. With a downtime limit of 300 ms or more they never differed, and 129 migrations over NBD with the tests' settings had no crash; a slow machine makes more passes. The tests' guests now have the smaller size.

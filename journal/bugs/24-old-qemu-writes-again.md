@@ -24,3 +24,7 @@ A commit at each reconnection and resumption. A guest that has been served at th
 `the_old_qemu_gets_only_errors_once_the_destination_has_been_served` fails without the fix. `a_reset_gets_a_guest_in_only_at_the_node_that_served_the_last` and `a_delayed_record_changes_nothing` check the rule itself.
 
 In the original case there is no hand-over, so the guest never runs at the destination. Resumed at the source, it finishes its write, reads it back, and has no complaints.
+
+## Attack
+
+A review read the rule with old QEMUs that return before and after an arrival, and with delayed records, and found no way for one to write. It found two ways in which a new QEMU was taken for an old one: see bug 28.

@@ -1,6 +1,8 @@
 # Bug 25: a restart of the source's node leaves the reads that it had answered out of the migration
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: a vhost-user guest that is stranded at the end of a migration starts to run if the destination's node then stops or dies. It has no disk, but some of its memory may be stale. Kill a stranded QEMU before restarting its node.
 
 ## How it showed
 
@@ -28,3 +30,8 @@ After a restart QEMU sends all memory again: 464 MiB in the original case, again
 `a_guest_does_not_run_until_it_has_been_handed_over` fails without the held answer. The second and third also fail with only the wait for the log and the random number taken out.
 
 In the original case the file is right at the destination if the node is back. If it is away, the guest never runs there, and the file is right when the guest is resumed at the source.
+
+## Attack
+
+A review stopped the destination's node while it held a real guest, and QEMU ran the guest. QEMU 7.2 ignores a device that fails to start, so no node can prevent that. `a_stranded_guest_does_not_run_when_the_destinations_node_stops` is expected to fail.
+It also read the log's handling with several devices, a cancelled migration and a resized log, and found nothing.

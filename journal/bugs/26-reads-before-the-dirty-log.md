@@ -21,3 +21,7 @@ None that can be measured: the log is QEMU's next message.
 ## Tests
 
 `a_read_that_is_waiting_when_the_ring_starts_waits_for_the_log` fails without the fix. In the original case, all 32 pages arrive.
+
+## Attack
+
+A review read QEMU's order of messages at a reconnection, a cancelled migration and a second one, and found no request that is served without the current log. Nothing new was run.

@@ -35,3 +35,7 @@ replaced process is noted at a path, the present VM is refused there too, since 
 In `crates/kelpie/tests/cluster/sockets.rs`: `a_replaced_process_that_proc_hides_gets_no_later_reservation`,
 `a_replaced_process_outside_the_nodes_container_gets_no_later_reservation` and `a_replaced_process_stays_refused_when_its_node_restarts_with_another_view_of_it`.
 All three failed without the fix. In the original case the old process is now refused, and the new VM's write is intact.
+
+## Attack
+
+A review read the rule for reused ids and namespaces, a reboot of the host, and clients with no id, and found no way round it. Nothing was run. One suspicion remains: the note is rewritten in place, so a full filesystem might tear it, and a torn note is taken for none.

@@ -21,3 +21,7 @@ One more turn of the event loop for each further MiB of a request.
 ## Tests
 
 `a_request_as_long_as_its_disk_lets_other_work_in_between_its_pieces` failed without the fix. In the original case the neighbour now gets no error and no long wait.
+
+## Attack
+
+A review saw no way round the rule in the session's loop, which bounds the work of each turn. Nothing new was run.

@@ -21,3 +21,7 @@ One more copy of read data whenever a client's socket is full, which is usual fo
 ## Tests
 
 `replies_that_wait_for_their_client_keep_none_of_the_disks_buffers_alive` and `a_request_for_extents_looks_at_a_bounded_part_of_the_dirty_map` both failed without the fix. Neither original case shows the growth now.
+
+## Attack
+
+A review read the copying of replies and the bound on extents, and found nothing. Nothing was run.

@@ -22,3 +22,7 @@ A VM with huge pages, `memory-backend-file` or `seal=off` can't use vhost-user a
 ## Tests
 
 `memory_that_could_be_taken_from_under_the_node_is_refused` and `a_guests_memory_is_left_out_of_core_files` failed without the fix. In the original case the memory is refused, and the node stays up.
+
+## Attack
+
+A review read the checks, and found no way round them. They refuse VMs that the guide allowed, which is [bug 114](114-huge-pages-refused.md).

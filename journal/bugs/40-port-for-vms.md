@@ -23,3 +23,7 @@ One more flag. A VM gets a snapshot by way of a reserved clone.
 ## Tests
 
 `the_port_for_vms_lists_nothing_and_opens_only_reserved_exports`, which fails if that listener is given the tools' scope. The original case, pointed at the new port, lists, reads and writes nothing.
+
+## Attack
+
+A review read each option of the handshake at the new port. All go through one check of the name, and no disk's name can pass it. Nothing was run.

@@ -26,3 +26,7 @@ One more command, and one more signature to check on a request that the secret d
 
 `the_dashboards_key_can_look_and_do_nothing_else` fails if the key is taken for more than GET. `the_dashboard_shows_a_running_cluster_in_a_browser` now uses that key.
 `a_node_comes_back_though_a_local_user_has_taken_its_apis_port` is expected to fail.
+
+## Attack
+
+A review read the API's guard: the dashboard's key passes only for GET, and earns its connection no trust. Nothing was run.

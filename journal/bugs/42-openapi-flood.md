@@ -21,3 +21,7 @@ None. A flood of any request still takes CPU, as docs/security.md says.
 ## Tests
 
 `the_description_costs_no_more_to_ask_for_than_a_file` failed without the fix.
+
+## Attack
+
+A review read the route, and found nothing. Nothing was run.

@@ -22,3 +22,7 @@ systemd starts the host's VMs only once the node has read its folders, so the un
 ## Tests
 
 `a_node_listens_for_its_vms_only_once_it_has_opened_its_folder` fails without the fix. In the original case, both guests carry on after 240 s of failed starts.
+
+## Attack
+
+A review read the order of a node's start. A node that fails later, while it joins, has still listened by then, which leaves bug 54's few milliseconds at each try. Nothing was run.

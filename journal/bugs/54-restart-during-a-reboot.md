@@ -11,7 +11,7 @@ A migration whose destination's node restarts meets the same fault: it completes
 
 ## Cause
 
-On a hang-up QEMU 7.2 removes its socket's handlers, and puts them back only if the device was running (`vhost_user_async_close`). It still connects, but never says anything. The node can't make it.
+On a hang-up QEMU 7.2 removes its socket's handlers, and puts them back only if the device was running (`vhost_user_async_close`). It still connects, but never repeats the handshake.
 
 ## What was tried
 
@@ -24,3 +24,8 @@ None.
 ## Tests
 
 `a_guest_that_is_rebooting_outlives_its_nodes_restart` is expected to fail. It stops the device by unbinding the guest's driver. Its control, `a_guest_that_has_rebooted_outlives_its_nodes_restart`, passes.
+
+## Attack
+
+A review resumed a guest whose node had been killed while its device was stopped. QEMU did try to start the device on the new connection, and the node hung up. By reading, that is because no features had been agreed there.
+So a node that assumed them might serve such a guest. That hasn't been tried, and QEMU would no longer notice a hang-up.

@@ -21,3 +21,7 @@ Each TCP connection makes two system calls a second. Before Linux 6.15 the gaps 
 ## Tests
 
 `a_paused_client_keeps_its_disk_and_one_whose_host_is_silent_for_30_seconds_loses_it` failed without the fix. It also has hosts that vanish while idle, with a shut window, and with data in flight. In the original case the client now keeps its disk, and gets no error.
+
+## Attack
+
+A review read the watch on silent hosts, and found nothing. Nothing was run.

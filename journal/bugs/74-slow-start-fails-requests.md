@@ -21,3 +21,7 @@ As for bug 53.
 ## Tests
 
 `a_node_listens_for_its_vms_only_once_it_has_opened_its_folder` fails without the fix. It checks the order with a start that fails, and not with a slow one. In the original case, the guest carries on.
+
+## Attack
+
+A review read the order of a node's start, and found nothing. Nothing was run.
