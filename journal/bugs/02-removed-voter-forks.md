@@ -1,6 +1,8 @@
 # Bug 2: A removed voter's old folder and two lost nodes fork the cluster
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: removed hosts that are started again can still bring an old cluster back in two rare cases, which are bugs 90 and 136.
 
 ## How it showed
 
@@ -20,12 +22,11 @@ With fewer than five voters, of which two or more are not in their seated incarn
 in the same case, until the epoch lists the new incarnations (`log/src/answers.rs`). The word is `kelpie cluster confirm-voter`, or a command that gives up one of the voters. `status` says what to check first.
 
 Nothing weaker will do: with two rolled back, the three hosts have the very bytes that a plain power cut would have left them ([the argument](../../docs/epochs.md#three-or-four-voters)).
-A former voter that starts on an *older copy* of its folder, beside two other losses, is a third loss. The model forks there even with five voters, and to them it looks like any power cut.
-What is left within two losses is [bug 90](90-two-of-three-cut-off-and-given-up.md).
+What is left within two losses is [bug 90](90-two-of-three-cut-off-and-given-up.md) and [bug 136](136-five-voters-rolled-back-with-former-ones.md).
 
 ## Cost
 
-Availability: a cluster with three or four voters serves nothing after a power cut, or after two folders are emptied or rolled back at once, until an operator gives one command. Five voters are unaffected.
+Availability: a cluster with three or four voters serves nothing after a power cut, or after two folders are emptied or rolled back at once, until an operator gives one command ([bug 135](135-power-cut-needs-an-operator.md)). Five voters are unaffected.
 Protocol: `ConfirmVoters` names several incarnations, and a keeper's answer says whether the epoch lists it. A newcomer that has waited asks all the voters at once.
 
 ## Tests
@@ -36,3 +37,9 @@ Protocol: `ConfirmVoters` names several incarnations, and a keeper's answer says
 - `three_or_four_hosts_come_back_from_a_power_cut_on_the_operators_word` and `two_emptied_voters_of_three_or_four_are_admitted_on_the_operators_word` follow the advice, and check the data.
 
 In the original case the three now wait, and the removed node stops when the late ones are back. The real cluster has four voters, so it asks for `confirm-voter`, and after that every write is there.
+
+## Attack
+
+A review ran five voters of which three were replaced one by one, and whose last folders start beside two that are emptied or rolled back. They make no epoch
+(`three_that_were_replaced_one_by_one_make_no_epoch_with_two_that_are_lost`). With one of the three on an older copy or an empty folder they do, which is bug 136. It also found that `kelpie up` no longer brought
+three or four nodes back after a reboot, and mended that (bug 135).

@@ -27,3 +27,11 @@ A replaced host that is wanted back needs `--rejoin`. Such a backup loses its lo
 `a_replaced_node_that_wakes_stops_and_comes_back_only_as_a_new_one` and `a_copy_from_before_the_folder_was_emptied_starts_with_the_same_command_line`.
 
 In the original case the old process now stops as it wakes, and the new VM reads what it saved.
+
+## Attack
+
+A review found two ways in which a former node still counted, and both are fixed.
+
+- Any other folder that answered under a voter's name was taken as proof that the voter is gone, even the one that it had replaced. While that ran at its successor's address, the successor wasn't waited for, and two
+  rollbacks forked five voters. A former folder's answer now counts as silence (`membership/src/round.rs`). `a_replaced_folder_is_no_sign_that_its_successor_is_gone` fails without that.
+- A node that was removed before its name was taken could write to its namesake's disks: [bug 137](137-removed-node-takes-namesakes-disk.md).

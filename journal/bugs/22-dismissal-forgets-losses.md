@@ -21,3 +21,7 @@ One more field in the epoch. If a node restarts between a dismissal and the end 
 ## Tests
 
 `a_dismissal_forgets_no_loss_that_is_still_being_repaired` has the original case, its control, and the same with a grave list. It fails without the fix. The removal is now refused without `--yes`, and with it `status` names the disk.
+
+## Attack
+
+A review read each use of the list, and followed a further loss, a check's finding and a late all-clear after a dismissal. Each makes the list grave again or is refused. It ran nothing new, and found nothing.

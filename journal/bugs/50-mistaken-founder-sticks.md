@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `a_node_that_a_mistaken_founder_never_admitted_finds_the_real_cluster`, which fails without the fix. The original case depended on timing, and struck 11 of 3,000 simulated power cuts. It now strikes none of them.
+
+## Attack
+
+A review read the start of a node that has given up a cluster, and of one that waits to be admitted. It ran nothing new, and found nothing.

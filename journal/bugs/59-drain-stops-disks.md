@@ -21,3 +21,7 @@ None. Such a drain has to wait for the other host's return.
 ## Tests
 
 `a_drain_leaves_three_hosts_up_to_take_writes`, which fails without the fix. In the original case the command is now refused, and writes go on.
+
+## Attack
+
+A review read the rule for two drains at once, and for a node that is down. It ran nothing new, and found nothing.

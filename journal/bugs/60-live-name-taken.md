@@ -21,3 +21,7 @@ One more call when a node is replaced. If the old address swallows it, admission
 ## Tests
 
 `a_newcomer_that_alone_cannot_reach_a_member_does_not_get_its_name`, which fails without the fix. In the original case the newcomer is now refused.
+
+## Attack
+
+A review read the fix, and ran nothing new. Only the voter that takes the wish calls the holder, so a holder that both it and the newcomer can't reach may still be replaced. It then stops, and no data is at risk.

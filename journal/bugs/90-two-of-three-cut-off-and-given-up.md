@@ -14,8 +14,12 @@ n0 alone stored the decision that gave up n1 and n2. Once n0 has lost it, those 
 
 ## What was tried
 
-Only the analysis. The one rule that closes it is to wait for an operator whenever *one* of three voters is unproven: a change to one line of `may_be_superseded`. Three hosts would then stay stopped after every
-reboot of any of them, and that has not been chosen yet.
+The one rule that closes it is to wait for an operator whenever *one* of three voters is unproven: a change to one line of `may_be_superseded`. Three hosts would then stay stopped after every
+reboot of any of them.
+
+A review tried that line. It is sound, since all three seated incarnations then have to answer, and one of those made the decision. The test below passes with it. But four other tests of membership and seven of the simulator,
+the swarm among them, then wait for an operator that they don't have, and those on real processes weren't run. Right data comes before service without an operator, so **the cure should be taken**, together with
+those tests, each checking the refusal, the advice and the data. That work is still to do.
 
 ## Cost
 

@@ -47,7 +47,7 @@ pub enum RoundError {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Speaker {
     Itself(Incarnation),
-    /// Another folder under its name.
+    /// A new folder under its name.
     Successor(NodeId),
 }
 
@@ -257,7 +257,8 @@ impl Node {
                 if is_sound { Reply::From(Speaker::Itself(incarnation), state) } else { Reply::Silent }
             }
             _ if self.is_ours(&from) && from.stamp.number > epoch.number => Reply::NewerEpoch,
-            _ if from.name == voter.name && from.node != voter.id => {
+            // A folder that had the name before says nothing of the one that has it now.
+            _ if from.name == voter.name && from.node != voter.id && !ledger.is_former(from.node) => {
                 Reply::From(Speaker::Successor(from.node), Acceptor::default())
             }
             _ => Reply::Silent,

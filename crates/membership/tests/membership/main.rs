@@ -4,6 +4,7 @@ mod chaos;
 mod cluster;
 mod detection;
 mod former;
+mod former_of_five;
 mod founders;
 mod incarnations;
 mod joining;

@@ -70,7 +70,8 @@ struct Host {
     accepted: Option<Ballot>,
     directory: Directory,
     is_retired: bool,
-    /// It stays a loss until it catches up, so it can't be retired. Noted only where hosts can be.
+    /// It stays a loss until it catches up, so it can't be retired, which leaves out bug 136.
+    /// Noted only where hosts can be.
     is_rolled_back: bool,
     /// If it is lost, the first epoch in which it has forgotten nothing.
     repaired_in: u8,
