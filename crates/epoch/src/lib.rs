@@ -168,7 +168,8 @@ pub struct Epoch {
     /// The names of the nodes that were removed by that, so that a command which names them can be repeated.
     pub given_up: BTreeSet<String>,
     /// The nodes that had been removed when a loss was last accepted. Logs have been salvaged without them, so
-    /// their calls are refused. One that is removed later may still save its guests' writes as it stops.
+    /// their calls are refused. So are those of a removed node whose name another has since taken. Any other that is
+    /// removed may still save its guests' writes as it stops.
     pub barred: BTreeSet<NodeId>,
 }
 

@@ -31,6 +31,8 @@ pub struct Ledger {
     pub is_established: bool,
     /// The epoch in which each member last changed. What was said of it before then is void.
     changed: BTreeMap<NodeId, u64>,
+    /// The removed nodes that aren't barred, by the names that they had.
+    vacated: BTreeMap<String, NodeId>,
     /// The latest orders that were carried out, oldest first.
     receipts: Vec<Receipt>,
 }
@@ -89,6 +91,7 @@ impl Ledger {
             hash: cluster.0,
             is_established: false,
             changed: BTreeMap::new(),
+            vacated: BTreeMap::new(),
             receipts: Vec::new(),
         }
     }
@@ -175,6 +178,10 @@ impl Ledger {
             losses_accepted = losses_accepted.saturating_add(1);
             given_up.extend(delta.removed.iter().map(|&node| self.name_of(node)));
         }
+        // Reservations go by name, so one whose name is taken again is no different from one that was replaced.
+        next.vacated.extend(delta.removed.iter().map(|&node| (self.name_of(node), node)));
+        barred.extend(delta.members.iter().filter_map(|member| next.vacated.get(&member.name)));
+        next.vacated.retain(|_, node| !barred.contains(node));
         given_up.retain(|name| members.iter().all(|member| member.name != *name));
         let receipt = |(order, request)| Receipt { epoch: delta.number, order, request };
         next.receipts.extend(delta.receipt.clone().map(receipt));

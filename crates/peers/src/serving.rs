@@ -122,7 +122,7 @@ impl Peers {
             return envelope::reject(Rejection::WrongNode);
         }
         // Nodes that were given up together may have gone on with logs of their own, and not yet heard of it.
-        // And one that was replaced takes its successor's reservations for its own, until it hears of that.
+        // And one whose name is another's now takes that one's reservations for its own, until it hears of that.
         if view.barred.contains(&header.from) || view.is_replaced(header.from) {
             return envelope::reject(Rejection::WrongNode);
         }

@@ -198,18 +198,17 @@ impl Cluster {
 
     /// Adds a machine on the numbered host, and gives its index. Nothing runs on it yet.
     pub fn add(&self, host: usize) -> usize {
+        self.add_named(format!("n{}", self.size()), host)
+    }
+
+    /// The same, under a name that another machine may have had.
+    pub fn add_named(&self, name: String, host: usize) -> usize {
         let index = self.size();
         let (process, node) = Default::default();
         let machine = self.world.machine(format!("n{index}:1").as_str());
         self.layout.drive_paths().iter().for_each(|path| drop(machine.mount_new(path)));
         self.layout.drive_sizes.get(index).inspect(|&&size| machine.drive().set_capacity(size));
-        self.members.borrow_mut().push(Rc::new(Member {
-            name: format!("n{index}"),
-            host,
-            machine,
-            process,
-            node,
-        }));
+        self.members.borrow_mut().push(Rc::new(Member { name, host, machine, process, node }));
         index
     }
 
@@ -401,7 +400,7 @@ impl Cluster {
     /// Waits until the status asks for the operator's word on the voters, and gives it.
     ///
     /// # Panics
-    /// If it never asks, or the command fails.
+    /// If it never asks, if the voters are five or will decide something else first, or if the command fails.
     pub async fn confirm_voters(&self) {
         let advised = async {
             loop {
@@ -414,6 +413,10 @@ impl Cluster {
         };
         let server =
             self.rt().timeout(FORMING, advised).await.expect("the status never advises `confirm-voter`");
+        let status = server.status().await.expect("the node runs on");
+        assert!(status.health == Health::Unavailable && status.voters.len() < 5, "{status:?}");
+        let outcome = server.administer(ClusterCommand::DismissLoss).await;
+        assert!(matches!(outcome, Some(Err(Error::Refused(_)))), "unconfirmed voters answered {outcome:?}");
         assert_eq!(server.administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
     }
 

@@ -1,6 +1,6 @@
 //! Nodes that were removed or replaced, and that run again.
 
-use kelpie_front::{CacheMode, ClusterCommand, Health};
+use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -100,4 +100,70 @@ fn one_removal_is_enough_for_an_emptied_sole_voter() {
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, 2, 1).await;
     });
+}
+
+// Known issue: bug 135.
+#[test]
+#[should_panic(expected = "three hosts wait for an operator after a power cut")]
+fn three_hosts_come_back_from_a_power_cut_by_themselves() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(60)).await;
+        let waits = cluster.server(0).is_confirmation_advised().await;
+        assert!(!waits, "three hosts wait for an operator after a power cut");
+        expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+    });
+}
+
+/// n5 freezes under a VM. A new host takes its name, and with it the reservation, and the VM is started there. Then
+/// the old n5 wakes, and its VM writes.
+fn wake_beside_successor(seed: u64, is_removed_first: bool) {
+    Cluster::simulate(seed, Layout::of(6), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let export = reserve_at(&cluster, "disk", 5).await;
+        let old_vm = cluster.server(5).open(&export).await.unwrap();
+        write_block(&old_vm, 0, 1).await;
+        let frozen = cluster.machine(5).process().unwrap();
+        frozen.pause();
+        cluster.sleep(secs(10)).await;
+        if is_removed_first {
+            let removal = ClusterCommand::Remove { nodes: vec!["n5".into()], yes: true };
+            assert_eq!(cluster.server(0).administer(removal).await, Some(Ok(())));
+        }
+        let successor = cluster.add_named("n5".into(), 6);
+        cluster.start(successor);
+        cluster.sleep(secs(10)).await;
+        let new_vm = cluster.server(successor).open(&export).await.unwrap();
+        write_block(&new_vm, 0, 2).await;
+        if seed.is_multiple_of(2) {
+            drop(new_vm);
+        }
+
+        // The news is slow to reach it.
+        cluster.halt_agreement(true);
+        frozen.resume();
+        let mut is_acknowledged = old_vm.write(0, block(3)).await.is_ok();
+        drop(old_vm);
+        if let Some(server) = cluster.try_server(5)
+            && let Ok(reconnected) = server.open(&export).await
+        {
+            is_acknowledged |= reconnected.write(0, block(3)).await.is_ok();
+        }
+        cluster.halt_agreement(false);
+        cluster.sleep(secs(60)).await;
+        assert!(!is_acknowledged, "seed {seed}: a former node wrote to its successor's disk");
+        assert!(cluster.member(5).exit_reason().is_some());
+    });
+}
+
+#[test]
+fn a_replaced_node_that_wakes_writes_nothing_to_its_successors_disk() {
+    (0..4).for_each(|seed| wake_beside_successor(seed, false));
+}
+
+#[test]
+fn a_removed_node_that_wakes_writes_nothing_to_the_disk_of_one_that_took_its_name() {
+    (0..4).for_each(|seed| wake_beside_successor(seed, true));
 }

@@ -315,6 +315,9 @@ fn three_nodes_that_restart_across_a_lasting_cut_become_healthy() {
                 std::future::pending().await
             };
             kelpie_env::race(cluster.until_healthy(RECOVERY), operator).await;
+            for disk in DISKS.into_iter().take(4) {
+                expect_slots(&open(&cluster, disk).await, 3, 1).await;
+            }
         });
     }
 }
