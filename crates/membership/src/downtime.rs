@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kelpie_env::Instant;
-use kelpie_epoch::{Epoch, State};
+use kelpie_epoch::State;
 use kelpie_types::NodeId;
+
+use crate::ledger::Ledger;
 
 /// A node that went down more often than `FALLS_FREE` in this time is flapping.
 const FALLS_KEPT: Duration = Duration::from_secs(180);
@@ -30,6 +32,8 @@ pub struct Downtime {
     /// When each node was lately seen to go down.
     falls: BTreeMap<NodeId, Vec<Instant>>,
     was_mass_failure: bool,
+    /// The number of the last epoch that was seen.
+    followed: u64,
 }
 
 impl Downtime {
@@ -38,7 +42,7 @@ impl Downtime {
     }
 
     /// Takes note of a new epoch.
-    pub fn follow(&mut self, epoch: &Epoch, now: Instant) {
+    pub fn follow(&mut self, epoch: &Ledger, now: Instant) {
         let before = std::mem::take(&mut self.down);
         let planned = std::mem::take(&mut self.in_maintenance);
         for member in epoch.members.iter().filter(|member| member.state == State::Down) {
@@ -48,7 +52,9 @@ impl Downtime {
             }
             // The wait starts afresh when a reason for suspending it ends.
             let suspended = self.was_mass_failure || planned.contains(&member.id);
-            self.down.insert(member.id, since.filter(|_| !suspended).unwrap_or(now));
+            // It takes two epochs to come up and go down again, and this node may have missed them.
+            let may_have_been_up = epoch.changed(member.id) > self.followed + 1;
+            self.down.insert(member.id, since.filter(|_| !suspended && !may_have_been_up).unwrap_or(now));
             self.in_maintenance.extend(member.maintenance.then_some(member.id));
         }
         self.met.retain(|node, _| self.down.contains_key(node));
@@ -56,7 +62,7 @@ impl Downtime {
             falls.retain(|&at| now - at < FALLS_KEPT);
             !falls.is_empty()
         });
-        self.was_mass_failure = epoch.mass_failure;
+        (self.was_mass_failure, self.followed) = (epoch.mass_failure, epoch.number);
     }
 
     /// Says that `node` has been heard from.
@@ -86,5 +92,20 @@ impl Downtime {
             now - since >= wait && !self.in_maintenance.contains(node)
         };
         self.down.iter().filter(move |&(node, &since)| is_overdue(node, since)).map(|(&node, _)| node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_starts_afresh_for_a_node_that_was_up_in_an_epoch_that_was_missed() {
+        let (wait, fell) = (Duration::from_secs(60), Instant::default());
+        let both_down = Ledger::sample(7, 1).with(State::Down, [0, 1]);
+        let mut downtime = Downtime::new(wait);
+        downtime.follow(&both_down, fell);
+        downtime.follow(&both_down.with(State::Up, [0]).with(State::Down, [0]), fell + wait);
+        assert_eq!(Vec::from_iter(downtime.overdue(fell + wait)), [NodeId(1)]);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_fake::{Conditions, DriveImage};
 use kelpie_membership::Request;
 
-use crate::cluster::{Cluster, secs};
+use crate::cluster::{Cluster, needs_confirming, secs};
 use crate::seats::check_seats;
 
 fn seeds() -> Range<u64> {
@@ -125,7 +125,7 @@ impl Storm {
                 let (membership, process) = (cluster.membership(via), cluster.machine(via).process());
                 drop(process.expect("it runs").spawn(async move {
                     let incarnations = membership.awaited_voters().await?.unconfirmed?;
-                    assert!(membership.views().borrow().voters.len() < 5, "five voters ask for an operator");
+                    assert!(needs_confirming(&membership.views().borrow(), &incarnations), "a needless wait");
                     membership.request(Request::ConfirmVoters { incarnations }).await.ok()
                 }));
             }
@@ -206,4 +206,10 @@ fn seeds_that_once_halted_agreement() {
 #[test]
 fn a_seed_that_once_was_slow_to_mark_a_node_up() {
     weather_out(14660, Weather::Silence);
+}
+
+/// A voter that had missed a node's return put it out early, going by its fall before that.
+#[test]
+fn a_seed_that_once_put_a_node_out_early() {
+    weather_out(453, Weather::BeyondBudget);
 }

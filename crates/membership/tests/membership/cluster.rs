@@ -10,7 +10,7 @@ use kelpie_env::{Local, Message, Service, race};
 use kelpie_epoch::{State, View};
 use kelpie_fake::{Machine, World};
 use kelpie_membership::{Awaited, Config, Membership, Request, RequestError, StartError};
-use kelpie_types::{ClusterId, NodeId, codec};
+use kelpie_types::{ClusterId, Incarnation, NodeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const fn secs(seconds: u64) -> Duration {
@@ -242,7 +242,7 @@ impl Cluster {
     /// Gives the operator's word on the voters, if the node says that they wait for it.
     pub fn confirm_voters(&self, via: usize) -> Option<Result<(), RequestError>> {
         let incarnations = self.awaited_voters(via)?.unconfirmed?;
-        assert!(self.view(via).voters.len() < 5, "seed {}: five voters ask for an operator", self.seed);
+        assert!(needs_confirming(&self.view(via), &incarnations), "seed {}: a needless wait", self.seed);
         Some(self.request(via, Request::ConfirmVoters { incarnations }))
     }
 
@@ -319,6 +319,13 @@ impl History {
             self.forks.push(number);
         }
     }
+}
+
+/// Whether voters that answer in these incarnations have reason to ask for an operator.
+pub fn needs_confirming(view: &View, met: &[(NodeId, Incarnation)]) -> bool {
+    let is_seated =
+        |&&(node, it): &&(_, _)| view.member(node).is_some_and(|seat| seat.voter_incarnation == it);
+    matches!((view.voters.len(), met.iter().filter(is_seated).count()), (1, 0) | (3, ..=1) | (4, ..=2))
 }
 
 fn complaints(membership: &Membership) -> Vec<String> {

@@ -92,6 +92,21 @@ fn after_power_cut(seed: u64, count: usize, missing: usize) -> (Cluster, Vec<usi
 }
 
 #[test]
+fn three_or_four_voters_that_are_rebooted_or_emptied_in_turn_need_no_operator() {
+    for count in [3, 4] {
+        let mut cluster = Cluster::formed(1, count);
+        for turn in 0..2 * count {
+            cluster.machine(turn % count).power_cut();
+            if turn >= count {
+                cluster.machine(turn % count).drive().wipe();
+            }
+            cluster.start(turn % count);
+            cluster.settle(secs(5));
+        }
+    }
+}
+
+#[test]
 fn a_power_cut_ends_when_the_last_voter_is_back_and_by_itself_if_there_are_five() {
     for seed in 0..20 {
         let (mut cluster, missing) = after_power_cut(seed, 3 + seed as usize % 5, 1);
