@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `up_brings_a_cluster_back_without_a_node_that_was_removed`, which fails without the fix. In the original case the cluster now comes back with its data.
+
+## Attack
+
+A review added a reboot. The four nodes that are left of five then wait to be confirmed, which `up` now does ([bug 135](135-power-cut-needs-an-operator.md)): `up_brings_back_the_four_that_a_removal_has_left`.

@@ -10,7 +10,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use kelpie_api::{Client, Key};
-use kelpie_front::{Health, NodeState};
+use kelpie_front::{ClusterCommand, Health, NodeState, Status};
+use kelpie_membership::StartError;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::time::sleep;
 
@@ -29,6 +30,8 @@ const PATIENCE_PER_NODE: Duration = Duration::from_millis(200);
 /// How long a cluster that serves is given to become healthy as well, if it isn't new.
 const HEALING_TIME: Duration = Duration::from_secs(20);
 const LOG_LINES_SHOWN: usize = 5;
+/// How often an old cluster is asked whether its voters wait to be confirmed.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Launch {
     pub manifest: Manifest,
@@ -41,13 +44,30 @@ pub struct Launch {
     created: Vec<PathBuf>,
     /// Old nodes that ended while the cluster was starting, and that it goes on without.
     pub ended: BTreeSet<usize>,
+    /// How many nodes the cluster had before. They come first in the manifest.
+    old_nodes: usize,
+    /// Those that were started on an empty folder.
+    empty: BTreeSet<usize>,
+    next_look: Instant,
+    has_passed_on_advice: bool,
 }
 
 impl Launch {
-    pub fn new(dir: &Path, manifest: Manifest, detach: bool) -> Result<Self> {
+    pub fn new(dir: &Path, manifest: Manifest, old_nodes: usize, detach: bool) -> Result<Self> {
         let key = api_key(&read_secret(&manifest.secret_file)?);
-        let (children, created, ended) = Default::default();
-        Ok(Self { manifest, dir: dir.into(), key, detach, children, created, ended })
+        Ok(Self {
+            manifest,
+            dir: dir.into(),
+            key,
+            detach,
+            children: BTreeMap::new(),
+            created: Vec::new(),
+            ended: BTreeSet::new(),
+            old_nodes,
+            empty: BTreeSet::new(),
+            next_look: Instant::now() + LOOK_EVERY,
+            has_passed_on_advice: false,
+        })
     }
 
     pub async fn start(&mut self) -> Result {
@@ -92,6 +112,7 @@ impl Launch {
 
     fn spawn(&mut self, index: usize) -> Result {
         let node = &mut self.manifest.nodes[index];
+        self.empty.extend(node.is_empty().then_some(index));
         let folders = [node.data.clone(), socket_dir(&self.dir, &node.name)];
         self.created.extend(folders.into_iter().filter(|folder| !folder.exists()));
         let log = File::options().create(true).append(true).open(&node.log).on("write", &node.log)?;
@@ -119,6 +140,7 @@ impl Launch {
             } else if Instant::now() > deadline {
                 return Err(blame(&self.manifest.nodes[index], "did not join in time"));
             }
+            self.confirm_voters().await;
             sleep(POLL).await;
         }
         Ok(())
@@ -150,8 +172,46 @@ impl Launch {
                 Err(error) if late => return Err(error.into()),
                 Err(_) => {}
             }
+            self.confirm_voters().await;
             // Every node is asked for its status, so a large cluster is asked less often.
             sleep(POLL * (2 + nodes as u32 / 25)).await;
+        }
+    }
+
+    /// After a reboot, fewer than five voters ask whether their epoch lists the present members. Every node of this
+    /// cluster is on the manifest, so what an operator would check can be checked here.
+    async fn confirm_voters(&mut self) {
+        if self.manifest.founding || Instant::now() < self.next_look {
+            return;
+        }
+        self.next_look = Instant::now() + LOOK_EVERY;
+        let old = || self.manifest.nodes[..self.old_nodes].iter().enumerate();
+        let has_left = |&(index, node): &(usize, &Entry)| self.ended.contains(&index) && was_removed(node);
+        let members: Vec<_> = old().filter(|it| !has_left(it)).collect();
+        let names: BTreeSet<_> = members.iter().map(|(_, node)| &node.name).collect();
+        // Any folder may be the only one with a newer epoch.
+        let folders = members.iter().filter(|(index, _)| !self.empty.contains(index));
+        let (mut asked_by, mut is_current) = (None, true);
+        for (index, node) in folders {
+            let client = Client::new(&node.api, self.key.clone());
+            match client.status().await {
+                Ok(status) => {
+                    let Some(advice) = advice_to_confirm(&status) else { return };
+                    is_current &= status.nodes.iter().map(|it| &it.name).collect::<BTreeSet<_>>() == names;
+                    asked_by = Some((client, advice));
+                }
+                Err(_) if self.ended.contains(index) => is_current = false,
+                Err(_) => return,
+            }
+        }
+        let Some((client, advice)) = asked_by else { return };
+        if is_current {
+            // If it fails, the voters ask again.
+            if client.administer(ClusterCommand::ConfirmVoter).await.is_ok() {
+                note("Confirmed the voters, whose epoch lists just this cluster's nodes.");
+            }
+        } else if !std::mem::replace(&mut self.has_passed_on_advice, true) {
+            note(format_args!("Waiting for you, since {advice}."));
         }
     }
 
@@ -221,9 +281,22 @@ fn check_ports(node: &Entry) -> Result {
     UdpSocket::bind(&node.peer).map(drop).map_err(|error| taken(&node.peer, error))
 }
 
-fn blame(node: &Entry, what: &str) -> Error {
+fn advice_to_confirm(status: &Status) -> Option<String> {
+    status.problems.iter().find(|problem| problem.contains("run `kelpie cluster confirm-voter`")).cloned()
+}
+
+/// Whether that is why it ended.
+fn was_removed(node: &Entry) -> bool {
+    end_of_log(node).contains(&StartError::Removed.to_string())
+}
+
+fn end_of_log(node: &Entry) -> String {
     let log = fs::read_to_string(&node.log).unwrap_or_default();
     let lines: Vec<_> = log.lines().collect();
-    let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n  ");
+    lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n  ")
+}
+
+fn blame(node: &Entry, what: &str) -> Error {
+    let tail = end_of_log(node);
     Error::failed(format!("node {} {what}. The end of {}:\n  {tail}", node.name, node.log.display()))
 }

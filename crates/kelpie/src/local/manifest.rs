@@ -118,7 +118,7 @@ impl Manifest {
 
 impl Entry {
     /// Whether it has no data yet.
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         !self.data.read_dir().is_ok_and(|mut files| files.next().is_some())
     }
 }

@@ -81,7 +81,8 @@ pub async fn up(up: Up, output: Output) -> Result {
     if previous.is_none() && !manifest.secret_file.exists() {
         write_new_secret(&manifest.secret_file).on("write", &manifest.secret_file)?;
     }
-    let mut launch = Launch::new(&dir, manifest, up.detach)?;
+    let old_nodes = previous.as_ref().map_or(0, |previous| previous.nodes.len());
+    let mut launch = Launch::new(&dir, manifest, old_nodes, up.detach)?;
     let started = tokio::select! {
         started = launch.start() => started,
         () = &mut stop => Err(Error::failed("interrupted")),

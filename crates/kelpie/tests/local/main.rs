@@ -1,5 +1,6 @@
 //! `kelpie up`, `down` and `node`, with real processes.
 
+mod reboots;
 mod security;
 mod stopping;
 

@@ -109,9 +109,12 @@ impl Cluster {
         eventually("the advice to confirm the voters", || self.awake().into_iter().find(asks).ok_or(()))
     }
 
+    /// Checks that they decide nothing else, and then gives that word.
     #[track_caller]
     pub fn confirm_voters(&self) {
-        self.via(self.await_unconfirmed(), "cluster confirm-voter");
+        let node = self.await_unconfirmed();
+        self.try_via(node, "cluster dismiss-loss").exits(1).says("kelpie cluster confirm-voter");
+        self.via(node, "cluster confirm-voter");
     }
 
     /// Waits until health is ok, with exactly the nodes that are awake being up.
