@@ -121,10 +121,12 @@ impl Drives {
         self.read_best(object, async |store| store.unpinned(object, after, as_of, pins).await).await
     }
 
-    /// The only proof that the node has no copy.
+    /// What the node tells others of its copy, and the only proof that it has none.
     pub fn look_up(&self, object: ObjectId) -> Presence {
         match self.info(object) {
-            Some(copy) => Presence::Held(copy),
+            Some(copy) => {
+                Presence::Held(CopyInfo { damaged: copy.damaged || self.has_seen_damage(object), ..copy })
+            }
             None if self.all_serve() => Presence::Absent,
             None => Presence::Unknown,
         }
@@ -172,13 +174,6 @@ impl Drives {
 
     pub fn partitions(&self) -> Vec<Partition> {
         self.union(Store::partitions)
-    }
-
-    /// Of every store that is loaded, whether or not it is serving yet.
-    pub fn all_objects(&self) -> Vec<ObjectId> {
-        let volumes = self.listed().into_iter().filter_map(|drive| drive.volume());
-        let copies = volumes.flat_map(|volume| volume.store.scan(ObjectId::default(), usize::MAX));
-        copies.map(|copy| copy.object).collect()
     }
 
     pub fn list(&self, partition: Partition) -> Vec<CopyInfo> {

@@ -12,6 +12,7 @@ use crate::placement::{Fullness, Share};
 use crate::progress::Tracked;
 use crate::registry::{Entry, Mode};
 use crate::scope::Scope;
+use crate::seen_damage::SeenDamage;
 
 pub struct Drive {
     entry: RefCell<Entry>,
@@ -26,6 +27,7 @@ pub struct Drive {
 /// A drive's store, from when it is opened until it fails or is removed.
 pub struct Volume {
     pub store: Store,
+    pub seen_damage: SeenDamage,
     pub folder: Rc<Tracked<dyn Folder>>,
     pub scope: Rc<Scope>,
     pub share: Cell<Share>,
@@ -111,10 +113,16 @@ impl Drive {
 }
 
 impl Volume {
-    pub fn new(store: Store, folder: Rc<Tracked<dyn Folder>>, scope: Rc<Scope>) -> Rc<Self> {
+    pub fn new(
+        store: Store,
+        seen_damage: SeenDamage,
+        folder: Rc<Tracked<dyn Folder>>,
+        scope: Rc<Scope>,
+    ) -> Rc<Self> {
         Rc::new(Self {
             share: Cell::new(Share::of(0, store.usage())),
             store,
+            seen_damage,
             folder,
             scope,
             is_draining: Cell::default(),

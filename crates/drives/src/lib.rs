@@ -16,6 +16,7 @@ mod placement;
 mod progress;
 mod registry;
 mod scope;
+mod seen_damage;
 mod timeouts;
 mod writes;
 
@@ -32,6 +33,7 @@ use kelpie_front::{DriveState, NodeDrives};
 use kelpie_types::{ClusterId, Partition};
 pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;
+pub use seen_damage::Finding;
 pub use writes::Transfer;
 
 /// The most drives that one node may list.
@@ -85,10 +87,11 @@ pub struct Drives {
     listed: RefCell<Vec<Rc<Drive>>>,
     /// The volumes of the listed drives that are serving. It is replaced whole, so it can be held across a wait.
     serving: RefCell<Rc<[Rc<Volume>]>>,
-    /// Some drive's state has changed, or the cluster has become known.
+    /// Some drive's state has changed, the cluster has become known, or damage has been seen.
     changed: Signal,
     changes: RefCell<Changes>,
     mover: mover::Mover,
+    last_finding: Cell<Finding>,
     /// Held while a command is carried out.
     commands: tokio::sync::Mutex<()>,
     revision: Cell<u64>,
@@ -116,12 +119,14 @@ impl Drives {
             changed: Signal::default(),
             changes: RefCell::default(),
             mover: mover::Mover::default(),
+            last_finding: Cell::default(),
             commands: tokio::sync::Mutex::default(),
         });
         drives.open_all().await?;
         // The holder starts from what there is now.
         drives.changes.take();
         drives.rt.spawn(drives.clone().move_copies());
+        drives.rt.spawn(drives.clone().watch_seen_damage());
         Ok(drives)
     }
 

@@ -74,7 +74,7 @@ impl Drives {
         }
     }
 
-    fn holding(&self, object: ObjectId) -> Volumes {
+    pub(crate) fn holding(&self, object: ObjectId) -> Volumes {
         self.serving.borrow().iter().filter(|volume| volume.store.info(object).is_some()).cloned().collect()
     }
 
@@ -145,6 +145,10 @@ impl Drives {
         let target = if best.damaged { current.clone() } else { self.destination(object, &current) };
         let mut sources = self.holding(object);
         sources.retain(|source| !Rc::ptr_eq(source, &target));
+        // Damage that is only listed doesn't keep a source from being dropped, and that may be the good copy.
+        if !sources.is_empty() && target.seen_damage.finding(object).is_some() {
+            target.attempt(target.store.verify(object)).await;
+        }
         let mut is_settled = !best.damaged;
         let (mut has_come_back, mut pause) = (false, Duration::ZERO);
         for source in &sources {

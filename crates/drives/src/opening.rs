@@ -17,6 +17,7 @@ use crate::placement::Share;
 use crate::progress::Tracked;
 use crate::registry::Entry;
 use crate::scope::Scope;
+use crate::seen_damage::SeenDamage;
 use crate::timeouts::{OPEN_INTERVAL, START_GRACE, START_TIMEOUT};
 
 #[derive(Debug, thiserror::Error)]
@@ -69,7 +70,8 @@ impl Drives {
     pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
         let folder = Tracked::new(self.data_folder.clone());
         let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;
-        drive.load(Volume::new(store, folder, Scope::new(&self.rt)));
+        let seen_damage = SeenDamage::load(folder.clone(), &store, self.new_finding()).await;
+        drive.load(Volume::new(store, seen_damage, folder, Scope::new(&self.rt)));
         Ok(())
     }
 
@@ -135,7 +137,8 @@ impl Drives {
         };
         let folder = Tracked::new(folder);
         let store = Store::open(Rt(scope.clone()), folder.clone(), self.options()).await?;
-        let volume = Volume::new(store, folder, scope.clone());
+        let seen_damage = SeenDamage::load(folder.clone(), &store, self.new_finding()).await;
+        let volume = Volume::new(store, seen_damage, folder, scope.clone());
         drive.load(volume.clone());
         self.changed.notify();
 

@@ -9,7 +9,6 @@ mod messages;
 mod recovery;
 mod rejoining;
 mod scrub;
-mod seen_damage;
 mod serve;
 mod verify;
 
@@ -75,7 +74,6 @@ pub struct Holder {
     rejoining: rejoining::Rejoining,
     scrubber: scrub::Scrubber,
     verifier: verify::Verifier,
-    seen_damage: seen_damage::SeenDamage,
     ruined_copies: Cell<u64>,
 }
 
@@ -110,7 +108,7 @@ impl HolderReport {
 
 impl Holder {
     /// Starts answering. Background work waits for [`run`](Self::run). Its own notes go in `folder`.
-    pub async fn start(
+    pub fn start(
         peers: Peers,
         store: Rc<Drives>,
         folder: Rc<dyn Folder>,
@@ -118,7 +116,6 @@ impl Holder {
         is_rejoining: bool,
     ) -> Rc<Self> {
         let holder = Rc::new(Self {
-            seen_damage: seen_damage::SeenDamage::load(folder.clone(), &store).await,
             doubts: recovery::Doubts::default(),
             deferred: recovery::Deferred::default(),
             intake: recovery::Intake::new(peers.rt()),
@@ -194,7 +191,6 @@ impl Holder {
         }
         rt.spawn(self.clone().mend(auditor.clone()));
         rt.spawn(self.clone().collect_garbage(auditor.clone()));
-        rt.spawn(self.clone().watch_seen_damage());
         rt.spawn(self.clone().scrub(auditor));
     }
 
@@ -240,7 +236,7 @@ impl Holder {
             objects_left,
             patches: self.store.incomplete().iter().filter(is_open_patch).count() as u64,
             damaged: self.store.damaged().len() as u64,
-            seen_damaged: self.count_unmarked_damage(),
+            seen_damaged: self.store.count_unmarked_damage(),
             bytes_copied: self.intake.bytes_copied(),
             scrub: self.scrubber.report(self.peers.rt().unix_time()),
             is_rejoining: self.rejoining.is_under_way.get(),

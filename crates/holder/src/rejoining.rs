@@ -185,6 +185,6 @@ impl Holder {
 
     /// Nodes that rejoin together must neither wait for each other, nor drop their copies for each other's.
     pub(crate) async fn answer_screening(self: Rc<Self>, _: NodeId, Screen(object): Screen) -> Presence {
-        if self.rejoining.is_under_way.get() { Presence::Absent } else { self.presence(object) }
+        if self.rejoining.is_under_way.get() { Presence::Absent } else { self.store.look_up(object) }
     }
 }

@@ -139,7 +139,7 @@ impl Holder {
     }
 
     pub(crate) async fn missed(self: Rc<Self>, _: NodeId, request: Missed) -> Option<Vec<BlockMask>> {
-        self.presence(request.object).held().filter(|copy| !copy.damaged)?;
+        self.store.look_up(request.object).held().filter(|copy| !copy.damaged)?;
         self.store.missed(request.object, &request.pins).await.ok()
     }
 
@@ -148,7 +148,7 @@ impl Holder {
             // What it finds shows in the copy's description.
             self.store.verify(object).await.ok();
         }
-        let copies = inspect.objects.into_iter().map(|object| self.presence(object)).collect();
+        let copies = inspect.objects.into_iter().map(|object| self.store.look_up(object)).collect();
         Inspected { copies }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_drives::Presence;
+use kelpie_drives::{Finding, Presence};
 use kelpie_env::{Signal, Task};
 use kelpie_store::{OnDamage, ReadError, VerifyCursor};
 use kelpie_types::{NodeId, ObjectId};
@@ -16,7 +16,6 @@ use tokio::sync::Semaphore;
 
 use crate::Holder;
 use crate::messages::{Reading, Verified, Verify};
-use crate::seen_damage::Serial;
 
 /// How many steps run side by side on a node without guests.
 const STEPS_AT_ONCE: u32 = 8;
@@ -40,12 +39,11 @@ enum Progress {
     At {
         cursor: VerifyCursor,
         has_found_damage: bool,
-        began: Serial,
+        /// What had been found in the copy when the reading began.
+        finding: Option<Finding>,
     },
     /// Damage that was found may not be marked, or may have been mended by now.
-    Done {
-        has_found_damage: bool,
-    },
+    Done { has_found_damage: bool },
     /// Its drive may only be out of service for a moment, so this isn't remembered.
     Absent,
 }
@@ -112,7 +110,7 @@ impl Holder {
                     other => other,
                 }),
                 Some(Progress::Done { has_found_damage }) => {
-                    let mut presence = self.presence(object);
+                    let mut presence = self.store.look_up(object);
                     if let Presence::Held(copy) = &mut presence {
                         copy.damaged |= has_found_damage;
                     }
@@ -120,7 +118,7 @@ impl Holder {
                 }
             }
         }
-        self.seen_damage.save().await;
+        self.store.save_seen_damage().await;
         verified
     }
 
@@ -135,13 +133,13 @@ impl Holder {
         let mut progress = remembered.unwrap_or(Progress::At {
             cursor: VerifyCursor::default(),
             has_found_damage: false,
-            began: self.seen_damage.serial(),
+            finding: self.store.finding(object),
         });
-        if let Progress::At { cursor, has_found_damage, began } = progress {
+        if let Progress::At { cursor, has_found_damage, finding } = progress {
             let on_damage = if reading.repair { OnDamage::Mark } else { OnDamage::Report };
-            progress = self.step(object, cursor, has_found_damage, began, on_damage, bytes_read).await;
+            progress = self.step(object, cursor, has_found_damage, finding, on_damage, bytes_read).await;
             if let Progress::Done { has_found_damage } = progress {
-                self.note_outcome(object, has_found_damage, began, on_damage);
+                self.note_outcome(object, has_found_damage, finding, on_damage);
             }
             verifier.stepped.notify();
         }
@@ -157,11 +155,20 @@ impl Holder {
         Some(progress)
     }
 
-    fn note_outcome(&self, object: ObjectId, has_found_damage: bool, began: Serial, on_damage: OnDamage) {
+    fn note_outcome(
+        &self,
+        object: ObjectId,
+        has_found_damage: bool,
+        finding: Option<Finding>,
+        on_damage: OnDamage,
+    ) {
         if has_found_damage && on_damage == OnDamage::Report {
-            self.seen_damage.add(object);
-        } else if !has_found_damage && self.store.info(object).is_some_and(|copy| !copy.damaged) {
-            self.seen_damage.clear(object, began);
+            self.store.note_damage(object);
+        } else if let Some(finding) = finding
+            && !has_found_damage
+            && self.store.info(object).is_some_and(|copy| !copy.damaged)
+        {
+            self.store.note_sound(object, finding);
         }
     }
 
@@ -170,7 +177,7 @@ impl Holder {
         object: ObjectId,
         from: VerifyCursor,
         had_found_damage: bool,
-        began: Serial,
+        finding: Option<Finding>,
         on_damage: OnDamage,
         bytes_read: &mut u64,
     ) -> Progress {
@@ -193,7 +200,7 @@ impl Holder {
         *bytes_read += step.bytes_read;
         self.verifier.bytes_read.update(|total| total + step.bytes_read);
         match step.next {
-            Some(cursor) if !step.has_unmarked_damage => Progress::At { cursor, has_found_damage, began },
+            Some(cursor) if !step.has_unmarked_damage => Progress::At { cursor, has_found_damage, finding },
             _ => Progress::Done { has_found_damage: has_found_damage || step.has_unmarked_damage },
         }
     }

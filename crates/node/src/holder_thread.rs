@@ -125,7 +125,7 @@ impl HolderThread {
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =
             Peers::new(rt.clone(), me, network, receiver, Members { membership, moved: moved.clone() });
-        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period, is_rejoining).await;
+        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period, is_rejoining);
         let sibling = peers.introduce();
         let this = Rc::new(Self { holder, folder, peers, views, moved, node: OnceCell::new() });
         serve(this.clone());

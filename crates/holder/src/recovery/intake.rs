@@ -183,7 +183,7 @@ impl Holder {
     }
 
     fn matches(&self, object: ObjectId, coverage: &Coverage) -> Match {
-        match self.presence(object).held() {
+        match self.store.look_up(object).held() {
             None => Match::Absent,
             Some(mine)
                 if mine.coverage.version() == Position::ZERO && coverage.version() > Position::ZERO =>
@@ -241,17 +241,15 @@ impl Holder {
         match self.matches(fetch.object, &fetch.coverage) {
             Match::Absent | Match::Behind if !fetch.urgent && !self.has_room() => {}
             Match::Absent | Match::Behind => {
-                let has_gained = self.pull(fetch).await.is_some();
+                self.pull(fetch).await;
                 let (view, partition) = (self.peers.view(), fetch.object.partition());
                 if !view.holders(partition).contains(&self.peers.me()) {
                     self.doubt(partition, Cause::StandIn);
-                } else if has_gained {
-                    self.fetched.add(partition);
                 }
             }
             Match::Damaged if !fetch.urgent => {
                 // The source is waiting to drop what may be the last good copy, so this can't wait for the operator.
-                if self.seen_damage.has(fetch.object) {
+                if self.store.has_seen_damage(fetch.object) {
                     self.store.verify(fetch.object).await.ok();
                 }
                 self.mend_from(fetch.source, fetch.object).await
@@ -301,7 +299,11 @@ impl Holder {
             blocks.extend(chunk.blocks);
             match chunk.next {
                 Some(next) => from = next,
-                None => store(promised.clone(), std::mem::take(&mut blocks)).await?,
+                None => {
+                    store(promised.clone(), std::mem::take(&mut blocks)).await?;
+                    // Before the pause, which a low limit makes far longer than the source may last.
+                    self.fetched.add(object.partition());
+                }
             }
             if data_bytes(&blocks) >= STORE_CHUNKS * pace.chunk_bytes || blocks.len() > STORE_BLOCKS {
                 store(Coverage::default(), std::mem::take(&mut blocks)).await?;

@@ -1,6 +1,8 @@
 //! A home that has fetched a copy answers for it from then on, whatever becomes of its source.
 
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand};
+use std::time::Duration;
+
+use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -55,4 +57,40 @@ fn homes_that_fetched_from_a_draining_node_go_on_without_it() {
 #[test]
 fn control_with_no_drain() {
     assert!((0..10).all(|seed| short_when_healthy(seed, false) == 0));
+}
+
+/// The same with one object, under so low a limit that the only home to fetch it then has to pause for an hour.
+#[test]
+fn a_home_answers_for_a_copy_while_it_is_still_paying_for_the_fetch() {
+    for seed in 0..3 {
+        Cluster::simulate(seed, Layout { repair_after: secs(30), ..Layout::of(8) }, async |cluster| {
+            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+            cluster.sleep(secs(30)).await;
+            let (_, homes) = locate(&cluster, "disk").await;
+            let (source, lost) = (homes[0], &homes[1..]);
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            let node = cluster.member(source).name.clone();
+            administer(&cluster, ClusterCommand::Drain { node, on: true }).await;
+            cluster.sleep(secs(60)).await;
+            lost.iter().for_each(|&index| cluster.destroy(index));
+            let nodes = lost.iter().map(|&index| cluster.member(index).name.clone()).collect();
+            administer(&cluster, ClusterCommand::Remove { nodes, yes: false }).await;
+            cluster.sleep(secs(30)).await;
+
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(1) }).await;
+            let server = cluster.server(locate(&cluster, "disk").await.1[0]);
+            while server.status().await.unwrap().nodes.iter().all(|node| node.bytes_copied == 0) {
+                cluster.sleep(Duration::from_millis(5)).await;
+            }
+            cluster.machine(source).kill();
+            cluster.sleep(secs(120)).await;
+            if server.status().await.unwrap().health == Health::Ok {
+                expect_three_copies(&cluster, "disk").await;
+            }
+
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
 }

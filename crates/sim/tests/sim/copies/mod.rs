@@ -6,5 +6,6 @@ mod hand_over;
 mod hidden_drives;
 mod low_limit;
 mod seen_damage;
+mod seen_damage_on_drives;
 mod short_search;
 mod stale_answers;

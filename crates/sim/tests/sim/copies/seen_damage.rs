@@ -5,13 +5,13 @@ use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
 
-async fn check(cluster: &Cluster, options: CheckOptions) -> CheckReport {
+pub async fn check(cluster: &Cluster, options: CheckOptions) -> CheckReport {
     let server = cluster.any_server().await;
     server.call(async move |node| node.check_disk("disk", options).await).await.unwrap().unwrap()
 }
 
 /// Makes a disk with one block, and gives its homes.
-async fn write_block(cluster: &Cluster) -> Vec<usize> {
+pub async fn write_block(cluster: &Cluster) -> Vec<usize> {
     // This stands for a store so large that the scrubber is days away.
     administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
     write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 1, 7).await;
@@ -26,7 +26,7 @@ async fn find_rot(cluster: &Cluster, homes: &[usize]) {
     assert_eq!(report.degraded + report.lost, 1, "{report:?}");
 }
 
-async fn expect_advice_for_a_minute(cluster: &Cluster) {
+pub async fn expect_advice_for_a_minute(cluster: &Cluster) {
     for _ in 0..30 {
         let status = cluster.any_server().await.status().await.unwrap();
         assert_ne!(status.health, Health::Ok, "health is ok, though a check has found damage");
