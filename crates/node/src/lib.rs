@@ -96,6 +96,8 @@ pub struct Node {
     harmed_disks: RefCell<Vec<String>>,
     /// How many of the copies that the holder has found ruined the epoch's losses account for.
     ruined_copies_reported: Cell<u64>,
+    /// An epoch that shows the last of them.
+    damage_reported_by: Cell<u64>,
     event_loop_delays: RefCell<Histogram>,
     lasting_delay: RefCell<event_loop::LastingDelay>,
     check_permits: tokio::sync::Semaphore,
@@ -176,6 +178,7 @@ impl Node {
             recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),
             ruined_copies_reported: Cell::new(0),
+            damage_reported_by: Cell::new(0),
             event_loop_delays: RefCell::default(),
             lasting_delay: RefCell::default(),
             check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),

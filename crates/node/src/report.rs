@@ -89,7 +89,9 @@ impl Node {
             problems,
             relayed,
             harmed_disks: self.harmed_disks.borrow().clone(),
-            has_unreported_damage: self.is_unreported(holder.ruined_copies),
+            // A report that speaks for an earlier epoch mustn't pass with the others' from before they compared.
+            has_unreported_damage: self.is_unreported(holder.ruined_copies)
+                || holder.epoch < self.damage_reported_by.get(),
             writes_lack_space: self.gateway.lacks_space(),
             drive: self.folder.location(),
             write_time: holder.write_time,

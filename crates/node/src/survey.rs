@@ -91,6 +91,7 @@ impl Node {
             let request = Request::ReportDamage { node: self.peers.me() };
             if self.is_unreported(ruined) && self.membership.request(request).await.is_ok() {
                 self.ruined_copies_reported.set(ruined);
+                self.damage_reported_by.set(self.peers.view().number);
             }
         }
     }

@@ -1,6 +1,8 @@
 //! Write-back counts a holder's answer only for as long as that holder has lost nothing.
 
-use kelpie_front::{CacheMode, ClusterCommand};
+use std::time::Duration;
+
+use kelpie_front::{CacheMode, ClusterCommand, Control, DriveAction, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -15,6 +17,8 @@ enum Fault {
     DriveDiesWithoutEpochs,
     /// And recovery is paused once the loss has been repaired, so that only write-back can make the third copy.
     DriveDiesAndRecoveryPauses,
+    /// Under the running node, and the operator then has it serve again.
+    DriveIsRolledBack,
 }
 
 /// Three hosts. Node 0 is the gateway, and for a minute its large packets don't reach the others, so only its own
@@ -25,6 +29,8 @@ fn lost_slots(seed: u64, fault: Fault) -> Vec<u64> {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(secs(30)).await;
+        let drive = cluster.machine(0).mounted("/drives/0").unwrap();
+        let backup = drive.copy();
         write_slots(&guest, SLOTS, 2).await;
 
         cluster.halt_agreement(fault == Fault::DriveDiesWithoutEpochs);
@@ -32,8 +38,12 @@ fn lost_slots(seed: u64, fault: Fault) -> Vec<u64> {
             cluster.world.cut_large_messages(&cluster.machine(0), &cluster.machine(other));
         }
         cluster.sleep(secs(4)).await;
-        if fault != Fault::None {
-            cluster.machine(0).mounted("/drives/0").unwrap().die();
+        if fault == Fault::DriveIsRolledBack {
+            drive.restore(&backup);
+            cluster.sleep(secs(5)).await;
+            assert_eq!(cluster.change_drive(0, "/drives/0", DriveAction::Add).await, Some(Ok(())));
+        } else if fault != Fault::None {
+            drive.die();
         }
         cluster.sleep(secs(60)).await;
         if fault == Fault::DriveDiesAndRecoveryPauses {
@@ -84,6 +94,83 @@ fn write_back_itself_replaces_a_copy_that_is_known_to_be_lost() {
 }
 
 #[test]
+fn a_checkpoint_does_not_rest_on_a_drive_that_was_rolled_back() {
+    expect_no_loss(Fault::DriveIsRolledBack);
+}
+
+#[test]
 fn control_with_no_drive_lost() {
     expect_no_loss(Fault::None);
+}
+
+/// Write-back has ended on a stale answer while no epoch could be agreed. So health can't be ok in that epoch, not
+/// even when the next has been agreed and the holders' threads have yet to hear of it. Few seeds hit that instant.
+#[test]
+fn health_is_not_ok_between_the_report_of_a_loss_and_the_comparing() {
+    for seed in 0..60 {
+        let layout = Layout { drives: 2, thread_stall_max: Duration::from_millis(200), ..Layout::of(3) };
+        Cluster::simulate(seed, layout, async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&guest, SLOTS, 1).await;
+            cluster.sleep(secs(30)).await;
+            write_slots(&guest, SLOTS, 2).await;
+            cluster.halt_agreement(true);
+            for other in 1..3 {
+                cluster.world.cut_large_messages(&cluster.machine(0), &cluster.machine(other));
+            }
+            cluster.sleep(secs(4)).await;
+            cluster.machine(0).mounted("/drives/0").unwrap().die();
+            cluster.sleep(secs(60)).await;
+            cluster.world.heal();
+            cluster.sleep(secs(30)).await;
+            let before = cluster.server(1).status().await.unwrap().epoch;
+            cluster.halt_agreement(false);
+            let statuses = (0..400).map(async |nth| {
+                cluster.sleep(nth * Duration::from_millis(1)).await;
+                let status = cluster.server(1).status().await.unwrap();
+                assert!(
+                    status.health != Health::Ok || status.epoch > before,
+                    "seed {seed}: ok with two copies"
+                );
+            });
+            futures::future::join_all(statuses).await;
+        });
+    }
+}
+
+/// Whether a large write is staged when one holder takes 100 ms to answer. Another, which has answered, may restart
+/// meanwhile, and so may have lost the write.
+fn is_staged(seed: u64, restarts: bool) -> bool {
+    Cluster::simulate(seed, Layout { drives: 1, ..Layout::of(3) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, 1, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let slow = cluster.machine(2).mounted("/drives/0").unwrap();
+        slow.freeze();
+        let faults = async {
+            cluster.sleep(Duration::from_millis(20)).await;
+            if restarts {
+                cluster.machine(1).kill();
+                cluster.start(1);
+            }
+            cluster.sleep(Duration::from_millis(200)).await;
+            slow.mend();
+        };
+        futures::join!(guest.write(0, block(2).repeat(64)), faults).0.unwrap();
+        assert!(guest.read(0, 64 * BLOCK).await.unwrap() == block(2).repeat(64));
+        cluster.server(0).call(async |node| node.metrics().await.staged_bytes).await.unwrap() > 0
+    })
+}
+
+#[test]
+fn a_write_goes_through_the_log_if_a_holder_restarts_while_it_is_staged() {
+    assert!(
+        (0..5).all(|seed| !is_staged(seed, true)),
+        "a staged write rests on an answer from before a restart"
+    );
+}
+
+#[test]
+fn control_with_no_restart() {
+    assert!((0..5).all(|seed| is_staged(seed, false)));
 }
