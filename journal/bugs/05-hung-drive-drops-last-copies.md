@@ -24,3 +24,7 @@ On a node with a failed drive, a copy that is freed during a repair delays its p
 ## Tests
 
 `copies::hand_over` in the simulator. Without the fix all ten seeds lose objects, and the control passes. The original script on real processes no longer shows the bug.
+
+## Attack
+
+A review read every way that a copy is dropped (surplus, unreadable map, move between drives, rejoining), with drives that stall, fail or are removed between a confirmation and the drop. It found no fault in the hand-over, and ran no new case for it. A move between drives could drop a good copy for a rotten one: see bug 124.

@@ -26,4 +26,12 @@ A report of damage makes the node's neighbours compare the digests of all the pa
 
 ## Tests
 
-`copies::stale_answers` in the simulator: with epochs, with agreement halted, and with recovery paused. All three fail without the fix, and the control passes. The objects' model now lets health return to `ok`, and is unsafe without the rule `AnswersEndWithLoss`. The change to staging has no test of its own. The original script on real processes no longer shows the bug. Since the fix for bug 2, its last step also takes `kelpie cluster confirm-voter`.
+`copies::stale_answers` in the simulator: with epochs, with agreement halted, and with recovery paused. All three fail without the fix, and the control passes. The objects' model now lets health return to `ok`, and is unsafe without the rule `AnswersEndWithLoss`. The original script on real processes no longer shows the bug. Since the fix for bug 2, its last step also takes `kelpie cluster confirm-voter`.
+
+## Attack
+
+A review found bug 125, a moment of `ok` just after the report. It also ran two new cases in `copies::stale_answers`. A drive that is rolled back under its node loses nothing. A holder that restarts while a write is staged sends that write through the log, and that test fails without the change to staging.
+
+It read, and didn't run, two more. An epoch that comes between write-back and its checkpoint makes the holders compare. A report that is lost with a restart is made up for by the new life, which has the same effects. The model's old scenarios are unchanged, since without clearings it counts losses as before.
+
+Not shown either way: a status is no snapshot, so a gateway that both ends a write-back and gets the epoch during one may leave the holders comparing just after an `ok`.

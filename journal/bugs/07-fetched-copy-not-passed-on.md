@@ -21,3 +21,7 @@ One more comparison of digests for each partition that is repaired, so health re
 ## Tests
 
 `copies::fetched_copy` in the simulator, which is the original case. Without the fix all ten seeds end with objects short of a copy, and the control passes.
+
+## Attack
+
+A review ran the case under a very low limit on recovery, and found bug 123.

@@ -21,4 +21,8 @@ Availability: after `accept-loss`, a write that is found nowhere waits for every
 
 ## Tests
 
-`copies::hidden_drives` in the simulator. `accepting_the_loss_of_other_hosts_spares_a_staged_write_on_a_stalled_drive` and `a_last_copy_on_a_stalled_drive_is_at_stake` are the two halves of the original case. `a_drive_that_never_returns_is_named_and_removing_it_lets_the_disk_go_on` follows the advice. All three fail without the fix. `so_are_the_drives_of_a_node_that_is_out` does the same for a node with no drive left. The stopped disk goes through the same function, and has no test of its own.
+`copies::hidden_drives` in the simulator. `accepting_the_loss_of_other_hosts_spares_a_staged_write_on_a_stalled_drive` and `a_last_copy_on_a_stalled_drive_is_at_stake` are the two halves of the original case. `a_drive_that_never_returns_is_named_and_removing_it_lets_the_disk_go_on` follows the advice. All three fail without the fix. `so_are_the_drives_of_a_node_that_is_out` does the same for a node with no drive left. `a_disk_is_not_stopped_for_a_list_of_snapshots_that_is_only_out_of_sight` is the stopped disk.
+
+## Attack
+
+A review read the callers that conclude anything from an absence, and found none that takes *unknown* for it. It added the test of the stopped disk, which fails if *unknown* counts as proof.

@@ -21,3 +21,7 @@ Where three or more hosts are lost, leaving or have a drive out of service, `mem
 ## Tests
 
 `copies::hidden_drives::a_node_whose_drive_has_yet_to_open_is_not_taken_for_drained` in the simulator, which is the original case, and fails without the fix. It goes on to remove the node once it is drained, and reads the block. `a_dead_drive_does_not_bar_the_removal_of_a_drained_node` is a second control.
+
+## Attack
+
+A review read the removal's checks, and ran nothing new. Its first check still goes by the count of objects, but can only refuse, and the stakes come after it.

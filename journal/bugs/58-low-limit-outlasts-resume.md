@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `copies::low_limit` in the simulator, for recovery and for scrubbing. Both fail without the fix. The original script on real processes no longer shows the bug.
+
+## Attack
+
+A review read the three pacers of recovery. A source never charges below 64 KiB/s, so its debt is short, and a target's always has a waiter to forgive it. The long pause that a low limit makes hid bug 123.

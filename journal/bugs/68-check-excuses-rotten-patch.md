@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `copies::seen_damage::a_check_fails_on_rot_in_an_object_that_is_a_patch_for_good` in the simulator, which is the original case. It fails without the fix, and its control passes.
+
+## Attack
+
+A review read how faults are excused, and ran nothing new. A copy that is damaged, by a mark or by a check's finding, vouches for no block.

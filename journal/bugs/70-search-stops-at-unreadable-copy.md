@@ -21,3 +21,7 @@ A read of a block that has no good copy now asks every node, within the existing
 ## Tests
 
 `copies::short_search` in the simulator, which has both original cases. Each fails in all ten seeds without the fix, and the controls pass.
+
+## Attack
+
+A review read the search, and ran nothing new. It suspects one case that is left: an unreadable whole copy beyond the first eight nodes would still keep pieces that are also that far from being joined.

@@ -1,7 +1,9 @@
 //! A node with a drive out of service can't say what it lacks, so nothing is given up on its word.
 
+use kelpie_env::Bounds;
 use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, NodeState, Refusal, Stakes,
+    CacheMode, ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Error, NodeState, Refusal,
+    Stakes,
 };
 use kelpie_sim::{Cluster, Layout};
 
@@ -188,5 +190,41 @@ fn a_dead_drive_does_not_bar_the_removal_of_a_drained_node() {
         cluster.until_healthy(RECOVERY).await;
         administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[5]), yes: false }).await;
         expect_slots(&cluster.server(0).open("disk").await.unwrap(), 16, 1).await;
+    });
+}
+
+/// Two hosts are lost. The last copies of some lists of a disk's snapshots are on drives that are slow to open.
+#[test]
+fn a_disk_is_not_stopped_for_a_list_of_snapshots_that_is_only_out_of_sight() {
+    let bounds = Bounds { snapshots_per_object: 1, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, drives: 2, ..Layout::of(5) }, async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+        for number in 0..60 {
+            snapshot(&cluster, "disk", &format!("s{number}")).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        let (survivors, lost) = ([0, 1, 2], [3, 4]);
+        lost.into_iter().for_each(|index| cluster.destroy(index));
+        let slow = survivors.map(|index| cluster.machine(index).mounted("/drives/0").unwrap());
+        // The restarts also empty the caches.
+        for (index, drive) in survivors.into_iter().zip(&slow) {
+            cluster.machine(index).kill();
+            drive.freeze();
+            cluster.start(index);
+        }
+        cluster.sleep(secs(20)).await;
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &lost) }).await;
+        for _ in 0..3 {
+            let error = cluster.server(0).open("disk").await.err().expect("its lists are out of sight");
+            assert!(!matches!(error, Error::Refused(Refusal::Stopped { .. })), "it is given up: {error}");
+            cluster.sleep(secs(10)).await;
+        }
+
+        slow.iter().for_each(|drive| drive.mend());
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk@s0").await, 1, 1).await;
+        expect_three_copies(&cluster, "disk").await;
     });
 }
