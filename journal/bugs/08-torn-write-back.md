@@ -26,3 +26,9 @@ None.
 
 `torn_write_back.rs` in the simulator cuts the power as the holders overwrite, after a restart and during a flatten. Without the fix 2 and 1 of their ten seeds stayed stuck, and
 the control passed. `a_staged_block_is_loaded_unless_a_later_write_replaces_it` holds the rule itself.
+
+## Attack
+
+A review read the fold, the store's rule for overwrites and early freeing, for a staged block that is needed and gone: behind a snapshot, a trim, a rollback, and a checkpoint that found no room. It found none.
+Without the fix the two tests above now failed on only one seed each, so a shift of seeds could have left them showing nothing. `a_block_that_is_torn_on_every_holder_does_not_stop_the_disk_for_good` stops each holder at its overwrite,
+and tears the page there. Without the fix it was stuck in all of 12 runs, and with it in none.

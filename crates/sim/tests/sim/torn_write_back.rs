@@ -9,6 +9,14 @@ use crate::rig::*;
 
 const OTHER_SLOTS: u64 = 12;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Tearing {
+    /// The power fails when the first holder overwrites, which tears all three about one time in twenty.
+    ByChance,
+    /// Each holder stops at its overwrite, and is left with neither block.
+    Everywhere,
+}
+
 fn has_block(cluster: &Cluster, node: usize, number: u64) -> bool {
     let bytes = cluster.machine(node).drive().read_file("store-data-0").unwrap_or_default();
     bytes.chunks(BLOCK).any(|page| page == block(number))
@@ -16,7 +24,7 @@ fn has_block(cluster: &Cluster, node: usize, number: u64) -> bool {
 
 /// The gateway is restarted cleanly during a checkpoint, and the power fails during its successor's. No copy
 /// is lost. Says whether the disk can be read and written ten minutes later.
-fn recovers(seed: u64, first_write_blocks: usize) -> bool {
+fn recovers(seed: u64, first_write_blocks: usize, tearing: Tearing) -> bool {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
         execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
         let (_, holders) = locate(&cluster, "disk").await;
@@ -38,12 +46,12 @@ fn recovers(seed: u64, first_write_blocks: usize) -> bool {
         cluster.machine(slow).drive().mend();
 
         cluster.start(gateway);
-        survives_power_cut(&cluster, seed, &holders, first_write_blocks).await
+        survives_power_cut(&cluster, seed, &holders, first_write_blocks, tearing).await
     })
 }
 
 /// The only fault is one power cut. A clone is being flattened, which puts a `StoreInode` in the middle of a tail.
-fn recovers_while_flattened(seed: u64, first_write_blocks: usize) -> bool {
+fn recovers_while_flattened(seed: u64, first_write_blocks: usize, tearing: Tearing) -> bool {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
         create(&cluster, "image", CacheMode::Writethrough, 0).await.write(SIZE / 4, block(8)).await.unwrap();
         snapshot(&cluster, "image", "s").await;
@@ -64,7 +72,7 @@ fn recovers_while_flattened(seed: u64, first_write_blocks: usize) -> bool {
         let _ = cluster.rt().timeout(secs(1) / 100, server.execute("disk", DiskCommand::Flatten)).await;
         guest.write(0, block(2)).await.unwrap();
         slow.mend();
-        survives_power_cut(&cluster, seed, &holders, first_write_blocks).await
+        survives_power_cut(&cluster, seed, &holders, first_write_blocks, tearing).await
     })
 }
 
@@ -74,14 +82,22 @@ async fn survives_power_cut(
     seed: u64,
     holders: &[usize],
     first_write_blocks: usize,
+    tearing: Tearing,
 ) -> bool {
     let latency = Duration::from_millis(5);
     holders.iter().for_each(|&node| cluster.machine(node).drive().set_latency(latency..=latency));
     let give_up = cluster.rt().now() + secs(30);
-    while !holders.iter().any(|&node| has_block(cluster, node, 2)) && cluster.rt().now() < give_up {
+    let overwriting = || holders.iter().copied().filter(|&node| has_block(cluster, node, 2));
+    let awaited = if tearing == Tearing::Everywhere { holders.len() } else { 1 };
+    while overwriting().count() < awaited && cluster.rt().now() < give_up {
+        overwriting().for_each(|node| cluster.machine(node).drive().freeze());
         cluster.sleep(Duration::from_millis(1)).await;
     }
     cluster.nodes().for_each(|node| cluster.machine(node).power_cut_losing_all());
+    if tearing == Tearing::Everywhere {
+        holders.iter().for_each(|&node| cluster.machine(node).drive().mend());
+        overwriting().for_each(|node| rot_block(cluster, node, 2));
+    }
     cluster.nodes().for_each(|node| cluster.start(node));
     cluster.sleep(secs(600)).await;
 
@@ -103,8 +119,8 @@ async fn survives_power_cut(
     read.is_ok()
 }
 
-fn stuck_seeds(recovers: fn(u64, usize) -> bool, first_write_blocks: usize) -> Vec<u64> {
-    (0..10).filter(|&seed| !recovers(seed, first_write_blocks)).collect()
+fn stuck_seeds(recovers: fn(u64, usize, Tearing) -> bool, first_write_blocks: usize) -> Vec<u64> {
+    (0..10).filter(|&seed| !recovers(seed, first_write_blocks, Tearing::ByChance)).collect()
 }
 
 #[test]
@@ -115,6 +131,17 @@ fn a_power_cut_during_a_successors_write_back_does_not_stop_the_disk_for_good() 
 #[test]
 fn a_power_cut_while_a_clone_is_flattened_does_not_stop_the_disk_for_good() {
     assert_eq!(stuck_seeds(recovers_while_flattened, 16), [0; 0], "write-back never ends");
+}
+
+#[test]
+fn a_block_that_is_torn_on_every_holder_does_not_stop_the_disk_for_good() {
+    for seed in 0..3 {
+        assert!(recovers(seed, 16, Tearing::Everywhere), "seed {seed}: write-back never ends");
+        assert!(
+            recovers_while_flattened(seed, 16, Tearing::Everywhere),
+            "seed {seed}: write-back never ends"
+        );
+    }
 }
 
 /// The control: the first write is too small to be staged.
