@@ -84,8 +84,9 @@ impl Logs {
     }
 
     /// Step 1 of a takeover. It fails if the log has a writer that is alive and reaches its keepers.
-    pub(crate) async fn probe(&self, log: LogId) -> Result<Answers, TakeoverError> {
-        let mut given_up_on = None;
+    /// Also names the writer that it found to be cut off, if any.
+    pub(crate) async fn probe(&self, log: LogId) -> Result<(Answers, Option<NodeId>), TakeoverError> {
+        let (mut given_up_on, mut cut_off) = (None, None);
         let mut purpose = Purpose::Look;
         loop {
             let answers = self.poll(log, purpose).await;
@@ -97,7 +98,7 @@ impl Logs {
                 purpose == Purpose::Look && answers.has_trusted_majority() && !answers.is_strong();
             purpose = Purpose::Probe;
             let Some((generation, node)) = answers.writer().filter(in_the_way) else {
-                if is_partial { continue } else { return Ok(answers) }
+                if is_partial { continue } else { return Ok((answers, cut_off)) }
             };
             // Whether the writer is cut off matters only to a node that could take its place.
             let could_take_over = is_partial || answers.verdict() != Verdict::TooFew;
@@ -113,8 +114,11 @@ impl Logs {
                     return Err(TakeoverError::HasWriter { node, cut_off: self.is_cut_off(&answers) });
                 }
                 Ok(Writing::No) if is_partial => "has let it go",
-                Ok(Writing::No) => return Ok(answers),
-                Ok(Writing::CutOff) => "can't reach its keepers",
+                Ok(Writing::No) => return Ok((answers, cut_off)),
+                Ok(Writing::CutOff) => {
+                    cut_off = Some(node);
+                    "can't reach its keepers"
+                }
                 Err(_) => "doesn't answer",
             };
             if could_take_over {
@@ -127,10 +131,10 @@ impl Logs {
     }
 
     /// Step 2. The keepers name this node as the writer from here on, so it must own up to that.
-    pub(crate) async fn fence(&self, log: LogId, generation: Generation) -> Answers {
+    pub(crate) async fn fence(&self, log: LogId, generation: Generation, cut_off: Option<NodeId>) -> Answers {
         self.0.writers.fencing.borrow_mut().insert(log);
         let _fencing = Fencing(&self.0.writers, log);
-        self.poll(log, Purpose::Fence(generation)).await
+        self.poll(log, Purpose::Fence { generation, cut_off }).await
     }
 
     /// Whether this node reaches no majority of the keepers directly.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kelpie_epoch::{Sickness, State};
-use kelpie_types::{KEEPERS, LogId, Set};
+use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
 use crate::answers::Answers;
 use crate::messages::Ask;
@@ -29,7 +29,11 @@ pub(crate) enum Purpose {
     Verify,
     /// Step 1 of a takeover.
     Probe,
-    Fence(Generation),
+    Fence {
+        generation: Generation,
+        /// The writer before, if it couldn't reach its keepers. It may be sick, and not be marked so yet.
+        cut_off: Option<NodeId>,
+    },
 }
 
 /// Whom to ask when none of those asked so far leads to the log.
@@ -42,7 +46,10 @@ impl Logs {
     /// Asks the log's keepers, following rosters to newer ones, until the answers are conclusive or
     /// there is nobody left to wait for.
     pub(crate) async fn poll(&self, log: LogId, purpose: Purpose) -> Answers {
-        let fence = if let Purpose::Fence(generation) = purpose { Some(generation) } else { None };
+        let (fence, cut_off) = match purpose {
+            Purpose::Fence { generation, cut_off } => (Some(generation), cut_off),
+            _ => (None, None),
+        };
         let durable = purpose == Purpose::Verify;
         let view = self.peers().view();
         let mut answers = Answers::new(log, view.clone(), fence.is_some());
@@ -61,7 +68,8 @@ impl Logs {
                     true => self.call_synced(node, ask, PATIENCE).left_future(),
                     false => self.peers().call_reliably(node, ask, PATIENCE).right_future(),
                 };
-                let is_last_resort = fence.is_some() && view.sickness(node) == Some(Sickness::Network);
+                let is_sick = view.sickness(node) == Some(Sickness::Network);
+                let is_last_resort = fence.is_some() && (is_sick || cut_off == Some(node));
                 calls.push(async move {
                     let reply = call.await;
                     if is_last_resort {
@@ -109,7 +117,7 @@ impl Logs {
             }
             let is_conclusive = match purpose {
                 Purpose::Look => answers.has_trusted_majority(),
-                Purpose::Verify | Purpose::Probe | Purpose::Fence(_) => answers.is_strong(),
+                Purpose::Verify | Purpose::Probe | Purpose::Fence { .. } => answers.is_strong(),
             };
             if is_conclusive && stop_at.is_none() && answers.listed_bytes() < LONG_TAIL_BYTES {
                 break;

@@ -115,10 +115,11 @@ impl Logs {
         if self.peers().view().sickness(self.peers().me()) == Some(Sickness::Network) {
             return Err(TakeoverError::Unavailable);
         }
-        self.judge(log, &self.probe(log).await?, mode)?;
+        let (answers, cut_off) = self.probe(log).await?;
+        self.judge(log, &answers, mode)?;
 
         let generation = self.next_generation();
-        let fence = Fence { generation, answers: self.fence(log, generation).await };
+        let fence = Fence { generation, answers: self.fence(log, generation, cut_off).await };
         // After the fence, so that whatever destroyed a keeper's copy came before the question.
         let result = if fence.answers.may_be_of_a_destroyed_log() && !still_exists().await {
             Err(TakeoverError::Unavailable)

@@ -272,8 +272,6 @@ fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool) -> Duration {
 fn a_vm_is_moved_off_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too() {
     for (seed, has_stalled_drive) in (0..5).flat_map(|seed| [(seed, true), (seed, false)]) {
         let took = time_to_move_a_vm(seed, has_stalled_drive);
-        // A node that isn't out yet is one of the log's keepers too, and a takeover may wait for it as that.
-        let limit = if has_stalled_drive { secs(5) } else { secs(20) };
-        assert!(took < limit, "seed {seed}, stalled drive {has_stalled_drive}: {took:?}");
+        assert!(took < secs(5), "seed {seed}, stalled drive {has_stalled_drive}: {took:?}");
     }
 }
