@@ -25,3 +25,9 @@ A `writeback` disk is as slow as a `writethrough` one until it is reserved, and 
 - `a_bare_names_write_waits_for_the_keepers_drives_even_on_a_writeback_disk`, in the simulator, and `a_bare_names_guest_has_every_answered_write_after_a_crash_and_a_migration`, with a Linux guest. Both fail without the fix.
 - The original case can't be set up any more: the write that it needs answered while the keepers are frozen now waits for them.
 - The simulator's and the audit's checkers now take every answered write under a bare name as saved. The tests of the cache use reservations, and every seed whose disks are all `writeback` has a VM.
+
+## Attack
+
+A review read every path that answers a write early, and every test that moved to a reservation, and found no way to a cached write without one. `answered_writes_are_not_given_up_for_a_delete_that_never_happens` still fails when its rule is removed.
+The wait of a snapshot for a dead gateway was no longer reached by its test, and has `a_snapshots_wait_for_a_dead_gateways_cached_writes_ends_in_a_refusal` now.
+The audit meets cached writes only in the mode `reserved`, which by default is that of `outage`, `reservations` and `stragglers`. Every scenario used to.

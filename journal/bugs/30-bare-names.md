@@ -33,7 +33,7 @@ Every node has received the same bytes, from the same peers, at the same times i
 | Idea | Why it fails |
 |---|---|
 | Remember the client's address, TLS identity or, on a Unix socket, its process | They are the same in both histories. |
-| Hand out a token in the handshake | The protocol has no field that a client sends back. QEMU compares only the size and a few flags, and changing those would break the reconnect that a mere restart of the node needs. |
+| Hand out a token in the handshake | The protocol has no field that a client sends back. Nor does QEMU notice what a server changes: 7.2 reconnected to another image of twice the size, and read and wrote it. |
 | Refuse a connection that begins with a write | A new client may do so, and an idle old one needn't. |
 | Refuse all reconnects for a while | QEMU goes on trying for ever. |
 
@@ -47,3 +47,8 @@ As for bug 29.
 
 - The flush: `a_bare_names_write_waits_for_the_keepers_drives_even_on_a_writeback_disk`, which fails without the fix.
 - The rest: `a_replaced_client_of_a_bare_name_never_writes_again` is expected to fail. Its control, `a_replaced_client_of_a_reservation_never_writes_again`, passes.
+
+## Attack
+
+A review checked the proof. It shows that no node can tell the two histories apart, and leaves open that the client might, by giving up when the export looks different. That was tried with `qemu-io` and `qemu-nbd`, and it doesn't, as the table now says.
+What is left is to refuse every write by a bare name, which the interface rules out.

@@ -14,7 +14,7 @@ The snapshot waited 17 s for a bare name's cached writes, and then went ahead wi
 
 A bare name has no cached writes any more ([bug 29](29-migration-hides-lost-writes.md)). The snapshot has every answered write, and needn't wait. When the gateway is back it appends its unanswered writes after the snapshot, and carries on.
 
-Opening the disk, reserving it, rolling it back and deleting it still take it from a bare name's gateway that answers nobody, since that can't be told from a dead one, whose disk must move within 5 s. No answered write is lost by that.
+Opening the disk or reserving it still takes it from a bare name's gateway that answers nobody, since that can't be told from a dead one, whose disk must move within 5 s. No answered write is lost by that.
 
 ## Cost
 
@@ -23,3 +23,8 @@ As for bug 29.
 ## Tests
 
 `a_snapshot_costs_a_bare_names_client_nothing_while_it_is_cut_off`, in the simulator, which fails without the fix. In the original case the snapshots now take 3 s, and the clients carry on with every write.
+
+## Attack
+
+A review tried the other unforced commands. A delete or rollback goes ahead under a silent gateway's client, which is [bug 115](115-delete-under-a-silent-gateway.md). Two commands together got a rollback past a healthy one:
+[bug 116](116-command-skips-the-gateway.md).

@@ -25,3 +25,8 @@ A gateway that is cut off stops answering writes at once, and not half a second 
 
 `a_gateway_whose_clock_stopped_answers_no_cached_write_once_it_is_replaced` in the simulator, and
 `a_gateway_whose_clock_stopped_while_it_was_replaced_answers_no_cached_write` on real processes, which is the original case. Both fail without the fix. `a_cached_write_waits_for_the_keepers_but_not_for_their_drives` holds the cost to a round trip. The simulator's seeds no longer excuse such an answer after a fault of a clock.
+
+## Attack
+
+A review read the paths of writes, trims and flushes for an answer without a round that began after the request, and found none.
+Two tests on real processes now skip that round, since they need a write that is answered and not saved. What they check comes after the gateway's death or during its stop, and doesn't depend on the round.

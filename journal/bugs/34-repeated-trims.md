@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `trims_of_a_slot_that_is_already_empty_take_no_memory`, which failed without the fix.
+
+## Attack
+
+A review read the fold's rule, and ran nothing. A trim of a whole slot leaves it no layer, and the next write marks it as in use again, so no trim that matters is dropped.

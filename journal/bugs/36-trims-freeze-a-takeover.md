@@ -21,3 +21,7 @@ A trim of a whole 64 TiB disk is charged 128 MiB, so it waits for two or three c
 ## Tests
 
 `trims_of_holes_are_charged_for_their_length`, which failed without the fix. It doesn't check the yielding, since work takes no time in the simulator.
+
+## Attack
+
+A review read the fix, ran nothing, and found no fault.

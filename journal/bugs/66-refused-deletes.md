@@ -22,3 +22,7 @@ At the bound, such a command ends as "unknown" instead of being refused.
 ## Tests
 
 `a_disk_can_be_taken_over_after_very_many_refused_deletes_in_a_full_cluster`, which is the original case, and failed without the fix.
+
+## Attack
+
+A review read `Disk::act`, and ran nothing for this bug. Every refusal that is known before the confirming round waits for the bound.

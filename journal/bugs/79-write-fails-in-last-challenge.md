@@ -22,3 +22,7 @@ The first requests of an export or a vhost-user guest can wait for an NBD client
 ## Tests
 
 `a_write_succeeds_however_many_clients_without_a_lane_come_while_acknowledgments_are_late` for the NBD server, which fails without the fix, and `a_front_end_can_hold_back_a_client_that_it_does_not_order_itself` for the gateway. The original case's write now succeeds in 2 s.
+
+## Attack
+
+A review read the hold, and ran nothing. It ends with its client, and holds back only a newcomer's first requests.

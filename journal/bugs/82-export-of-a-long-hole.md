@@ -21,3 +21,7 @@ One more round trip for each 16 MiB.
 ## Tests
 
 `an_export_keeps_calling_its_node_while_it_writes_a_hole_to_a_pipe`, which failed without the fix.
+
+## Attack
+
+A review read the fix, ran nothing, and found no fault.

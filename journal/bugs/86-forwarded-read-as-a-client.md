@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `a_read_for_the_other_node_of_a_migration_does_not_count_as_a_client`, which got the same refusal without the fix.
+
+## Attack
+
+A review read the fix, ran nothing, and found no fault.

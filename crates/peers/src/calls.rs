@@ -234,6 +234,29 @@ impl Peers {
         request: C,
         timeout: Duration,
     ) -> Outcome<C> {
+        // A node whose answers take longer than `LAST_WORD` would otherwise never be heard.
+        let patient = async {
+            self.rt().sleep(LAST_WORD).await;
+            let pinging = async {
+                loop {
+                    let _ = join(self.call(to, Ping, DEAD_AFTER), self.rt().sleep(LAST_WORD)).await;
+                }
+            };
+            match race(self.call_untimed(to, request.clone(), timeout), pinging).await {
+                Err(_) => std::future::pending().await,
+                reply => reply,
+            }
+        };
+        race(Box::pin(self.call_until_dead(to, &request, timeout)), Box::pin(patient)).await
+    }
+
+    /// Calls again and again, by every way after the first time, until the node answers or seems dead.
+    async fn call_until_dead<C: Call + Clone>(
+        &self,
+        to: NodeId,
+        request: &C,
+        timeout: Duration,
+    ) -> Outcome<C> {
         let deadline = self.rt().now() + timeout;
         let seems_dead = || !self.view().is_up(to) || self.silence(to) >= DEAD_AFTER;
         let mut around = seems_dead();

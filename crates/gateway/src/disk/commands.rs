@@ -132,8 +132,9 @@ impl Disk {
         if !(deletes && vet() == Ok(Verdict::Append)) {
             session.admit_command().await?;
         }
+        let is_due = vet() == Ok(Verdict::Append);
         let mut cut_off = None;
-        if needs_vacancy && vet() == Ok(Verdict::Append) {
+        if needs_vacancy && is_due {
             if let Absentee::CutOff(gateway) | Absentee::Returning(gateway) =
                 self.defer_to_gateway(session).await?
             {
@@ -141,7 +142,7 @@ impl Disk {
             }
             self.is_vacated().await;
         }
-        if objection.is_none() && vet() == Ok(Verdict::Append) {
+        if objection.is_none() && is_due {
             objection = match &action {
                 // The first would lack those writes for good. The second lets another node end their attachment.
                 Action::Snapshot { .. } | Action::Reservation(ReservationChange::Migrate { .. }) => {
@@ -156,6 +157,10 @@ impl Disk {
             session.admit_command().await?;
         }
         session.writer.confirm().await?;
+        if !is_due && vet() == Ok(Verdict::Append) {
+            // Another command has cleared its way meanwhile, and nobody has asked the disk's gateway.
+            return Box::pin(self.act(session, ticket, seen, action, objection)).await;
+        }
 
         // Nothing waits from here to the append, so the verdict still holds then.
         if session.head.borrow().has_forgotten(ticket, seen, &action) {

@@ -92,10 +92,29 @@ impl Disk {
                 Ok(Claim::Sound) if !is_sick => Absentee::Returning(gateway),
                 Ok(Claim::Sound | Claim::Weak) => Absentee::CutOff(gateway),
                 Err(_) if own_stall >= OWN_STALL => continue,
+                Err(_) if !is_sick && self.answers_like_keepers(session, gateway).await? => continue,
                 Err(_) => Absentee::Silent,
             });
         }
         Ok(Absentee::None)
+    }
+
+    /// Whether a gateway answers a ping before the keepers have answered [`MARGIN`] rounds. If it does, it only
+    /// seemed silent because this node's own calls are slow.
+    async fn answers_like_keepers(&self, session: &Session, gateway: NodeId) -> Result<bool, Deposed> {
+        let answer = async {
+            if !self.gateway.peers.ping(gateway, RECLAIM_TIME_MAX).await {
+                std::future::pending().await
+            }
+            Ok(true)
+        };
+        let rounds = async {
+            for _ in 0..MARGIN {
+                session.writer.confirm().await?;
+            }
+            Ok(false)
+        };
+        race(answer, rounds).await
     }
 }
 

@@ -12,11 +12,13 @@ use kelpie_types::{DiskId, NodeId};
 use super::salvage::record_salvage;
 use super::session::Session;
 use super::stopped::{Contents, refusal};
-use super::{DEPARTURE_WAIT, Disk, RETRY, RETRY_MAX};
+use super::{Disk, RETRY, RETRY_MAX};
 use crate::Gateway;
 use crate::messages::{Yield, Yielded};
 
 const FATE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A writer waits half a second for its client to leave. The rest is for finding a way to it.
+const YIELD_TIMEOUT: Duration = Duration::from_secs(2);
 const ADOPTION_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -170,15 +172,10 @@ impl Disk {
         // Relays to some keepers may have got this node its answers before it has missed the rest.
         let lost_it_that_way = self.session.borrow().as_ref().is_some_and(|it| it.writer.was_found_cut_off());
         let cut_off = cut_off || lost_it_that_way;
-        let (request, patience) = (Yield { disk: self.id, resuming, cut_off }, 2 * DEPARTURE_WAIT);
-        // It answered a moment ago. If it has died since, the next try will find that out.
-        let mut reply = peers.call_while_alive(writer, request.clone(), patience, RETRY_MAX).await;
-        if reply.is_err() && peers.view().is_up(writer) {
-            // A detour takes seconds to find. By then the writer may have given this node's disk away, or
-            // a newcomer that should have been refused may have given up.
-            reply = peers.call_around_while_alive(writer, request, patience, RETRY_MAX).await;
-        }
-        match reply {
+        // It answered a moment ago, though perhaps slowly, or only by way of others. If this gives up on it, it may
+        // give this node's disk away, or a newcomer that should have been refused may go without an answer.
+        match peers.call_unless_dead(writer, Yield { disk: self.id, resuming, cut_off }, YIELD_TIMEOUT).await
+        {
             Ok(Yielded::Gone) => self.acquire().await.map_err(|_| Setback::Delay),
             Ok(Yielded::InUse) => Err(Setback::InUse(writer)),
             Ok(Yielded::Refused(refusal)) => Err(Setback::Refused(refusal)),

@@ -333,6 +333,18 @@ fn a_gateway_keeps_its_disk_while_its_rival_stutters() {
     }
 }
 
+#[test]
+fn a_gateway_keeps_its_disk_when_its_keepers_come_back_with_slow_drives() {
+    for seed in (0..20).chain([27]) {
+        keeps_its_disk(seed, async |cluster, slow| {
+            let latency = secs(1) / 3..=secs(1) / 2;
+            slow.iter().for_each(|&node| cluster.machine(node).drive().set_latency(latency.clone()));
+            stutter(cluster, slow, secs(7)..=secs(9), MOMENT).await;
+            cluster.sleep(secs(10)).await;
+        });
+    }
+}
+
 /// Node 6 loses its log while it is cut off from the keepers, and is back just as it is invited to reclaim that.
 #[test]
 fn a_gateway_that_is_back_in_time_keeps_its_disk_even_if_its_keepers_then_pause() {

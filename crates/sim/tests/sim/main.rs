@@ -16,6 +16,7 @@ mod following;
 mod foreign;
 mod former_members;
 mod full_keepers;
+mod incumbents;
 mod inodes;
 mod late_holders;
 mod lineage;

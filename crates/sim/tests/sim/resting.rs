@@ -165,6 +165,28 @@ fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
 
 /// Were the writer to leave while it waits for the gateway, the next try would begin the wait again elsewhere.
 #[test]
+fn a_snapshots_wait_for_a_dead_gateways_cached_writes_ends_in_a_refusal() {
+    for seed in 0..20 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+            let (keepers, _) = locate(&cluster, "disk").await;
+            let gateway = (0..7).find(|index| !keepers.contains(index)).unwrap();
+            let guest = open_reserved(&cluster, "disk", gateway).await;
+            write_slots(&guest, 2, 1).await;
+            cluster.machine(gateway).kill();
+            cluster.sleep(QUIET).await;
+            let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
+            let outcome = cluster.any_server().await.execute("disk", command).await;
+            assert_eq!(
+                outcome,
+                Err(Refusal::CachedWrites { node: format!("n{gateway}") }.into()),
+                "seed {seed}"
+            );
+        });
+    }
+}
+
+#[test]
 fn a_snapshot_outwaits_the_dead_gateway_of_a_writeback_disk() {
     for seed in 0..20 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
