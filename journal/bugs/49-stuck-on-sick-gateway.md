@@ -29,3 +29,4 @@ It allows five with the network's fault alone too.
 
 The test had allowed 20 s with the network's fault alone. A review put that back to five, and 10 seeds of 15 took 12 to 22 s. The old writer was one of the log's keepers, and listed a record that it alone had and couldn't send.
 A fence already heard a keeper half a second late if it was marked sick. Now it does so for a writer that has just said that it is cut off (`log/poll.rs`), and all 15 take 2.5 s. A takeover that needs that keeper takes the half second longer.
+`a_bare_name_is_taken_from_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too` holds a bare name to the same five seconds.

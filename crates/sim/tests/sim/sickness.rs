@@ -241,9 +241,14 @@ fn repair_goes_round_a_link_that_loses_large_messages() {
 }
 
 /// n0 can send no large packets, so its VM can't write. Gives how long it takes to start that VM on n1.
-fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool) -> Duration {
+fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool, is_reserved: bool) -> Duration {
     Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(7) }, async |cluster| {
-        let old = create_reserved(&cluster, "vm", CacheMode::Writethrough, 0).await;
+        let start_at = async |node| match is_reserved {
+            true => open_reserved(&cluster, "vm", node).await,
+            false => cluster.server(node).open("vm").await.unwrap(),
+        };
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let old = start_at(0).await;
         write_slots(&old, 4, 1).await;
         if has_stalled_drive {
             cluster.machine(0).drive().freeze();
@@ -261,7 +266,7 @@ fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool) -> Duration {
         let moving = async {
             cluster.sleep(secs(1)).await;
             let began = cluster.rt().now();
-            expect_slots(&open_reserved(&cluster, "vm", 1).await, 4, 1).await;
+            expect_slots(&start_at(1).await, 4, 1).await;
             cluster.rt().now() - began
         };
         race(moving, trying).await
@@ -271,7 +276,14 @@ fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool) -> Duration {
 #[test]
 fn a_vm_is_moved_off_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too() {
     for (seed, has_stalled_drive) in (0..5).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let took = time_to_move_a_vm(seed, has_stalled_drive);
+        let took = time_to_move_a_vm(seed, has_stalled_drive, true);
         assert!(took < secs(5), "seed {seed}, stalled drive {has_stalled_drive}: {took:?}");
     }
+}
+
+#[test]
+fn a_bare_name_is_taken_from_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too() {
+    let cases = (0..5).flat_map(|seed| [(seed, true), (seed, false)]);
+    let times: Vec<_> = cases.map(|(seed, is_stalled)| time_to_move_a_vm(seed, is_stalled, false)).collect();
+    assert!(times.iter().all(|&took| took < secs(5)), "{times:?}");
 }
