@@ -18,13 +18,15 @@ lack from before the lost records, and then drops its own.
 
 ## Cost
 
-Availability: once a loss has been accepted, a node that rejoins serves no objects until the keepers of each of its disks have answered, and its own drives all serve. For salvaged disks the nodes near
-each object must answer too, with all their drives. `status` says so. Its copies of such objects are then fetched anew. Format and protocol: a file `rejoining`, and the call `Screen`.
-
-Only the first eight nodes in placement order are asked, so a sole copy that lies further away isn't seen.
+Availability: once a loss has been accepted, a node that rejoins serves no objects until the keepers of each of its disks have answered, and its own drives all serve. For salvaged disks every
+member must answer too, with all its drives. `status` says so. Its copies of such objects are then fetched anew. Format and protocol: a file `rejoining`, and the call `Screen`.
 
 ## Tests
 
 In the simulator's `salvage::rejoining`: `hosts_that_rejoin_replace_no_block_that_survived_and_bring_back_those_that_did_not` and `hosts_that_rejoin_complete_a_patch_without_their_later_writes`.
 
 Both failed without the fix. The original script reads every block as before, whether the hosts just power on or rejoin.
+
+## Attack
+
+A review ran a rejoin while the only surviving copy was on a node that is out. That destroyed it, and is [bug 132](132-rejoin-misses-a-copy-that-is-out.md), now fixed.

@@ -15,7 +15,7 @@ The salvage took up records that were never committed, and wrote them back at po
 
 That of [bug 18](18-returning-hosts-replace-blocks.md). A copy that returns is trusted only up to the mark that the salvage began from, and not up to the salvage's own record.
 
-The same cause is still there for a holder that was never given up. That is [bug 99](99-two-histories-on-surviving-holder.md).
+The same cause remained for a holder that was never given up. That was [bug 99](99-two-histories-on-surviving-holder.md).
 
 ## Cost
 
@@ -26,3 +26,7 @@ As for bug 18.
 `salvage::rejoining::a_snapshot_taken_after_a_salvage_is_not_changed_by_hosts_that_rejoin_with_another_history`, with two controls. It reads through every node, and again with each holder stopped in turn.
 
 It failed without the fix, with two readings.
+
+## Attack
+
+A review fixed the cause itself, as [bug 99](99-two-histories-on-surviving-holder.md): a salvage no longer stores anything at the old positions.

@@ -24,7 +24,13 @@ Format and protocol: rosters have two more fields, and the records of a salvage 
 
 ## Tests
 
-`salvage::unfinished::a_new_disk_is_blank_after_a_salvage_that_could_not_finish` in the simulator, with its control. For the second salvage there are only unit tests:
+`salvage::unfinished::a_new_disk_is_blank_after_a_salvage_that_could_not_finish` in the simulator, with its control. For a second salvage that missed the first there are only unit tests:
 `a_second_salvage_leaps_past_all_that_followed_a_leap_which_its_keepers_missed` and `a_salvage_that_missed_an_earlier_one_hands_out_none_of_its_ids_again`.
 
 The simulator's test failed without the fix.
+
+## Attack
+
+A review ran two salvages of one disk in a row, and one that is interrupted at each step (`salvage::tail`). Both kept every byte. Keepers that missed the first salvage still have only the unit tests.
+
+By reading, `Logs::create` would still adopt an existing log if an id were ever reused. Having it refuse isn't enough: the maker then abandons the id, and that tombstone would free the other disk. The catalog would have to hold the id in doubt instead.

@@ -28,3 +28,7 @@ In the simulator's `salvage::holds`: `a_clone_whose_hold_was_lost_outlives_its_i
 `a_clone_whose_snapshot_was_lost_outlives_its_image`, with a control. Each ends by deleting the clone, and sees everything freed. The stopped disk's case has no test of its own.
 
 The three failed without the fix.
+
+## Attack
+
+A review read the fix, and found nothing. The stopped disk's case still has no test.

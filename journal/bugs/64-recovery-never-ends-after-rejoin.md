@@ -24,3 +24,7 @@ None. The partition stays in doubt until the blocks are overwritten or the disk 
 `salvage::rejoining::disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_damaged`. Without the fix it failed, because the disks were never looked over again.
 
 In the original script `status` now names only the disk that `check` finds damaged.
+
+## Attack
+
+A review ran its test again after changing how a salvage stores lost staged writes, and tried nothing more.

@@ -1,27 +1,36 @@
 # Bug 99: after a salvage, copies can disagree with a holder that survived
 
-Status: open.
-
-Known issue: if a disk's gateway was cut off with unanswered writes, its VM went on elsewhere, and three of its keepers are then lost before the cut-off ones have caught up, the blocks that both wrote can read differently from one holder to the next after `accept-loss`.
+Status: fixed.
 
 ## How it showed
 
 It was predicted while fixing [bug 19](19-two-histories-after-rejoin.md), and then reproduced in the simulator: that bug's run on nine nodes, where one holder of the object is no keeper, and survives.
-Agreement is halted so that the log doesn't move, and recovery is paused so that it doesn't spread that holder's blocks first. One snapshot then reads in three ways.
+Agreement is halted so that the log doesn't move, and recovery is paused so that it doesn't spread that holder's blocks first. One snapshot then read in three ways.
 
 ## Cause
 
-The salvage takes up records that were never committed, and writes them back at their old positions. The surviving holder has the committed writes of those positions, and keeps them.
+The salvage took up records that were never committed, and wrote them back at their old positions. The surviving holder had the committed writes of those positions, and kept them.
 
-## What was tried
+## Fix
 
-No fix yet. Two were thought about. Dropping the records after the mark loses saved writes in the usual case, in which they were committed. Moving them past the leap changes the ids of snapshots that
-clones may name, and of staged blocks that were promoted. What is left is to compare the tail with what the holders have before it is written back, and to give it up if they differ.
+Nothing is stored at a position that a lost record may have had. The checkpoint before the leap folds the tail as if it had come after the leap, over frozen objects (`fold_past_leap`).
+So the old objects are read only as of the last checkpoint, which all histories share, and the tail's blocks, pages and snapshots get new ids.
+
+- Staged blocks are still looked for at their old positions, where an earlier writer may have promoted them.
+- A clone with a hold on a snapshot that moves gets a hold on all the old objects instead, as after [bug 21](21-salvage-loses-hold.md).
+- That checkpoint names positions which the log has yet to skip, so no command may come before the leap. Both are made only as a session begins, and a successor that finds the checkpoint just leaps.
+
+Dropping the records after the mark was rejected: it loses saved writes in the usual case, in which they were committed.
 
 ## Cost
 
-None.
+A salvage sends the tail's staged writes again instead of promoting them. A clone of a snapshot that was still in the tail names its old objects, and the salvage no longer writes those again if all their copies are lost.
+Format: a checkpoint before a leap may name positions beyond itself.
 
 ## Tests
 
-`salvage::rejoining::a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_another_history` is expected to fail. Its control passes.
+`salvage::rejoining::a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_another_history` failed without the fix.
+`salvage::tail` takes a staged write, a trim and a snapshot through two salvages, and interrupts one at each step, also between the checkpoint and the leap. A hold on a snapshot that moves has no test.
+
+Two tests relied on the tail going into the old object: `a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost` and `hosts_that_rejoin_complete_a_patch_without_their_later_writes`.
+They now let that write reach a checkpoint first, and assert what they did. The first one's old steps are `a_block_that_a_snapshot_kept_from_a_lost_write_reads_as_before_it`, since that block can now be read.

@@ -1,8 +1,8 @@
 //! What a folder brings back when it rejoins may fill a hole, and never replaces anything.
 //!
 //! Say that n2 was given up, and a disk's log was salvaged at position 10. n2 may have blocks from the lost records
-//! 11 to 15, which would replace those that the disk names. It may even have others from 8 to 10, if the salvage took up
-//! records that were never committed. Coverage can't tell those from the disk's own. So before n2 serves or offers
+//! 11 to 15, which would replace those that the disk names. Coverage can't tell those from the disk's own.
+//! So before n2 serves or offers
 //! anything, it screens its copies of such a disk's old objects:
 //!
 //! | The other nodes have | Then |
@@ -25,7 +25,7 @@ use kelpie_store::{CopyInfo, Export};
 use kelpie_types::{Block, Content, Coverage, NodeId, ObjectId, Position};
 
 use crate::messages::{Fetch, Screen};
-use crate::{Auditor, Holder, NEAR_NODES};
+use crate::{Auditor, Holder};
 
 /// In the data directory for as long as its copies are yet to be screened.
 const MARKER: &str = "rejoining";
@@ -165,12 +165,10 @@ impl Holder {
         Some(())
     }
 
-    /// On its homes and the nodes next in line, which were its homes until this node joined. `None` unless all know.
+    /// `None` unless every member knows. The only copy may be on a former home, even one that is out.
     async fn copies_elsewhere(&self, object: ObjectId) -> Option<Vec<(NodeId, CopyInfo)>> {
         let (view, mut copies) = (self.peers.view(), Vec::new());
-        let mut nodes = view.first_up(object.partition(), NEAR_NODES).into_vec();
-        nodes.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
-        nodes.retain(|&node| node != self.peers.me());
+        let nodes: Vec<_> = view.members.iter().map(|it| it.id).filter(|&it| it != self.peers.me()).collect();
         let replies =
             join_all(nodes.iter().map(|&node| self.peers.call(node, Screen(object), SILENCE))).await;
         for (node, reply) in nodes.into_iter().zip(replies) {

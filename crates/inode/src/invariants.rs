@@ -55,15 +55,20 @@ impl Meta {
         }
     }
 
+    /// The highest position that the state at `position` can name. The checkpoint before a leap reaches past that.
+    pub(crate) fn reach(&self, position: Position) -> Position {
+        let leap_to_come = self.salvaged.as_ref().filter(|it| position < it.first_new_position());
+        Position(position.0.saturating_add(leap_to_come.map_or(0, |it| it.leap)))
+    }
+
     /// Whether this can be the state after the records up to `position`.
     pub fn is_possible_at(&self, position: Position) -> bool {
         let snapshots_are_in_order =
             self.snapshots.is_sorted_by(|older, newer| older.position < newer.position);
         let own_roots = self.roots().filter(|root| root.disk == self.disk).map(|root| root.birth);
-        let mut positions = own_roots
-            .chain(self.snapshots.last().map(|newest| newest.position))
-            .chain(self.salvaged.as_ref().map(|it| it.position));
-        let none_is_from_the_future = positions.all(|past| past <= position);
+        let mut positions = own_roots.chain(self.snapshots.last().map(|newest| newest.position));
+        let none_is_from_the_future = positions.all(|past| past <= self.reach(position))
+            && self.salvaged.as_ref().is_none_or(|it| it.position <= position);
         let hidden_ones_are_held = self.snapshots.iter().all(|it| !it.hidden || !it.holds.is_empty());
         let deletion_hid_them = !self.deleted || self.visible_snapshots().next().is_none();
         let roots_are_roots = self.roots().all(|root| root.slot == Slot::ROOT);

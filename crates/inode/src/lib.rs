@@ -29,7 +29,7 @@ pub use ancestry::{Ancestry, Span};
 pub use census::{Census, Proof, Suspect};
 pub use checkpoint::{Checkpoint, SnapshotList};
 pub use directory::{Child, Directory, Region};
-pub use fold::{Folded, fold};
+pub use fold::{Folded, fold, fold_past_leap};
 pub use inode::{Allocation, Inode};
 use kelpie_types::ObjectId;
 pub use layer::{Layer, Layers};

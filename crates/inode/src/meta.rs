@@ -310,7 +310,11 @@ impl Meta {
 
     fn act(&mut self, position: Position, action: &Action) {
         assert!(self.allows(action), "{action:?} at {position} of {} was appended unvetted", self.disk);
-        assert!(self.floor() < position, "{position} of {} is applied after a later snapshot", self.disk);
+        assert!(
+            self.floor() < self.reach(position),
+            "{position} of {} is applied after a later snapshot",
+            self.disk
+        );
         match action {
             Action::Resize { size } => self.size = *size,
             Action::SetLimits(limits) => self.limits = *limits,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
 use kelpie_env::{Instant, Rt, Signal, YieldBudget, yield_now};
 use kelpie_holder::{Space, Terms, Urgency};
-use kelpie_inode::{Action, Folded, Op, Step, Suspect, fold};
+use kelpie_inode::{Action, Folded, Op, Step, Suspect, Unreadable, fold, fold_past_leap};
 use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
@@ -100,9 +100,13 @@ impl Session {
             match self.checkpoint_time(gateway) {
                 None => prompted.await,
                 Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
+                // The next session begins with the checkpoint and the leap that this one couldn't make. No command
+                // may come between those two.
+                Some(_) if self.must_leap() => match self.can_fold(gateway).await {
+                    Ok(false) => self.rt.sleep(RETRY).await,
+                    Ok(true) | Err(Deposed) => return,
+                },
                 Some(_) if self.checkpoint(gateway).await.is_err() => return,
-                // The next session begins with the leap that this one couldn't make.
-                Some(_) if self.must_leap() && self.writer.is_trimmed() => return,
                 Some(_) => {}
             }
         }
@@ -234,6 +238,24 @@ impl Session {
         }
     }
 
+    /// `None` if the bytes of some staged write can't be had just now.
+    pub(super) async fn fold_and_load(
+        &self,
+        gateway: &Gateway,
+        base: &Base,
+        steps: &[Step],
+    ) -> Result<Option<Folded>, Unreadable> {
+        let mut folded = fold(&base.meta, steps, gateway).await?;
+        self.stager.fill_in(&mut folded.data).await;
+        if !self.load_inherited(gateway, &mut folded.data).await {
+            return Ok(None);
+        }
+        if self.must_leap() {
+            folded = Box::pin(fold_past_leap(&base.meta, base.through, steps, folded, gateway)).await?;
+        }
+        Ok(Some(folded))
+    }
+
     /// Folds the steps and gets the result onto three hosts. Gives up only if they have no room.
     async fn store(
         &self,
@@ -245,13 +267,9 @@ impl Session {
     ) -> Option<Folded> {
         let base = self.base.borrow().clone();
         let mut folded = loop {
-            match fold(&base.meta, steps, gateway).await {
-                Ok(mut folded) => {
-                    self.stager.fill_in(&mut folded.data).await;
-                    if self.load_inherited(gateway, &mut folded.data).await {
-                        break folded;
-                    }
-                }
+            match self.fold_and_load(gateway, &base, steps).await {
+                Ok(Some(folded)) => break folded,
+                Ok(None) => {}
                 Err(unreadable) => tracing::debug!(disk = %base.meta.disk, "write-back waits: {unreadable}"),
             }
             self.rt.sleep(RETRY).await;
@@ -284,7 +302,7 @@ impl Session {
             tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
             gateway.budget.freed.notify();
         }
-        if frees {
+        if frees && !self.must_leap() {
             free_early(gateway, folded, steps, through).await;
         }
         self.rt.sleep(4 * RETRY).await;

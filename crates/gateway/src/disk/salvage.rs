@@ -1,17 +1,18 @@
 //! Carrying on from a log that has lost committed records.
 //!
-//! Holders may have blocks and pages from those. So the objects that exist take no more writes, and
-//! the log leaps past every position that was lost before it takes any.
+//! Holders may have blocks and pages from those. So the objects that exist take no more writes, not even
+//! the tail's, and the log leaps past every position that was lost before it takes any.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::PATIENCE;
-use kelpie_inode::{Action, Op, fold};
+use kelpie_inode::{Action, Op};
 use kelpie_log::{Deposed, Payload, Replay, Writer};
 use kelpie_types::{DiskId, codec};
 
-use super::session::Session;
+use super::session::{Base, Session};
 use crate::{Gateway, Settle};
 
 const CLONES_RETRY: Duration = Duration::from_secs(2);
@@ -31,20 +32,31 @@ impl Session {
             && !head.is_dead()
     }
 
+    /// Only for a session that nobody else has yet.
+    ///
     /// Makes a checkpoint and leaps, unless the checkpoint needs something that can't be read. That
     /// may be gone for good, and the operator must still be able to copy the rest out and delete the disk.
     pub async fn try_to_leap(&self, gateway: &Gateway) -> Result<(), Deposed> {
-        self.writer.commit(self.writer.last()).await?;
-        let (base, steps) = (self.base.borrow().clone(), Vec::from(self.tail.borrow().clone()));
-        let Ok(mut folded) = fold(&base.meta, &steps, gateway).await else { return Ok(()) };
-        if !self.load_inherited(gateway, &mut folded.data).await {
+        if !self.can_fold(gateway).await? {
             return Ok(());
         }
         while !self.writer.is_trimmed() {
             self.while_writer(self.checkpoint(gateway)).await??;
         }
         let distance = self.head.borrow().salvaged.as_ref().expect("only a salvaged log leaps").leap;
-        self.writer.leap(distance).await
+        self.writer.leap(distance).await?;
+        // The checkpoint has moved the tail's writes and snapshots to positions that were skipped.
+        let meta = self.base.borrow().meta.clone();
+        self.head.replace(meta.clone());
+        self.base.replace(Rc::new(Base { meta, through: self.writer.last() }));
+        Ok(())
+    }
+
+    /// Whether all that a checkpoint needs can be read.
+    pub(super) async fn can_fold(&self, gateway: &Gateway) -> Result<bool, Deposed> {
+        let (base, steps) = (self.base.borrow().clone(), Vec::from(self.tail.borrow().clone()));
+        self.writer.commit(self.writer.last()).await?;
+        Ok(matches!(self.fold_and_load(gateway, &base, &steps).await, Ok(Some(_))))
     }
 
     /// Gives the clones whose holds a salvage has lost new ones. Until then the disk frees nothing that it had.

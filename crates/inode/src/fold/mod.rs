@@ -4,6 +4,7 @@
 //! on where earlier folds stopped, and a successor that repeats a half-done one agrees with it.
 
 mod draft;
+mod leap;
 mod nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use std::rc::Rc;
 use draft::{Effects, PageDraft, Source, Write};
 use futures::{StreamExt, stream};
 use kelpie_types::{BLOCK_SIZE, Change, Map, ObjectId, Position, Slot};
+pub use leap::fold_past_leap;
 use nodes::Nodes;
 
 use crate::page::{blocks_of_page, page_of};

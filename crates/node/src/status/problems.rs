@@ -180,7 +180,7 @@ impl RollCall<'_> {
         those(&|r| r.holder.is_rejoining).map(|names| {
             format!(
                 "rejoining, and serving no objects until those of salvaged disks are screened: {names}; that waits \
-                 for nodes that are down, and for drives that are out of use to return or be removed"
+                 for nodes that are down or out, and for drives that are out of use, to return or be removed"
             )
         }),
         total(|r| r.holder.doubted_partitions).map(|count| {

@@ -252,25 +252,32 @@ async fn write_apart(cluster: &Cluster, guest: &Guest, from: usize, cut_off: &[u
     guest.write(offset, block(2)).await.unwrap();
 }
 
-/// A snapshot keeps the older inode alive.
+/// Block 1 is saved, and then block 0 by a record that is lost. A snapshot keeps the older inode alive.
+async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpoint_between: bool) {
+    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    guest.write(0, block(1)).await.unwrap();
+    let mut keepers = draw_log(cluster, "disk", &guest, 2 * BLOCK as u64).await;
+    snapshot(cluster, "disk", "old").await;
+    let (_, holders) = locate(cluster, "disk").await;
+    keepers.sort_by_key(|&keeper| (keeper != 0, holders.contains(&keeper)));
+    let (doomed, unaware) = keepers.split_at(3);
+    cluster.sleep(QUIET).await;
+    write_apart(cluster, &guest, doomed[0], &doomed[1..], BLOCK as u64).await;
+    cluster.world.heal();
+    if checkpoint_between {
+        cluster.sleep(QUIET).await;
+    }
+    write_apart(cluster, &guest, doomed[0], unaware, 0).await;
+    cluster.sleep(QUIET).await;
+    cluster.machine(doomed[0]).kill();
+    cluster.world.heal();
+    lose(cluster, doomed).await;
+}
+
 #[test]
 fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
-        guest.write(0, block(1)).await.unwrap();
-        let mut keepers = draw_log(&cluster, "disk", &guest, 2 * BLOCK as u64).await;
-        snapshot(&cluster, "disk", "old").await;
-        let (_, holders) = locate(&cluster, "disk").await;
-        keepers.sort_by_key(|&keeper| (keeper != 0, holders.contains(&keeper)));
-        let (doomed, unaware) = keepers.split_at(3);
-        cluster.sleep(QUIET).await;
-        write_apart(&cluster, &guest, doomed[0], &doomed[1..], BLOCK as u64).await;
-        cluster.world.heal();
-        write_apart(&cluster, &guest, doomed[0], unaware, 0).await;
-        cluster.sleep(QUIET).await;
-        cluster.machine(doomed[0]).kill();
-        cluster.world.heal();
-        lose(&cluster, doomed).await;
+        lose_a_write_that_was_written_back(&cluster, true).await;
         // In the same object, this would make the lost write look like part of the disk.
         write_and_settle(&cluster, BLOCK as u64, 3).await;
         assert!(open(&cluster, "disk").await.read(0, BLOCK).await.is_err());
@@ -280,6 +287,20 @@ fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
         write_and_settle(&cluster, 0, 4).await;
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, 1, 4).await;
+        expect_slots(&open(&cluster, "disk@old").await, 1, 1).await;
+    });
+}
+
+/// The salvage leaves the object at the snapshot's version, where no later write replaces anything.
+#[test]
+fn a_block_that_a_snapshot_kept_from_a_lost_write_reads_as_before_it() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        lose_a_write_that_was_written_back(&cluster, false).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, BLOCK as u64).await, 2);
+        write_and_settle(&cluster, BLOCK as u64, 3).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        expect_slots(&open(&cluster, "disk").await, 1, 1).await;
         expect_slots(&open(&cluster, "disk@old").await, 1, 1).await;
     });
 }

@@ -3,6 +3,7 @@
 mod given_up;
 mod holds;
 mod rejoining;
+mod tail;
 mod unfinished;
 
 use kelpie_front::{ClusterCommand, Control, Stakes};

@@ -81,7 +81,7 @@ fn hosts_that_rejoin_replace_no_block_that_survived_and_bring_back_those_that_di
     });
 }
 
-/// The salvage's write-back leaves the survivors a patch, whose older part is only on the three.
+/// The survivors stood in for holders, and so have a patch, whose older part is only on the three.
 #[test]
 fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
@@ -96,11 +96,13 @@ fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
         snapshot(&cluster, "disk", "old").await;
         guest.write(offsets[0], block(1).repeat(2)).await.unwrap();
         cluster.sleep(4 * QUIET).await;
-        // With two of the three cut off from the gateway, this is on the spared keepers.
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        // With two of the three cut off from the gateway, this is written back to the spared nodes.
         lost[1..]
             .iter()
             .for_each(|&node| cluster.world.cut(&cluster.machine(lost[0]), &cluster.machine(node)));
         guest.write(offsets[2], block(2)).await.unwrap();
+        cluster.sleep(QUIET).await;
         spared.iter().for_each(|&index| cluster.machine(index).kill());
         cluster.world.heal();
         for offset in [offsets[0], offsets[2]] {
@@ -112,6 +114,7 @@ fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
         cluster.start(cluster.add(cluster.size()));
         cluster.sleep(secs(10)).await;
         assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         cluster.sleep(secs(30)).await;
         let before = image(&cluster, 0, "disk", &offsets).await;
         assert_eq!(before, [None, None, Some(2)]);
@@ -216,9 +219,7 @@ fn a_snapshot_taken_after_a_salvage_is_not_changed_while_the_hosts_stay_away() {
 }
 
 /// Among more than five nodes, a holder that is no keeper survives with the 3s.
-// Known issue: bug 99.
 #[test]
-#[should_panic(expected = "one snapshot reads as")]
 fn a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_another_history() {
     expect_one_reading(9, true, false);
 }
@@ -259,5 +260,41 @@ fn disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_dam
         open(&cluster, "disk").await.write(slot * SLOT, block(3).repeat(32)).await.unwrap();
         cluster.until_healthy(2 * RECOVERY).await;
         expect_slots(&open(&cluster, "whole").await, 100, 1).await;
+    });
+}
+
+/// Recovery is paused, so some slots' only copies are on one survivor. It is out when the three rejoin.
+#[test]
+fn hosts_that_rejoin_replace_no_block_whose_only_copy_is_on_a_node_that_is_out() {
+    Cluster::simulate(1, Layout { repair_after: secs(60), ..Layout::of(5) }, async |cluster| {
+        let (spared, lost) = ([0, 1], [2, 3, 4]);
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        write_slots(&guest, SLOTS, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        spared.iter().for_each(|&index| cluster.machine(index).kill());
+        write_slots(&guest, SLOTS, 2).await;
+        cluster.sleep(4 * QUIET).await;
+        lost.iter().for_each(|&index| cluster.machine(index).power_cut());
+        spared.iter().for_each(|&index| cluster.start(index));
+        (0..3).for_each(|_| cluster.start(cluster.add(cluster.size())));
+        cluster.sleep(secs(10)).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        cluster.sleep(secs(30)).await;
+        let offsets: Vec<_> = (0..SLOTS).map(|slot| slot * SLOT).collect();
+        let before = image(&cluster, 1, "disk", &offsets).await;
+        assert!(before.contains(&Some(1)));
+
+        cluster.machine(0).kill();
+        cluster.sleep(RECOVERY).await;
+        rejoin(&cluster, &lost).await;
+        let problems = cluster.server(1).status().await.unwrap().problems.join("\n");
+        cluster.start(0);
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.sleep(RECOVERY).await;
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(RECOVERY).await;
+        assert_eq!(image(&cluster, 1, "disk", &offsets).await, before, "blocks were destroyed");
+        assert!(problems.contains("waits for nodes that are down or out"), "{problems}");
     });
 }
