@@ -28,3 +28,7 @@ A host that was given up needs `--rejoin`. Format: the epoch lists the nodes who
 Two tests of the membership expected given-up nodes to be `out`, and to come back by themselves. They now expect them to be removed, and to stay so.
 
 The test failed without the fix.
+
+## Attack
+
+A review read the fix, and found nothing. Of the two changed tests, `rival_epochs_are_noticed_and_replaced` had gained a second to settle in. It has its old limit again, and checks that all of the winning side stays.

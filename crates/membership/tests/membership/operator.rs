@@ -123,8 +123,8 @@ fn rival_epochs_are_noticed_and_replaced() {
         assert!((0..9).all(|index| **cluster.view(index) == **winner), "seed {seed}");
         let (losers, rest): (Vec<_>, Vec<_>) =
             (0..9).partition(|&index| winner.is_removed(cluster.id(index)));
-        assert!(rest.iter().all(|&index| side(index) == side(rest[0])));
+        assert!((0..9).all(|index| rest.contains(&index) == (side(index) == side(rest[0]))));
         losers.iter().for_each(|&index| cluster.machine(index).kill());
-        cluster.settle(secs(1));
+        cluster.settle(secs(0));
     }
 }
