@@ -28,3 +28,8 @@ In the simulator's `salvage::given_up`: `a_keeper_that_restarts_during_accept_lo
 `a_silent_node_that_is_out_must_be_named_too`, with the control `a_keeper_that_stays_well_during_accept_loss_keeps_its_write`.
 
 The three failed without the fix. The original script now ends the first command as unknown, and reads the saved write after the second.
+
+## Attack
+
+A review ran a node falling silent between the preview and the command. With names it is safe; without, it is [bug 131](131-bare-accept-loss-takes-a-restarting-node.md).
+It also restarted both surviving keepers at some 600 moments of the command, and repeated that. Every saved write was there.

@@ -24,3 +24,7 @@ None. The stakes have one more field, `answering`.
 `membership::a_node_that_was_marked_down_and_is_back_is_not_among_the_lost`, on real processes.
 
 It failed without the fix. In the original script the command now succeeds through either node.
+
+## Attack
+
+A review read the fix. Working the list out anew at each run is [bug 131](131-bare-accept-loss-takes-a-restarting-node.md).

@@ -258,10 +258,8 @@ fn changing_one_limit_keeps_the_others() {
     assert!(rig.run(0, "disk limit a --clear").contains("none"));
 }
 
-#[test]
-fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
-    let rig = Rig::new();
-    let node = |name: &str, state, reporting| NodeStatus {
+fn node(name: &str, state: NodeState, reporting: bool) -> NodeStatus {
+    NodeStatus {
         drives: Vec::new(),
         name: name.into(),
         state,
@@ -278,7 +276,12 @@ fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
         attached_disks: 0,
         bytes_copied: 0,
         scrub: kelpie_front::ScrubProgress::default(),
-    };
+    }
+}
+
+#[test]
+fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
+    let rig = Rig::new();
     rig.node.state().status.nodes = vec![
         node("a", NodeState::Up, true),
         node("b", NodeState::Up, false),
@@ -291,6 +294,32 @@ fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
         rig.node.state().administered,
         [ClusterCommand::AcceptLoss { lost: vec!["b".into(), "c".into()] }]
     );
+}
+
+/// The operator is shown b, and then c restarts. Gives what the node is asked to do after `command`.
+fn accept_loss_beside_a_restart(command: &str) -> Vec<ClusterCommand> {
+    let rig = Rig::new();
+    rig.node.state().status.nodes =
+        vec![node("a", NodeState::Up, true), node("b", NodeState::Up, false), node("c", NodeState::Up, true)];
+    assert!(rig.run(1, "cluster accept-loss").contains("accept-loss b --yes"));
+    rig.node.state().status.nodes[2].reporting = false;
+    rig.command(command).output().unwrap();
+    rig.node.state().administered.clone()
+}
+
+#[test]
+fn accept_loss_with_names_gives_up_no_node_that_fell_silent_after_the_preview() {
+    let asked = accept_loss_beside_a_restart("cluster accept-loss b --yes");
+    assert_eq!(asked, [ClusterCommand::AcceptLoss { lost: vec!["b".into()] }]);
+}
+
+// Known issue: bug 131.
+#[test]
+#[should_panic(expected = "a node that the operator never saw was given up")]
+fn accept_loss_without_names_gives_up_no_node_that_fell_silent_after_the_preview() {
+    let asked = accept_loss_beside_a_restart("cluster accept-loss --yes");
+    let both = ClusterCommand::AcceptLoss { lost: vec!["b".into(), "c".into()] };
+    assert!(!asked.contains(&both), "a node that the operator never saw was given up");
 }
 
 #[test]
