@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `a_copy_that_a_move_brings_back_after_it_was_dropped_is_reported` drops the copy at 40 moments of a move, and fails without the fix. The original case, which is a race, was run once and did not show it.
+
+## Attack
+
+A review dropped the copy at 80 moments of a move of three steps, in `so_is_what_is_left_of_a_move_that_was_interrupted`. What is left is always reported, with or without the fix.
+A merge that is interrupted by a stall, and lands after its drive's return, was still not reported: bug 121, now fixed.

@@ -111,10 +111,12 @@ impl Drives {
 
     async fn keep_looking(&self, drive: &Drive, volume: &Volume, probes: &Probes) {
         let (mut stalled_looks, mut was_awaited, mut last_served) = (0, false, self.rt.now());
+        // Merges that were given up on when it stalled are still in its store's queue.
+        let mut has_late_merges = false;
         loop {
             let has_work = || {
                 let is_busy = volume.is_in_use.get() || !volume.store.stall().is_zero();
-                is_busy || probes.is_under_way.get() || drive.state() != DriveState::Ok
+                is_busy || has_late_merges || probes.is_under_way.get() || drive.state() != DriveState::Ok
             };
             volume.used.until(|| has_work().then_some(())).await;
             if drive.state() == DriveState::Ok {
@@ -123,6 +125,11 @@ impl Drives {
             self.rt.sleep(LOOK_INTERVAL).await;
             self.review_fullness();
             let (progress, batch_time) = (volume.folder.progress(), volume.store.stall());
+            if has_late_merges && batch_time.is_zero() {
+                has_late_merges = false;
+                self.changes.borrow_mut().gained.extend(volume.store.partitions());
+                self.changed.notify();
+            }
             let is_awaited = probes.is_under_way.get() || !batch_time.is_zero();
             let is_moving = progress.take() && batch_time < BATCH_MAX;
             stalled_looks = if is_moving || !is_awaited { 0 } else { stalled_looks + 1 };
@@ -144,6 +151,7 @@ impl Drives {
             if probes.good.get() >= if is_needed { 1 } else { PROBES_TO_RETURN } {
                 tracing::info!(drive = self.path_of(drive), "a drive works again");
                 self.set_state(drive, DriveState::Ok, None);
+                has_late_merges = !batch_time.is_zero();
             } else if self.rt.now() - last_served >= self.config.repair_after {
                 self.give_up(drive);
             }
@@ -156,5 +164,63 @@ impl Drives {
             tracing::warn!(drive = self.path_of(drive), cause, "leaving a drive aside");
             self.set_state(drive, DriveState::Stalled, Some(cause));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::rc::Rc;
+
+    use futures::future::join_all;
+    use kelpie_store::{Space, WriteError};
+    use kelpie_types::{
+        BLOCK_SIZE, Block, BlockData, Change, ClusterId, Content, Coverage, DiskId, ObjectId, Position,
+    };
+
+    use super::*;
+    use crate::Config;
+
+    /// Of a MiB.
+    fn patch(disk: u64) -> Change {
+        let object = ObjectId { disk: DiskId(disk), ..ObjectId::default() };
+        let block = |index| {
+            let content = Content::Data(BlockData::new(object, index, vec![1; BLOCK_SIZE].into()));
+            Block { index, position: Position(5), floor: Position(4), content }
+        };
+        Change {
+            object,
+            coverage: Coverage::span(Position(4), Position(5)),
+            blocks: (0..256).map(block).collect(),
+        }
+    }
+
+    #[test]
+    fn an_interrupted_merge_that_lands_after_its_drive_has_returned_is_reported() {
+        let world = kelpie_fake::World::new(0);
+        let (machine, paths) = (world.machine("a:1"), ["/a".to_owned(), "/b".to_owned()]);
+        let [slow, _] = paths.each_ref().map(|path| machine.mount_new(path));
+        let process = machine.boot();
+        let (env, mounts) = (process.env(), Rc::new(process.clone()));
+        let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
+        world.run(async {
+            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config).await.unwrap();
+            drives.set_cluster(ClusterId(1));
+            env.rt.sleep(Duration::from_secs(1)).await;
+            slow.set_latency(Duration::from_secs(1)..=Duration::from_secs(1));
+            let merges = (0..200).map(|disk| drives.merge(vec![patch(disk)], Space::Normal));
+            assert!(join_all(merges).await.contains(&Err(WriteError::Interrupted)));
+            slow.set_latency(Duration::from_millis(50)..=Duration::from_millis(50));
+            drives.changed.until(|| drives.all_serve().then_some(())).await;
+
+            drives.changes.take();
+            let held = || (0..200).map(|disk| patch(disk).object).filter(|&it| drives.info(it).is_some());
+            let at_return: BTreeSet<_> = held().collect();
+            env.rt.sleep(Duration::from_secs(60)).await;
+            let late: Vec<_> = held().filter(|object| !at_return.contains(object)).collect();
+            assert!(!late.is_empty(), "no merge landed late");
+            let gained = drives.changes.take().gained;
+            assert!(late.iter().all(|object| gained.contains(&object.partition())), "a copy came unnoticed");
+        });
     }
 }

@@ -228,7 +228,7 @@ mod tests {
     use crate::Config;
 
     /// Drops the node's only copy `delay` after its drive began to drain. Says whether the move brought it back.
-    fn drop_while_moving(delay: Duration) -> bool {
+    fn drop_while_moving(blocks: u16, delay: Duration) -> bool {
         let world = kelpie_fake::World::new(0);
         let (machine, paths) = (world.machine("a:1"), ["/a".to_owned(), "/b".to_owned()]);
         paths.iter().for_each(|path| drop(machine.mount_new(path)));
@@ -240,8 +240,11 @@ mod tests {
             drives.set_cluster(ClusterId(1));
             env.rt.sleep(Duration::from_secs(1)).await;
             let (object, coverage) = (ObjectId::default(), Coverage::span(Position(4), Position(5)));
-            let content = Content::Data(BlockData::new(object, 0, vec![1; BLOCK_SIZE].into()));
-            let blocks = vec![Block { index: 0, position: Position(5), floor: Position(4), content }];
+            let block = |index| {
+                let content = Content::Data(BlockData::new(object, index, vec![1; BLOCK_SIZE].into()));
+                Block { index, position: Position(5), floor: Position(4), content }
+            };
+            let blocks = (0..blocks).map(block).collect();
             drives
                 .merge(vec![Change { object, coverage: coverage.clone(), blocks }], Space::Normal)
                 .await
@@ -266,7 +269,15 @@ mod tests {
     #[test]
     fn a_copy_that_a_move_brings_back_after_it_was_dropped_is_reported() {
         let outcomes: Vec<_> =
-            (0..40).map(|step| drop_while_moving(Duration::from_micros(100 * step))).collect();
+            (0..40).map(|step| drop_while_moving(1, Duration::from_micros(100 * step))).collect();
+        assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+    }
+
+    #[test]
+    fn so_is_what_is_left_of_a_move_that_was_interrupted() {
+        let blocks = (2 * CHUNK_BYTES / BLOCK_SIZE + 1) as u16;
+        let outcomes: Vec<_> =
+            (0..80).map(|step| drop_while_moving(blocks, Duration::from_micros(100 * step))).collect();
         assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
     }
 }
