@@ -23,3 +23,7 @@ As for bug 11.
 ## Tests
 
 `so_are_its_logs` fails without the check. `a_founder_that_crashes_at_any_step_of_its_first_start_starts_again` is the control for the erasing. In the original case the host is now refused, and every disk reads as it was saved.
+
+## Attack
+
+A review copied another cluster's `wal*` beside a good identity and label. They were served: bug 119, now fixed.

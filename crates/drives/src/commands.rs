@@ -80,6 +80,10 @@ impl Drives {
             None if drive.volume().is_some() => None,
             None => self.open_data_directory(&drive).await.map(|()| None).map_err(Unusable::Store)?,
         };
+        let data_store = drive.volume().filter(|_| claimed.is_none()).zip(self.cluster.get());
+        if let Some(other) = data_store.and_then(|(volume, ours)| volume.other_cluster(ours)) {
+            return Err(Unusable::OtherCluster(other).into());
+        }
         entry.mount_point = claimed.as_ref().map(|claimed| claimed.mount_point.clone());
         self.save_registry(&entry, true).await?;
         drive.set_entry(entry);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use kelpie_env::{Folder, Instant, Runtime, Signal, Task, race};
 use kelpie_front::{DriveState, DriveStatus};
 use kelpie_store::Store;
+use kelpie_types::ClusterId;
 
 use crate::placement::{Fullness, Share};
 use crate::progress::Tracked;
@@ -136,6 +137,11 @@ impl Volume {
             is_serving: Cell::default(),
             withdrawn: Signal::default(),
         })
+    }
+
+    /// The cluster that its store names, unless that is none or `ours`.
+    pub fn other_cluster(&self, ours: ClusterId) -> Option<ClusterId> {
+        self.store.cluster().filter(|&cluster| cluster != ours && cluster != ours.as_founded())
     }
 
     pub fn is_serving(&self) -> bool {

@@ -30,6 +30,7 @@ pub use copies::Presence;
 use drive::{Drive, Volume};
 use kelpie_env::{FileError, Folder, Mounts, Rt, Signal};
 use kelpie_front::{DriveState, NodeDrives};
+pub use kelpie_store::peek_cluster as peek_store_cluster;
 use kelpie_types::{ClusterId, Partition};
 pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;

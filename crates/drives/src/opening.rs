@@ -66,7 +66,7 @@ impl Drives {
     }
 
     /// Its store shares the keeper's drive, and so its fate: a halt ends the node. The node has checked the
-    /// directory's label against its identity.
+    /// store's label against its identity.
     pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
         let folder = Tracked::new(self.data_folder.clone());
         let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;
@@ -78,7 +78,25 @@ impl Drives {
     pub(crate) fn serve_data_directory(self: &Rc<Self>, drive: &Rc<Drive>) {
         self.set_state(drive, DriveState::Ok, None);
         let (this, watched, volume) = (self.clone(), drive.clone(), drive.volume().expect("it was opened"));
-        drive.task.replace(Some(self.rt.task(async move { this.watch(&watched, &volume).await })));
+        drive.task.replace(Some(self.rt.task(async move {
+            futures::join!(this.label_store(&volume), this.watch(&watched, &volume));
+        })));
+    }
+
+    /// Waits until the cluster has had three hosts. Before that it holds nothing, and may be given up.
+    async fn label_store(&self, volume: &Volume) {
+        let cluster = self.changed.until(|| self.cluster.get().filter(|id| id.is_established())).await;
+        // The next start tries again.
+        if volume.other_cluster(cluster).is_none()
+            && let Err(error) = volume.store.label(cluster).await
+        {
+            tracing::warn!(%error, "can't label a store");
+        }
+    }
+
+    /// The cluster that the data directory's store names, if that is open.
+    pub fn cluster_of_data_store(&self) -> Option<ClusterId> {
+        self.listed().iter().find(|drive| drive.entry().path.is_none())?.volume()?.store.cluster()
     }
 
     pub(crate) fn start(self: &Rc<Self>, drive: &Rc<Drive>, claimed: Option<Claimed>) {
@@ -159,7 +177,7 @@ impl Drives {
                 tracing::warn!(%error, "can't bring a drive's label up to date");
             }
         };
-        futures::join!(keep_records, self.watch(drive, &volume));
+        futures::join!(keep_records, self.label_store(&volume), self.watch(drive, &volume));
         unreachable!("a drive is watched for as long as it is open")
     }
 
@@ -188,8 +206,14 @@ impl Drives {
     /// Labels the drive as this cluster's, unless it is already, or holds another's objects.
     async fn adopt(&self, volume: &Volume, old: Label, cluster: ClusterId) -> Result<Share, Unusable> {
         let usage = volume.store.usage();
-        if let Some(other) = old.other_cluster(cluster).filter(|_| usage.objects > 0) {
+        // The store may have been copied in beside a good label.
+        if let Some(other) =
+            old.other_cluster(cluster).or(volume.other_cluster(cluster)).filter(|_| usage.objects > 0)
+        {
             return Err(Unusable::OtherCluster(other));
+        }
+        if volume.other_cluster(cluster).is_some() {
+            volume.store.label(cluster).await?;
         }
         // A copy of another drive would never be preferred to it.
         let is_twin = self.serving().iter().any(|other| other.share.get() == old.share);

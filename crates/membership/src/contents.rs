@@ -1,7 +1,9 @@
 //! Making sure that the logs and objects beside an identity are of its cluster.
 //!
 //! Two clusters number their disks and logs alike, so the data of one would pass for the other's, and replace it.
-//! Data is therefore served only beside a stored epoch of the cluster that the folder's label names.
+//! Data is therefore served only beside a stored epoch of the cluster that the folder's label names. The keeper's
+//! files and the store name theirs too, since they can be copied by themselves. If either names another, the folder is
+//! refused whatever else it has. They stand in for a label that is lost.
 //!
 //! | The identity        | The label    | Logs or a store | Verdict                                            |
 //! |---------------------|--------------|-----------------|----------------------------------------------------|
@@ -24,23 +26,48 @@ pub struct Contents {
     pub has_store: bool,
     /// The cluster that its label names. It gets one once that has had three hosts, and so can hold data.
     pub label: Result<Option<ClusterId>, FileError>,
+    /// The cluster that the keeper's files name.
+    pub logs_label: Option<ClusterId>,
+    /// The cluster that the store names.
+    pub store_label: Option<ClusterId>,
 }
 
 impl Contents {
+    /// The cluster that the folder's data is labelled with, one way or another.
+    pub fn cluster(&self) -> Result<Option<ClusterId>, FileError> {
+        match (&self.label, self.logs_label.or(self.store_label)) {
+            (Ok(None) | Err(_), Some(cluster)) => Ok(Some(cluster)),
+            (label, _) => label.clone(),
+        }
+    }
+
+    /// Fails if the keeper's files or the store name a cluster other than `ours`.
+    pub fn check_files(&self, ours: ClusterId) -> Result<(), StartError> {
+        for (files, label) in [("wal*", self.logs_label), ("store-*", self.store_label)] {
+            if let Some(theirs) = label.filter(|label| !label.matches(ours)) {
+                return Err(StartError::ForeignFiles { files, ours, theirs });
+            }
+        }
+        Ok(())
+    }
+
     /// Changes nothing. Gives the cluster of the folder's stored epoch, if it has one.
     pub async fn check(&self, env: &Env) -> Result<Option<ClusterId>, StartError> {
+        if let Ok(Some(cluster)) = self.cluster() {
+            self.check_files(cluster)?;
+        }
         let record = peek(env).await?;
         if let Some(ledger) = record.as_ref().map(|record| &record.ledger).filter(|ledger| ledger.number > 0)
         {
             // A label that can't be read is written again.
-            return match self.label {
+            return match self.cluster() {
                 Ok(Some(label)) if !label.matches(ledger.cluster) => {
                     Err(StartError::MixedClusters { identity: ledger.cluster, label })
                 }
-                _ => Ok(Some(ledger.cluster)),
+                _ => self.check_files(ledger.cluster).map(|()| Some(ledger.cluster)),
             };
         }
-        match self.label.clone()? {
+        match self.cluster()? {
             None if record.is_some() => Ok(None),
             None if self.has_store => Err(StartError::Unlabelled),
             None if !self.has_logs => Ok(None),

@@ -77,6 +77,11 @@ pub async fn renew_identity(
     };
     let (saver, record) = Saver::open(env).await?;
     if record.ledger.is_former(record.node) {
+        // The start would refuse these addresses too, but only once the logs were gone. It needs none of its own.
+        match ask_join_addresses(env, config, &Record::blank(&env.rt), record.ledger.cluster).await {
+            Ok(_) | Err(StartError::NowhereToRejoin(_)) => {}
+            Err(refusal) => return Err(refusal),
+        }
         take_new_id(env, saver, record, erase_logs).await?;
     }
     Ok(())
@@ -91,7 +96,7 @@ async fn replace_lost_identity(
     erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
 ) -> Result<(), StartError> {
     let mut record = Record::blank(&env.rt);
-    match contents.label.clone()? {
+    match contents.cluster()? {
         Some(cluster) => record.ledger = fetch_epoch(env, config, &record, cluster).await?,
         None if contents.has_store => return Err(StartError::Unlabelled),
         None => {}
@@ -110,6 +115,26 @@ async fn fetch_epoch(
     blank: &Record,
     cluster: ClusterId,
 ) -> Result<Rc<Ledger>, StartError> {
+    let mut complained = env.rt.now();
+    loop {
+        if let Some(ledger) = ask_join_addresses(env, config, blank, cluster).await? {
+            return Ok(ledger);
+        }
+        if env.rt.now() - complained >= COMPLAIN_EVERY {
+            complained = env.rt.now();
+            tracing::warn!(%cluster, "no join address answers for the data folder's cluster");
+        }
+        env.rt.sleep(env.rt.jitter(RETRY)).await;
+    }
+}
+
+/// Asks each once. Gives nothing if none answers for `cluster`, but one may yet.
+async fn ask_join_addresses(
+    env: &Env,
+    config: &Config,
+    blank: &Record,
+    cluster: ClusterId,
+) -> Result<Option<Rc<Ledger>>, StartError> {
     let from = Sender {
         cluster: None,
         is_established: false,
@@ -126,30 +151,20 @@ async fn fetch_epoch(
         let answer = reply.map(|reply| codec::decode::<Envelope<Answer>>(&reply).map(|reply| reply.body));
         (address.clone(), answer)
     };
-    let mut complained = env.rt.now();
-    loop {
-        let others = config.join.iter().filter(|&address| *address != config.address);
-        let mut answers: FuturesUnordered<_> = others.map(ask).collect();
-        let (mut refusal, mut may_yet_answer) = (StartError::NowhereToRejoin(cluster), false);
-        while let Some((address, answer)) = answers.next().await {
-            match answer {
-                Ok(Ok(Answer::Whole(ledger))) if ledger.is_established => {
-                    if ledger.cluster.matches(cluster) {
-                        return Ok(ledger);
-                    }
-                    refusal = StartError::OtherCluster { ours: cluster, theirs: ledger.cluster, address };
+    let others = config.join.iter().filter(|&address| *address != config.address);
+    let mut answers: FuturesUnordered<_> = others.map(ask).collect();
+    let (mut refusal, mut may_yet_answer) = (StartError::NowhereToRejoin(cluster), false);
+    while let Some((address, answer)) = answers.next().await {
+        match answer {
+            Ok(Ok(Answer::Whole(ledger))) if ledger.is_established => {
+                if ledger.cluster.matches(cluster) {
+                    return Ok(Some(ledger));
                 }
-                Err(NetError::Rejected) => refusal = StartError::WrongSecret { address },
-                _ => may_yet_answer = true,
+                refusal = StartError::OtherCluster { ours: cluster, theirs: ledger.cluster, address };
             }
+            Err(NetError::Rejected) => refusal = StartError::WrongSecret { address },
+            _ => may_yet_answer = true,
         }
-        if !may_yet_answer {
-            return Err(refusal);
-        }
-        if env.rt.now() - complained >= COMPLAIN_EVERY {
-            complained = env.rt.now();
-            tracing::warn!(%cluster, "no join address answers for the data folder's cluster");
-        }
-        env.rt.sleep(env.rt.jitter(RETRY)).await;
     }
+    if may_yet_answer { Ok(None) } else { Err(refusal) }
 }

@@ -55,6 +55,11 @@ pub enum StartError {
     )]
     MixedClusters { identity: ClusterId, label: ClusterId },
     #[error(
+        "the data folder is of cluster {ours}, but its files `{files}` are of another cluster, {theirs}. Set the \
+         folder aside, and give --data an empty one"
+    )]
+    ForeignFiles { files: &'static str, ours: ClusterId, theirs: ClusterId },
+    #[error(
         "the data folder belongs to cluster {0}, and can rejoin only that; give --join the address of a member"
     )]
     NowhereToRejoin(ClusterId),

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use kelpie_env::Folder;
 use kelpie_membership::{Contents, StartError};
-use kelpie_types::ClusterId;
 use kelpie_wal::Wal;
 
 use crate::Node;
@@ -17,22 +16,24 @@ pub(crate) async fn contents_of(folder: &dyn Folder) -> Result<Contents, StartEr
         has_logs: Wal::exists_in(folder).await?,
         has_store: kelpie_drives::has_store(folder).await?,
         label: kelpie_drives::cluster_of(folder).await,
+        logs_label: Wal::peek_cluster(folder).await?,
+        store_label: kelpie_drives::peek_store_cluster(folder).await?,
     })
 }
 
 impl Node {
-    /// Labels the directory once the cluster has had three hosts. Until then it holds nothing, and may be given up.
-    /// `found` is what the label said at the start.
-    pub(crate) async fn label_folder(self: Rc<Self>, found: Option<ClusterId>) {
-        let is_established = |cluster: ClusterId| cluster != cluster.as_founded();
+    /// Labels the directory and the keeper's files once the cluster has had three hosts. Until then it holds nothing,
+    /// and may be given up. `found` is what the start found.
+    pub(crate) async fn label_folder(self: Rc<Self>, found: Contents) {
         let mut views = self.peers.views();
-        let established = views.wait_for(|view| is_established(view.cluster)).await.map(|view| view.cluster);
+        let established = views.wait_for(|view| view.cluster.is_established()).await.map(|view| view.cluster);
         let cluster = established.expect("the membership outlives the node");
-        if let Some(other) = found.filter(|found| !found.matches(cluster)) {
+        if let Some(other) = found.cluster().unwrap_or_default().filter(|found| !found.matches(cluster)) {
             let error = StartError::MixedClusters { identity: cluster, label: other };
             self.rt().halt(&error.to_string()).await
         }
-        while found != Some(cluster)
+        self.wal.label(cluster);
+        while found.label != Ok(Some(cluster))
             && let Err(error) = kelpie_drives::label_data_directory(&*self.folder, cluster).await
         {
             tracing::warn!(%error, "can't label the data folder");

@@ -42,7 +42,7 @@ use kelpie_front::{Histogram, PATIENCE};
 use kelpie_gateway::Gateway;
 pub use kelpie_gateway::{Handle, StagingPolicy};
 use kelpie_log::{Keeper, Logs};
-use kelpie_membership::{Heartbeats, Membership};
+use kelpie_membership::{Contents, Heartbeats, Membership};
 use kelpie_peers::Peers;
 use kelpie_types::NodeId;
 use kelpie_wal::Wal;
@@ -147,6 +147,12 @@ impl Node {
             HolderThread::start(&env, &membership, config.drives, config.scrub_period)
         );
         let ((wal, recovered), (holder, sibling)) = (wal?, store?);
+        // A bad read may have hidden the files' labels until now.
+        let store_label = holder.read(|there| there.holder.store().cluster_of_data_store()).await;
+        let contents = Contents { logs_label: wal.cluster(), store_label, ..contents };
+        if let Some(cluster) = cluster {
+            contents.check_files(cluster)?;
+        }
         // A node stores nothing before its first epoch, so somebody has put these here since.
         if cluster.is_none() && holder.read(|there| there.holder.store().usage().objects).await > 0 {
             return Err(kelpie_membership::StartError::Unlabelled.into());
@@ -200,7 +206,7 @@ impl Node {
         peers.meet(sibling);
         let sibling = peers.introduce();
         node.holder.read(|there| there.meet(sibling)).await;
-        node.rt().spawn(node.clone().label_folder(contents.label.unwrap_or_default()));
+        node.rt().spawn(node.clone().label_folder(contents));
         Ok((Opening(node), heartbeats))
     }
 

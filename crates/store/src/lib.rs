@@ -55,7 +55,7 @@ use kelpie_env::FileError;
 use kelpie_types::{Block, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
-pub use head::exists_in;
+pub use head::{exists_in, peek_cluster};
 pub use options::Options;
 pub use store::{Store, Transfer};
 pub use verify::{OnDamage, Verified, VerifyCursor};

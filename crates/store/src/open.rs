@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{FileError, Folder, Rt};
-use kelpie_types::ObjectId;
+use kelpie_types::{ClusterId, ObjectId};
 
 use crate::backlog::Backlog;
 use crate::breath::Breath;
@@ -38,7 +38,14 @@ pub async fn open(
     if StoreSync::PagesAtStart.is_made() {
         data.sync().await;
     }
-    let Replayed { index, spare, totals, is_unverified, suspects } = replay(&log, &data).await?;
+    let Replayed { index, spare, totals, is_unverified, suspects, cluster } = replay(&log, &data).await?;
+    // The objects are the log's, whatever head lies beside it. An empty store may have been labelled anew.
+    if let Some(logged) = cluster
+        && index.scan(ObjectId::default()).next().is_some()
+        && log.cluster().is_none_or(|named| !named.matches(logged))
+    {
+        log.assume_cluster(logged);
+    }
     // Whatever lies beyond belongs to a batch that was never committed.
     data.drop_from(totals.frontier).await.ok();
 
@@ -85,6 +92,7 @@ struct Replayed {
     is_unverified: bool,
     /// Records that mark the overwrites which were cut short.
     suspects: Vec<u8>,
+    cluster: Option<ClusterId>,
 }
 
 struct Replaying<'a> {
@@ -118,7 +126,7 @@ impl Replay for Replaying<'_> {
             self.overwriting.clear();
         }
         self.sum.is_unverified = is_unverified;
-        let (Replayed { index, spare, totals, .. }, backlog) = (&mut self.sum, &mut self.backlog);
+        let (Replayed { index, spare, totals, cluster, .. }, backlog) = (&mut self.sum, &mut self.backlog);
         for (record, bytes) in records {
             match record {
                 Record::Spare(runs) => runs.into_iter().for_each(|run| spare.insert(run)),
@@ -131,6 +139,7 @@ impl Replay for Replaying<'_> {
                     index.apply(record);
                 }
                 Record::Overwrites(_) => commit.clone_into(&mut self.overwriting),
+                Record::Cluster(named) => *cluster = Some(named),
                 Record::Unverified => {}
             }
             self.breath.spend(100 + bytes.len() / 8).await;

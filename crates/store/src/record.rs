@@ -1,7 +1,7 @@
 //! What the log holds. Replaying any stretch of commits that runs to the log's end gives a true, if
 //! partial, picture: records about a copy whose state lies before the stretch are ignored.
 
-use kelpie_types::ObjectId;
+use kelpie_types::{ClusterId, ObjectId};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::CopyInfo;
@@ -44,6 +44,8 @@ pub enum Record<'a> {
         #[serde(serialize_with = "as_bytes")]
         bits: &'a [u8],
     },
+    /// Is in every commit of a store that has been labelled, since the log can be copied without the head.
+    Cluster(ClusterId),
 }
 
 /// Otherwise they would be encoded one at a time.
@@ -73,7 +75,11 @@ impl<'a> Record<'a> {
             Self::SpareBits { region, bits } => *region < PAGES_MAX / REGION && bits.len() == REGION_BYTES,
             Self::Totals(totals) => totals.frontier.max(totals.used) < PAGES_MAX,
             Self::State { root, .. } => Root::checked(root).is_some(),
-            Self::Delta { .. } | Self::Removed(_) | Self::Unverified | Self::Overwrites(_) => true,
+            Self::Delta { .. }
+            | Self::Removed(_)
+            | Self::Unverified
+            | Self::Overwrites(_)
+            | Self::Cluster(_) => true,
         }
     }
 

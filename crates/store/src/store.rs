@@ -3,11 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Folder, Rt, Task};
-use kelpie_types::{BLOCKS_PER_OBJECT, Block, Change, Content, Coverage, ObjectId, Partition, Pin, Position};
+use kelpie_env::{FileError, Folder, Rt, Task};
+use kelpie_types::{
+    BLOCKS_PER_OBJECT, Block, Change, ClusterId, Content, Coverage, ObjectId, Partition, Pin, Position,
+};
 
 use crate::breath::Breath;
-use crate::pages::PAGE;
+use crate::pages::{Full, PAGE};
 use crate::rules::Retain;
 use crate::shared::{Amendment, Job, Merge, Shared};
 use crate::watch::Watch;
@@ -47,6 +49,19 @@ impl Store {
         let writer = rt.task(Writer::new(shared.clone(), allocator.clone()).run());
         let staging = rt.task(crate::staging::run(shared.clone(), allocator));
         Ok(Self { shared, _tasks: Rc::new([writer, staging]) })
+    }
+
+    /// The cluster whose objects it has, once it has been labelled.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.shared.log.cluster()
+    }
+
+    /// Names the cluster in the store's own files, so that it goes wherever they are copied. Fails only on a full drive.
+    pub async fn label(&self, cluster: ClusterId) -> Result<(), FileError> {
+        if self.cluster() == Some(cluster) {
+            return Ok(());
+        }
+        self.shared.log.label(cluster).await.map_err(|Full| FileError::Full)
     }
 
     /// Merges each change atomically, and returns when all are durable.

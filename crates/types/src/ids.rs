@@ -41,6 +41,11 @@ impl ClusterId {
         Self(self.0 & !Self::LOWER_HALF)
     }
 
+    /// Whether the cluster has had three hosts.
+    pub fn is_established(self) -> bool {
+        self != self.as_founded()
+    }
+
     /// The id from the epoch with this hash onwards, which is the first to have three hosts.
     pub fn established_by(self, epoch_hash: u64) -> Self {
         Self(self.as_founded().0 | (epoch_hash & Self::LOWER_HALF).max(1))

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{File, FileError, Instant};
+use kelpie_types::ClusterId;
 
 use crate::index::Segment;
 use crate::manifest::{Listing, Manifest, ManifestFiles};
@@ -32,6 +33,8 @@ pub struct Janitor {
     manifest: ManifestFiles,
     /// As the manifest has it.
     damaged: bool,
+    /// Likewise.
+    cluster: Option<ClusterId>,
     last_save: Instant,
     /// The drive turned out to be full, whatever it says. Cleared at each tick.
     was_refused: bool,
@@ -60,6 +63,7 @@ impl Janitor {
             shared,
             manifest,
             damaged,
+            cluster: None,
             last_save: Instant::default(),
             was_refused: false,
             unwanted: Vec::new(),
@@ -114,6 +118,8 @@ impl Janitor {
             self.delete_files(unwanted).await?;
         } else if let Some(adjustment) = adjustment {
             self.adjust(adjustment).await?;
+        } else if self.cluster != self.shared.state.borrow().cluster {
+            self.save(Vec::new()).await?;
         } else if self.is_repaired() {
             self.damaged = false;
             self.save(Vec::new()).await?;
@@ -253,6 +259,7 @@ impl Janitor {
         let mut manifest = self.describe(&self.shared.state.borrow());
         manifest.segments.extend(spares.iter().map(|(listing, _)| listing));
         self.manifest.save(&manifest).await?;
+        self.cluster = manifest.cluster;
         self.last_save = self.shared.rt.now();
         let state = &mut *self.shared.state.borrow_mut();
         state.sealed_before = manifest.sealed_before;
@@ -269,6 +276,7 @@ impl Janitor {
             first_serial: segments.front().map_or(state.next_serial, |oldest| oldest.first_serial),
             sealed_before: state.next_serial,
             damaged: self.damaged,
+            cluster: state.cluster,
         }
     }
 }

@@ -28,7 +28,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{FileError, Folder, Marker, Rt, Task};
-use kelpie_types::{Incarnation, LogId, Position};
+use kelpie_types::{ClusterId, Incarnation, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::state::Shared;
@@ -109,6 +109,12 @@ impl Wal {
         Ok(folder.list().await?.iter().any(|name| name.starts_with(FILE_PREFIX)))
     }
 
+    /// The cluster that those files name, if one read shows it. Changes nothing, so that another cluster's can be
+    /// refused as they are. Only [`cluster`](Self::cluster) is sure.
+    pub async fn peek_cluster(folder: &dyn Folder) -> Result<Option<ClusterId>, FileError> {
+        manifest::peek_cluster(folder).await
+    }
+
     /// Deletes the files that [`open`](Self::open) would read.
     pub async fn erase(folder: &dyn Folder) -> Result<(), FileError> {
         for name in folder.list().await?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
@@ -132,6 +138,17 @@ impl Wal {
             rt.task(janitor.run()),
         ];
         Ok((Self { shared, _tasks: Rc::new(tasks) }, recovered))
+    }
+
+    /// The cluster whose logs it has, once it has been labelled.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.shared.state.borrow().cluster
+    }
+
+    /// Has the manifest name the cluster, so that it goes wherever the files are copied.
+    pub fn label(&self, cluster: ClusterId) {
+        self.shared.state.borrow_mut().cluster = Some(cluster);
+        self.shared.upkeep_due.notify();
     }
 
     /// Queues an entry, replacing any with the same key.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::{Buf, BufMut, Bytes};
 use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
-use kelpie_types::{codec, crc32c};
+use kelpie_types::{ClusterId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::COUNT_MAX;
@@ -47,6 +47,8 @@ pub struct Manifest {
     pub sealed_before: u64,
     /// Damage was found, and the caller may not have noted it yet.
     pub damaged: bool,
+    /// Whose logs these are, once they have been labelled.
+    pub cluster: Option<ClusterId>,
 }
 
 pub enum Loaded {
@@ -60,6 +62,15 @@ pub struct ManifestFiles {
     /// In the order of writing: the copy that we can't do without comes last.
     files: [Rc<dyn File>; 2],
     saves: u64,
+}
+
+pub async fn peek_cluster(folder: &dyn Folder) -> Result<Option<ClusterId>, FileError> {
+    let mut copies = Vec::new();
+    for name in folder.list().await?.iter().filter(|name| NAMES.contains(&name.as_str())) {
+        let bytes = folder.open(name).await?.read_uncached(0, FILE_SIZE).await.unwrap_or_default();
+        copies.extend(decode(&bytes).ok().flatten());
+    }
+    Ok(copies.into_iter().max_by_key(|(saves, _)| *saves).and_then(|(_, manifest)| manifest.cluster))
 }
 
 impl ManifestFiles {

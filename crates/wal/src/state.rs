@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_env::{FileError, Folder, Instant, Marker, Rt, Signal, Witness};
-use kelpie_types::Incarnation;
+use kelpie_types::{ClusterId, Incarnation};
 
 use crate::index::{Index, Place};
 use crate::queue::Queue;
@@ -79,6 +79,8 @@ pub struct State {
     pub next_serial: u64,
     /// As the manifest has it.
     pub sealed_before: u64,
+    /// What the manifest is to be labelled with.
+    pub cluster: Option<ClusterId>,
     pub last_commit: Instant,
     /// When the frame that is being written was begun.
     pub writing_since: Option<Instant>,
@@ -105,6 +107,7 @@ impl State {
             recycling: 0,
             next_serial,
             sealed_before: 0,
+            cluster: None,
             last_commit: Instant::default(),
             writing_since: None,
             close_before: repair_before,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_fake::{Drive, DriveImage, Machine};
-use kelpie_front::CacheMode;
+use kelpie_front::{CacheMode, ClusterCommand};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -98,8 +98,179 @@ fn so_is_its_drive_as_a_data_directory() {
 
 #[test]
 fn so_are_objects_that_have_lost_their_label_too() {
-    let change = |drive: &Drive| ["member-", "cluster-"].iter().for_each(|prefix| remove(drive, prefix));
+    let change = |drive: &Drive| {
+        ["member-", "cluster-", "wal", "store-head-"].iter().for_each(|prefix| remove(drive, prefix))
+    };
     expect_refused(0, &retired_folders(0)[0], change, "neither an identity nor a label");
+}
+
+#[test]
+fn a_store_or_logs_say_whose_they_are_when_the_folders_label_is_lost() {
+    let change = |drive: &Drive| ["member-", "cluster-"].iter().for_each(|prefix| remove(drive, prefix));
+    for drives in [0, 1] {
+        expect_refused(drives, &retired_folders(drives)[0], change, "answers for another cluster");
+    }
+}
+
+/// Replaces the drive's files that start with `prefix` by the folder's.
+fn copy_in(drive: &Drive, folder: &DriveImage, prefix: &str) {
+    let mut kept = contents(drive);
+    kept.retain(|(name, _)| !name.starts_with(prefix));
+    drive.restore(folder);
+    drive.files().iter().filter(|name| !name.starts_with(prefix)).for_each(|name| drive.remove_file(name));
+    kept.into_iter().for_each(|(name, bytes)| drive.write_file(&name, bytes.unwrap().into()));
+}
+
+fn expect_copied_files_refused(prefix: &str) {
+    let folder = &retired_folders(0)[0];
+    Cluster::simulate(0, Layout::of(3), async |cluster| {
+        fill(&cluster).await;
+        let drive = cluster.machine(2).drive();
+        cluster.machine(2).kill();
+        let own = drive.copy();
+        copy_in(&drive, folder, prefix);
+        let before = contents(&drive);
+        cluster.start(2);
+        cluster.sleep(secs(60)).await;
+        let reason = cluster.member(2).exit_reason();
+        if reason.is_none() {
+            expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+        }
+        let reason = reason.expect("another cluster's files are served");
+        assert!(reason.contains(&format!("`{prefix}*` are of another cluster")), "{reason}");
+        assert!(cluster.try_prepare_to_rejoin(2).await.is_err());
+        assert!(contents(&drive) == before, "the folder was changed");
+
+        // Nor does a start get further whose reads are bad just as it looks at the labels.
+        for attempt in 0..40 {
+            copy_in(&drive, folder, prefix);
+            drive.fail_reads(0.3);
+            cluster.start(2);
+            cluster.sleep(secs(20)).await;
+            assert!(cluster.member(2).exit_reason().is_some(), "they are served at attempt {attempt}");
+        }
+        drive.fail_reads(0.0);
+
+        drive.restore(&own);
+        cluster.start(2);
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+    });
+}
+
+#[test]
+fn another_clusters_store_is_refused_beside_a_good_identity_and_label() {
+    expect_copied_files_refused("store-");
+}
+
+#[test]
+fn another_clusters_logs_are_refused_beside_a_good_identity_and_label() {
+    expect_copied_files_refused("wal");
+}
+
+#[test]
+fn another_clusters_store_is_refused_beside_a_good_head_too() {
+    let folder = &retired_folders(0)[0];
+    Cluster::simulate(0, Layout::of(3), async |cluster| {
+        fill(&cluster).await;
+        cluster.machine(2).kill();
+        ["store-log-", "store-data-"].iter().for_each(|it| copy_in(&cluster.machine(2).drive(), folder, it));
+        // The first start mustn't make it pass for this cluster's.
+        for _ in 0..2 {
+            cluster.start(2);
+            cluster.sleep(secs(10)).await;
+            let reason = cluster.member(2).exit_reason().expect("another cluster's files are served");
+            assert!(reason.contains("`store-*` are of another cluster"), "{reason}");
+        }
+        cluster.destroy(2);
+        cluster.start(2);
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+    });
+}
+
+#[test]
+fn another_clusters_store_is_refused_beside_a_drives_good_label() {
+    let folder = &retired_folders(1)[1];
+    Cluster::simulate(0, layout(3, 1), async |cluster| {
+        fill(&cluster).await;
+        let drive = cluster.machine(2).drives().remove(1);
+        cluster.machine(2).kill();
+        copy_in(&drive, folder, "store-");
+        cluster.start(2);
+        cluster.sleep(secs(60)).await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+        let status = cluster.server(0).status().await.unwrap();
+        let causes: Vec<_> = status.nodes[2].drives.iter().filter_map(|drive| drive.cause.clone()).collect();
+        assert!(causes.iter().any(|cause| cause.contains("another cluster")), "{causes:?}");
+    });
+}
+
+#[test]
+fn a_removed_folder_is_left_as_it_is_by_a_rejoin_in_another_cluster() {
+    let folder = Cluster::simulate(100, Layout::of(4), async |cluster| {
+        fill(&cluster).await;
+        cluster.machine(3).kill();
+        cluster.sleep(secs(10)).await;
+        administer(
+            &cluster,
+            ClusterCommand::Remove { nodes: vec![cluster.member(3).name.clone()], yes: false },
+        )
+        .await;
+        cluster.start(3);
+        cluster.sleep(secs(10)).await;
+        assert!(cluster.member(3).exit_reason().is_some_and(|reason| reason.contains("was removed")));
+        cluster.machine(3).drive().copy()
+    });
+    Cluster::simulate(0, Layout::of(3), async |cluster| {
+        let newcomer = cluster.add(cluster.size());
+        let drive = cluster.machine(newcomer).drive();
+        drive.restore(&folder);
+        let before = contents(&drive);
+        let outcome = cluster.try_prepare_to_rejoin(newcomer).await;
+        assert!(contents(&drive) == before, "the folder was changed");
+        assert!(outcome.unwrap_err().to_string().contains("answers for another cluster"));
+    });
+}
+
+/// Says whether the rejoin had yet to end when its node lost power, after that many syncs.
+fn cut_rejoin(syncs: u64, change: fn(&Drive)) -> bool {
+    Cluster::simulate(syncs, Layout::of(5), async |cluster| {
+        fill(&cluster).await;
+        let holder = locate(&cluster, "disk").await.1[0];
+        let (machine, drive) = (cluster.machine(holder), cluster.machine(holder).drive());
+        machine.kill();
+        change(&drive);
+        let due = drive.counters().syncs + syncs;
+        let rejoin = async {
+            cluster.prepare_to_rejoin(holder).await;
+            cluster.start(holder);
+            cluster.until_healthy(RECOVERY).await;
+            false
+        };
+        let cut = async {
+            while drive.counters().syncs < due {
+                cluster.sleep(Duration::from_micros(100)).await;
+            }
+            true
+        };
+        let was_early = kelpie_env::race(cut, rejoin).await;
+        machine.power_cut();
+        cluster.prepare_to_rejoin(holder).await;
+        cluster.start(holder);
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+        was_early
+    })
+}
+
+#[test]
+fn a_rejoin_that_loses_power_at_any_step_can_be_made_again() {
+    for change in [lose_identity, damage_identity] {
+        let steps = (0..).take_while(|&syncs| cut_rejoin(syncs, change)).count();
+        assert!(steps >= 10, "only {steps} steps");
+    }
 }
 
 #[test]

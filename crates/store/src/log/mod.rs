@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{FileError, Folder, Rt, Witness};
+use kelpie_types::ClusterId;
 use page::PAYLOAD;
 use page::Page;
 pub use replay::Replay;
@@ -86,6 +87,28 @@ impl Log {
             flaw: Cell::new(None),
             next_scrubbed: Cell::new(0),
         })
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.head.cluster.get()
+    }
+
+    /// Overrules the head, without writing it.
+    pub fn assume_cluster(&self, cluster: ClusterId) {
+        self.head.cluster.set(Some(cluster));
+    }
+
+    pub async fn label(&self, cluster: ClusterId) -> Result<(), Full> {
+        self.or_halt(self.head.label(cluster).await).await
+    }
+
+    /// For a write of the head.
+    async fn or_halt(&self, outcome: Result<(), FileError>) -> Result<(), Full> {
+        match outcome {
+            Ok(()) => Ok(()),
+            Err(FileError::Full) => Err(Full),
+            Err(error) => self.rt.halt(&format!("a write of the store's head failed: {error}")).await,
+        }
     }
 
     /// The pages in use.
@@ -229,11 +252,8 @@ impl Log {
     pub async fn trim(&self, mark: Mark) -> Result<(), Full> {
         let start = mark.page;
         self.sync().await;
-        match self.head.write(start).await {
-            Ok(()) => self.start.set(start),
-            Err(FileError::Full) => return Err(Full),
-            Err(error) => self.rt.halt(&format!("a write of the store's head failed: {error}")).await,
-        }
+        self.or_halt(self.head.write(start).await).await?;
+        self.start.set(start);
         self.record_bytes.update(|bytes| bytes - mark.record_bytes);
         // A log that has become short needs less room ahead, too.
         self.reserved_end.update(|reserved| reserved.min(self.end.get() + HEADROOM + self.growth_step()));

@@ -256,6 +256,9 @@ impl Allocator {
         let spare = freed.iter().copied().chain(Some(grown).filter(|grown| grown.length > 0));
         append(commit, Record::Spare, spare).await;
         append(commit, Record::Taken, punched.iter().chain(taken).copied()).await;
+        if let Some(cluster) = self.shared.log.cluster() {
+            Record::Cluster(cluster).append_to(commit);
+        }
         Record::Totals(Totals { frontier: grown.end(), used: self.used_after(taken, freed) })
             .append_to(commit);
     }
