@@ -26,3 +26,8 @@ None with direct I/O. Without it, a start reads its logs from the drive, each fi
 
 `a_frame_whose_sync_failed_is_not_believed_for_being_in_the_page_cache`, `overwrites_whose_sync_failed_are_stored_when_they_are_sent_again` and `a_staged_copy_whose_sync_failed_is_stored_when_it_is_sent_again`
 fail if uncached reads use the cache. `a_sync_fails_if_another_has_taken_its_error` fails if each sync returns only its own result. Both original cases, on ext4 over a device that fails, now lose nothing.
+
+## Attack
+
+A review read the paths of a failed sync: a restart with either engine, the second descriptor's reads (which write dirty pages back, but leave the error for the next sync), and each caller that doesn't halt on one.
+It found nothing. With io_uring a failure is not repeated to later syncs as it is in the simulator's drive; there no page is cached, and the first caller to hear of it halts.

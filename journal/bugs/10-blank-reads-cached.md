@@ -25,3 +25,7 @@ On a file system that has no direct I/O at all, eviction is all there is, and it
 
 `blank_reads_that_stay_in_the_cache_cost_neither_a_map_nor_a_block`, `verifying_finds_rot_under_a_good_page_in_the_cache`, `the_probe_of_a_drive_that_reads_rubbish_is_not_fooled_by_the_page_cache`, and on a real file system
 `an_uncached_read_shows_every_write_and_goes_to_the_drive_each_time`. Each fails if uncached reads use the cache. The original case now keeps the object.
+
+## Attack
+
+A review read the witness, the second reads, the store's head and log, the labels and the probe for reads that still use the cache, and found none. It ran nothing new.

@@ -28,3 +28,7 @@ One `statx` for each sync, answered from memory, and a `stat` of each open file 
 `an_idle_node_whose_folder_is_emptied_stops_counting_and_is_refilled`, `no_write_is_saved_in_files_that_have_just_been_deleted` and `a_drive_that_is_emptied_under_its_node_is_given_up_and_can_be_added_again` in the simulator.
 On real file systems, with both engines: `nothing_is_saved_in_a_file_that_somebody_has_deleted_and_its_folder_stays_empty`, `a_file_or_folder_that_somebody_has_swapped_is_noticed`, and the control
 `a_folders_own_removals_and_renames_raise_no_alarm`. All but the control fail without the checks. In the original case the node now halts, is refilled when it is started, and nothing is lost.
+
+## Attack
+
+A review read the checks for a folder of which only some files are deleted, for the holder's thread, which shares the node's list of open files, and for alarms at the node's own removals and renames. It found nothing, and ran nothing new.

@@ -23,3 +23,7 @@ Such a start takes over a second longer for each bad sector.
 
 `a_bad_sector_in_the_logs_newest_page_costs_no_more_than_a_flipped_bit` fails without the fix. `bad_sectors_far_from_the_logs_end_do_not_cut_it` and `opening_during_bad_reads_cuts_nothing_off` are the controls.
 In the original case the node now starts.
+
+## Attack
+
+A review read the replay. At most the mirrors' lag and one commit can be cut off, as after a flipped bit, and a passing error cuts nothing. It found nothing, and ran nothing new.

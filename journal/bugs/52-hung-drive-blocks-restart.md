@@ -24,3 +24,4 @@ None.
 ## Tests
 
 `a_node_with_a_hung_drive_can_be_killed_and_started_again` is expected to fail. Like the other tests on real devices it needs root, and runs in `scripts/test devices`.
+A review ran it six times with that stage's filter. It failed as expected each time, and left no process, mount or loop device.

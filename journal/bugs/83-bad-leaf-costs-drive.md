@@ -21,3 +21,7 @@ None. The drive is still left aside for the seconds that it takes to prove the s
 ## Tests
 
 `a_map_on_bad_sectors_costs_its_copy_and_not_its_drive` fails without the fix. In the original case the copy is now dropped and fetched anew.
+
+## Attack
+
+A review read the removal. It still needs a verified copy elsewhere that covers as much, and touches no store that has yet to show whose it is. It found nothing, and ran nothing new.

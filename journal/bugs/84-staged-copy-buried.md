@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `a_copy_that_is_staged_after_its_removal_is_not_buried` is the original case, with its control. It fails without the fix.
+
+## Attack
+
+A review read the writer's choice of what to bury. It found nothing, and ran nothing new.
