@@ -167,3 +167,42 @@ fn a_replaced_node_that_wakes_writes_nothing_to_its_successors_disk() {
 fn a_removed_node_that_wakes_writes_nothing_to_the_disk_of_one_that_took_its_name() {
     (0..4).for_each(|seed| wake_beside_successor(seed, true));
 }
+
+/// After a power cut n2 is gone for good, and n1 runs with an empty folder. Gives what n0 says is wrong.
+async fn empty_one_host_and_lose_another(cluster: &Cluster) -> Vec<String> {
+    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+    cluster.sleep(QUIET).await;
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+    cluster.destroy(1);
+    cluster.nodes().filter(|&node| node != 2).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(30)).await;
+    assert_eq!(cluster.member(1).exit_reason(), None);
+    cluster.server(0).status().await.unwrap().problems
+}
+
+#[test]
+fn removing_only_the_dead_host_is_enough_beside_an_emptied_one() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        empty_one_host_and_lose_another(&cluster).await;
+        let remove = ClusterCommand::Remove { nodes: vec!["n2".into()], yes: false };
+        assert_eq!(cluster.server(0).administer(remove).await, Some(Ok(())));
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+// Known issue: bug 140.
+#[test]
+#[should_panic(expected = "status advises removing a node that runs")]
+fn status_advises_removing_only_the_dead_host_beside_an_emptied_one() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let problems = empty_one_host_and_lose_another(&cluster).await;
+        let says = |words| problems.iter().any(|problem| problem.contains(words));
+        assert!(
+            !says("`kelpie member remove n1 n2`"),
+            "status advises removing a node that runs: {problems:?}"
+        );
+        assert!(says("`kelpie member remove n2`") && !says("not answering: n1"), "{problems:?}");
+    });
+}

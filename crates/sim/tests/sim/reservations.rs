@@ -148,6 +148,46 @@ pub fn cached_write_dies_with_its_gateway() {
     });
 }
 
+/// The VM's node is told to stop just after it has answered a write that no keeper has yet.
+fn stop_with_a_cached_write(are_keepers_gone: bool) {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        drop(create(&cluster, "vm", CacheMode::Writeback, 0).await);
+        let (keepers, _) = locate(&cluster, "vm").await;
+        // A gateway that is a keeper too has the write on its own drive.
+        let gateway = cluster.nodes().find(|node| !keepers.contains(node)).unwrap();
+        let export = reserve(&cluster, "vm", attach(gateway, OutagePolicy::Wait, None)).await.unwrap();
+        let guest = cluster.server(gateway).open(&export).await.unwrap();
+        guest.write_fua(0, block(1)).await.unwrap();
+        guest.write(SLOT, block(1)).await.unwrap();
+        isolate_after(&cluster, gateway, write_block(&guest, 0, 2)).await;
+        let gone = if are_keepers_gone { keepers } else { Vec::new() };
+        gone.iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.machine(gateway).set_isolated(false);
+        let stopped = cluster.server(gateway).shut_down().await.unwrap();
+
+        gone.iter().for_each(|&node| cluster.start(node));
+        restart(&cluster, gateway).await;
+        cluster.until_healthy(RECOVERY).await;
+        let rebooted = cluster.server(gateway).open_flushed(&export).await.unwrap();
+        let is_kept = read_number(&rebooted, 0).await == 2;
+        assert!(is_kept || stopped.is_err(), "the node didn't say that a write was unsaved");
+        assert!(is_kept, "a SIGTERM lost an answered write");
+        assert_eq!(stopped, Ok(()));
+    });
+}
+
+#[test]
+fn a_sigterm_saves_cached_writes_while_the_keepers_are_up() {
+    stop_with_a_cached_write(false);
+}
+
+// Known issue: bug 141.
+#[test]
+#[should_panic(expected = "a SIGTERM lost an answered write")]
+fn a_sigterm_saves_cached_writes_while_the_keepers_are_gone() {
+    stop_with_a_cached_write(true);
+}
+
 #[test]
 fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
