@@ -22,6 +22,8 @@ The checker bites. On 6fbfada, two short runs caught a replaced node answering a
 another, where a forged error fell just after a fault and a rival's attach. It is lenient there: errors near faults are often excused. Two of its rules accused wrongly, and were corrected before the count above: errors after a `writeback` VM's node had died
 more than 15 s before, and a replacement's exit when the old node came back first.
 
+Six shorter runs of the recorder at the later commit 7007db4 all passed, with 847,339 requests and 91 faults. Finding 2's advice showed in one, whose operator then removed the dead host alone. Nothing else on this page was repeated there.
+
 ### Findings
 
 1. **`member remove` falsely warns of last copies** (C8, S13). Four hosts lose power under load. One is gone for good, and another comes back emptied or rolled back. The removal of the dead one exits 1, and lists a disk under `last_copies`;
