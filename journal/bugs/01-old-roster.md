@@ -16,8 +16,7 @@ nodes that had the log were no homes, since they were `out`. So the old set pass
 
 A weak takeover that finds any seat lost, in either set, hears every member, whether down, `out` or draining (`Roster::witnesses`). The catalog's logs use the same code.
 
-With no seat lost, all three keepers that stored the move answer, and one of them has not been rolled back. Keepers that slept change nothing. Three directories that are rolled back, of which none has caught
-up, can still mislead a takeover, even if one was restored long before and kept switched off. That is three lost copies at once, and looks just like a power cut.
+With no seat lost, all three keepers that stored the move answer, and one of them has not been rolled back. Keepers that slept change nothing. A keeper that was rolled back while it was `out` is [bug 127](127-keeper-restored-long-ago.md).
 
 `status` names every silent member as soon as a keeper is silent, since removing that keeper would make it a lost seat. So one `member remove` is still enough. That command
 needs `--yes` if the newest roster in reach names a node whose loss was made good earlier, since it must then be an old one.
@@ -36,3 +35,9 @@ In the simulator, `old_sets::a_saved_write_survives_*` check the refusal, the ad
 `power_cuts::a_node_that_is_late_with_one_report_is_not_put_up_for_removal` has the late report. All failed without the fix, and the two controls in `old_sets` passed.
 The model's five `pointers_*_out` scenarios each go on from an old set without `LostSeatHearsAll`, and are safe with it.
 On real processes, the original case now refuses the disks while the node is paused, and reads them right once it resumes.
+
+## Attack
+
+A review ran these cases in the simulator. A keeper that was restored long before and left `out` misled a takeover that had no lost seat ([bug 127](127-keeper-restored-long-ago.md)). Removing the awaited node had the old roster served
+with no salvage ([bug 128](128-old-roster-after-removal.md)). Keepers and a taker whose epoch lacks the nodes that have the log do wait, but an operator who follows their advice is misled ([bug 130](130-removed-a-second-time.md)).
+By reading, it found no way round the rule through vacant seats, joint rosters, draining or the catalog's logs. The model gives every taker the newest epoch, so it can't show what is left of bug 127, or bug 130.

@@ -21,3 +21,8 @@ Such a takeover waits for the disk's catalog shard, also when the lost keeper wa
 ## Tests
 
 `reservations::a_rolled_back_keeper_does_not_bring_a_deleted_disk_back_after_the_others_were_replaced`, in the simulator, with one node replaced as the control. Without the fix it let the export in.
+
+## Attack
+
+A review read the callers of `take_over`, and the catalog's answers. Every disk's takeover asks, after its fence, and an unanswered question refuses it. With no seat lost, one of the three that have the deletion is heard, except as in
+[bug 127](127-keeper-restored-long-ago.md). A deleted disk's log on a rolled-back keeper was run, and caused a false alarm ([bug 129](129-deleted-disk-at-stake.md)).

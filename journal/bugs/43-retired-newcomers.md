@@ -27,3 +27,7 @@ One more round of installs, in a move that overlaps the end of a weak takeover.
 `newcomers::a_disk_outlives_a_power_cut_and_the_removal_of_its_gateway` and `a_disk_outlives_a_power_cut_that_empties_its_gateway`, in the simulator, with two controls.
 Both failed without the fix.
 On real processes, all 24 disks of the original case now open.
+
+## Attack
+
+By reading only. Nothing waits between the last install and the joint roster, an install outranks every pointer up to its stamp, and only the end of a takeover restamps from outside the loop, so that ends. Nothing was found.

@@ -24,3 +24,7 @@ After about 64 takeovers with no checkpoint, each writes the newer authors' reco
 
 `full_keepers::reads_and_deletes_go_on_after_forty_refused_writes`, in the simulator, failed without the fix. It also passed once with 300 refusals, which is too slow to keep.
 `no_number_of_takeovers_has_the_start_of_a_tail_written_again` in `crates/log` makes 512 takeovers.
+
+## Attack
+
+By reading only. A note is dropped only when no record has its author and generation, so a restart gives each record what it had. Nothing was found.

@@ -25,3 +25,7 @@ A poll that needs a dead node gives up after about 1.25 s instead of 1 s. One th
 
 `slow_keepers::disks_open_after_a_power_cut_with_one_slow_drive_of_five` and `disks_open_with_one_slow_drive_of_three`, in the simulator, with syncs of 1.1 and 3.8 s. Both failed without the fix, and the control passed.
 `disks_open_after_a_power_cut_with_a_drive_that_is_almost_slow_enough_to_be_marked_down` is expected to fail. The original case had no script.
+
+## Attack
+
+By reading only. The longer wait decides only when a poll gives up, and a keeper that hasn't answered is still silent, never lost. Nothing new was found.

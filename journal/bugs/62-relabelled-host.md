@@ -22,3 +22,7 @@ If a new label leaves a log's keepers on two hosts, its writes wait until the mo
 
 `racks::logs_settle_whenever_a_node_is_given_another_host`, in the simulator. It failed without the fix.
 The original case, on real processes, now returns to `ok` each time.
+
+## Attack
+
+By reading only. The hosts are worked out before commits are counted in each epoch. A removed node has no host any more, and so counts as one of its own, which matters only if a new label had put two of a set on one host. That was not run.

@@ -22,3 +22,8 @@ A node's answer about its holdings now carries whole rosters, and its pointers.
 
 `stakes::a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_before_a_move`, in the simulator, which also checks that a true loss of three is reported. It failed without the fix.
 On real processes, the original removal now succeeds without `--yes`, and the last write is there.
+
+## Attack
+
+A review ran a rollback to before a deletion, which raised another false alarm ([bug 129](129-deleted-disk-at-stake.md)). It also found that the stakes and the takeover disagreed about a roster that is known to be old
+([bug 128](128-old-roster-after-removal.md)), and a removal that passes as harmless on an old epoch ([bug 130](130-removed-a-second-time.md)).

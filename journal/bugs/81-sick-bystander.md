@@ -21,3 +21,7 @@ A fetch that takes over a second may be made twice, within the same limit on fet
 ## Tests
 
 `slow_keepers::a_sick_bystander_does_not_hold_up_a_move_between_healthy_nodes`, in the simulator. Without the fix two of its runs took 10 s. Asking only the listed sources was not enough.
+
+## Attack
+
+By reading only. A record from a keeper that the fence didn't hear is taken only if its position and author are the wanted ones, and such a keeper isn't counted as having it. Nothing was found.

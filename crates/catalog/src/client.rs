@@ -19,6 +19,11 @@ const RETRY: Duration = Duration::from_millis(200);
 /// A shard's owner answered with something that doesn't go with the question.
 const MISMATCH: Unanswered = Unanswered { maybe_done: true };
 
+fn decode_remains(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<(Shard, Vec<Change>)> {
+    let changes = records.iter().map(|record| codec::decode(record).ok()).collect::<Option<_>>()?;
+    Some((codec::decode(checkpoint).ok()?, changes))
+}
+
 pub(crate) fn shard_of_name(name: &str) -> LogId {
     LogId(xxh3_64(name.as_bytes()) % SHARDS)
 }
@@ -79,9 +84,20 @@ impl Catalog {
 
     /// The disks that a shard listed at this checkpoint, brought up to date by whatever records keepers have.
     pub fn listed_in(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<BTreeMap<DiskId, Recalled>> {
-        let changes: Vec<Change> =
-            records.iter().map(|record| codec::decode(record).ok()).collect::<Option<_>>()?;
-        Some(codec::decode::<Shard>(checkpoint).ok()?.recall(&changes))
+        let (shard, changes) = decode_remains(checkpoint, records)?;
+        Some(shard.recall(&changes))
+    }
+
+    /// Those of the `disks` that belong to the shard on `log`, and that the same remains show to be dead.
+    pub fn dead_in(
+        log: LogId,
+        checkpoint: &Bytes,
+        records: &BTreeSet<Bytes>,
+        disks: &BTreeSet<DiskId>,
+    ) -> Option<Vec<DiskId>> {
+        let (shard, changes) = decode_remains(checkpoint, records)?;
+        let is_dead = |&disk: &DiskId| shard_of_disk(disk) == log && shard.recalls_death_of(disk, &changes);
+        Some(disks.iter().copied().filter(is_dead).collect())
     }
 
     async fn list_by(&self, query: Query, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {

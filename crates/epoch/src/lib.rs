@@ -99,6 +99,9 @@ pub struct Losses {
     /// Up to three hosts that kept their folders but may have lost copies: a node there restarted, perhaps on
     /// older files, or found some of its files ruined.
     pub suspects: BTreeSet<String>,
+    /// The nodes that are back after health had been ok without them, each with the epoch of its return. No
+    /// all-clear has covered their folders, which may have been rolled back meanwhile.
+    pub returned: BTreeMap<NodeId, u64>,
     /// A check found an object with no good copy.
     pub found: bool,
     /// An operator has said that nothing which is missing will come back.
@@ -112,7 +115,7 @@ pub struct Losses {
 
 impl Losses {
     pub fn is_empty(&self) -> bool {
-        self.hosts().is_empty() && !self.is_grave()
+        self.hosts().is_empty() && self.returned.is_empty() && !self.is_grave()
     }
 
     pub fn hosts(&self) -> BTreeSet<&String> {
@@ -139,6 +142,12 @@ impl Losses {
             self.suspects.insert(host.into());
         }
         self.note_change();
+    }
+
+    /// A return costs no copy, so a dismissal stands. But only a later all-clear may cover it.
+    pub fn note_return(&mut self, node: NodeId, epoch: u64) {
+        self.returned.insert(node, epoch);
+        self.serial = self.serial.wrapping_add(1);
     }
 
     /// Serials are only ever tested for equality, so one that a peer made absurdly high may wrap.
@@ -218,6 +227,14 @@ impl Epoch {
     /// Whether the node was removed or replaced. The cluster has gone on without its promises, so it never counts again.
     pub fn is_former(&self, id: NodeId) -> bool {
         self.is_removed(id) || self.is_replaced(id)
+    }
+
+    /// Whether health has been ok, since that epoch, while the node was out, removed or replaced. Every log had left
+    /// it by then. Only its last such absence is known, and only until the all-clear that follows its return.
+    pub fn has_done_without(&self, id: NodeId, since: u64) -> bool {
+        let is_away = self.is_former(id) || self.member(id).is_some_and(|member| member.state == State::Out);
+        let has_returned = self.losses.returned.get(&id).is_some_and(|&epoch| epoch > since);
+        has_returned || (is_away && !self.losses.folders.contains_key(&id))
     }
 
     pub fn sickness(&self, id: NodeId) -> Option<Sickness> {

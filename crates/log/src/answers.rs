@@ -42,17 +42,20 @@ pub(crate) struct Obstacle {
 }
 
 impl Obstacle {
-    /// What stands in the way of a weak takeover, if anything.
+    /// What stands in the way of a weak takeover, if anything. `is_newest_heard` says that the roster is the
+    /// outcome of a poll, and not just one keeper's own.
     pub fn find(
         log: LogId,
         roster: &Roster,
         view: &View,
         is_silent: impl Fn(NodeId) -> bool,
         is_lost: impl Fn(Seat) -> bool,
+        is_newest_heard: bool,
     ) -> Option<Self> {
         let mut silent = roster.witnesses(log, view, &is_lost);
         silent.retain(|&node| is_silent(node));
-        let too_many_lost = !roster.survives(|seat| is_lost(seat) || silent.contains(&seat.node));
+        let too_many_lost = !roster.survives(|seat| is_lost(seat) || silent.contains(&seat.node))
+            || (is_newest_heard && roster.is_known_to_be_old(view));
         (too_many_lost || !silent.is_empty()).then_some(Self { silent, too_many_lost })
     }
 }
@@ -156,7 +159,8 @@ impl Answers {
     pub fn obstacle(&self) -> Option<Obstacle> {
         let roster = self.roster.as_ref().filter(|_| !self.is_strong())?;
         let is_silent = |node| !self.by_node.contains_key(&node);
-        Obstacle::find(self.log, roster, &self.view, is_silent, |seat| self.trust(seat) == Trust::Lost)
+        let is_lost = |seat| self.trust(seat) == Trust::Lost;
+        Obstacle::find(self.log, roster, &self.view, is_silent, is_lost, true)
     }
 
     /// A roster of one set that a quorum of that set has stored, so that no earlier one can come back.
@@ -269,15 +273,36 @@ mod tests {
     }
 
     #[test]
+    fn a_roster_is_old_if_it_seated_a_node_before_its_long_absence_and_not_after() {
+        let mut epoch = epoch_of(6);
+        epoch.members[5].state = kelpie_epoch::State::Out;
+        epoch.losses.note_return(NodeId(0), 7);
+        let mut answers = fence(&[Unproven; 5], epoch);
+        answers.roster.as_mut().unwrap().epoch = 6;
+        assert_eq!(answers.obstacle(), Some(Obstacle { silent: vec![NodeId(5)], too_many_lost: true }));
+        answers.roster.as_mut().unwrap().epoch = 7;
+        assert_eq!(answers.verdict(), Weak);
+    }
+
+    #[test]
+    fn no_weak_takeover_goes_on_from_a_roster_with_a_node_that_has_been_made_up_for() {
+        let epoch = Epoch { replaced: [NodeId(3)].into(), ..epoch_of(3) };
+        let answers = fence(&[Unproven, Unproven, Unproven, Silent], epoch);
+        assert_eq!(answers.obstacle(), Some(Obstacle { silent: Vec::new(), too_many_lost: true }));
+    }
+
+    #[test]
     fn a_weak_takeover_needs_answers_from_three_hosts() {
         assert_eq!(fence(&[Unproven], epoch_of(1)).verdict(), TooFew);
-        let last_one_left = Epoch { removed: [NodeId(1), NodeId(2)].into(), ..epoch_of(1) };
+        let mut last_one_left = Epoch { removed: [NodeId(1), NodeId(2)].into(), ..epoch_of(1) };
+        last_one_left.losses.folders.extend([1, 2].map(|node| (NodeId(node), node.to_string())));
         assert_eq!(fence(&[Unproven, Silent, Silent], last_one_left).verdict(), TooFew);
     }
 
     #[test]
     fn a_removed_keeper_is_not_waited_for_and_never_counts() {
-        let without_last = Epoch { removed: [NodeId(4)].into(), ..epoch_of(4) };
+        let mut without_last = Epoch { removed: [NodeId(4)].into(), ..epoch_of(4) };
+        without_last.losses.folders.insert(NodeId(4), "host".into());
         let verdict = |trusts| fence(trusts, without_last.clone()).verdict();
         assert_eq!(verdict(&[Unproven, Unproven, Unproven, Lost, Silent]), Weak);
         assert_eq!(verdict(&[Unproven, Unproven, Lost, Lost, Silent]), TooFew);

@@ -36,7 +36,8 @@ impl Logs {
         let up = nodes.iter().filter(|&&node| peers.view().is_up(node)).count();
         let mut seats = self.gather(installs, if up > COPIES { PATIENCE } else { STRAGGLER_WAIT }).await?;
         seats.sort();
-        let roster = Roster::new(Stamp { generation, serial: 1 }, seats);
+        let roster =
+            Roster { epoch: peers.view().number, ..Roster::new(Stamp { generation, serial: 1 }, seats) };
         let mark = Mark { head: MarkHead::default(), state };
         let briefs = roster.seats.iter().map(|&seat| {
             let authority = Authority { log, generation, seat };

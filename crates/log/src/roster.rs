@@ -52,6 +52,8 @@ pub(crate) struct Roster {
     pub seats: Vec<Seat>,
     /// The second set, during a move.
     pub next: Option<Vec<Seat>>,
+    /// The epoch in which its newest set was chosen.
+    pub epoch: u64,
     /// A weak takeover relabelled its seats and hasn't committed START yet. One of them may have been
     /// rolled back and still lack records, so the next takeover must be weak as well.
     pub provisional: bool,
@@ -88,6 +90,7 @@ impl Roster {
             stamp,
             seats,
             next: None,
+            epoch: 0,
             provisional: false,
             follows: None,
             salvages: Vec::new(),
@@ -129,17 +132,23 @@ impl Roster {
         self.sets().all(|set| set.iter().filter(|&&seat| is_lost(seat)).count() < COPIES.min(set.len()))
     }
 
+    /// Whether the epoch shows that the log has had a later roster, whether or not any node still has that.
+    pub fn is_known_to_be_old(&self, view: &View) -> bool {
+        self.all_seats().any(|seat| view.has_done_without(seat.node, self.epoch))
+    }
+
     /// The nodes that a weak takeover must hear from, if the seats that `is_lost` picks are lost.
     ///
     /// Three of a set know when it has been left, and at most two of those have been rolled back. But the third
     /// may be the one that is lost, long ago and at no cost, and fewer were told when a smaller set was left.
     /// Then any member may be the only one that knows. Placement can't say which, since it passes over nodes that
-    /// are out or draining.
+    /// are out or draining. The third may also have been rolled back at no cost, while it was out, and then the
+    /// roster is known to be old.
     pub fn witnesses(&self, log: LogId, view: &View, is_lost: impl Fn(Seat) -> bool) -> Vec<NodeId> {
         let seated = self.all_seats().filter(|seat| !seat.is_given_up(view)).map(|seat| seat.node);
         let is_small = self.sets().any(|set| set.len() < COPIES);
         let has_lost_a_seat = self.all_seats().any(|seat| seat.is_given_up(view) || is_lost(seat));
-        let mut nodes: Vec<_> = if is_small || has_lost_a_seat {
+        let mut nodes: Vec<_> = if is_small || has_lost_a_seat || self.is_known_to_be_old(view) {
             view.members.iter().map(|member| member.id).chain(seated).collect()
         } else {
             view.keepers(log.partition()).into_iter().chain(seated).collect()

@@ -225,6 +225,9 @@ impl<'a> Draft<'a> {
                     if was_counted_on && has_restarted {
                         losses.suspect(&now.host);
                     }
+                    if !was_counted_on && self.base.member(node).is_some() {
+                        losses.note_return(node, self.base.number + 1);
+                    }
                 }
                 (None, None) => {}
             }

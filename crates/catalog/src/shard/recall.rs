@@ -21,6 +21,13 @@ impl From<DiskSummary> for Recalled {
 }
 
 impl Shard {
+    /// Death is for ever, so any checkpoint can show it. A burial is asked for only once nothing needs the disk,
+    /// so that counts even if it was never committed.
+    pub fn recalls_death_of(&self, disk: DiskId, changes: &[Change]) -> bool {
+        self.fate(disk) == Fate::Dead
+            || changes.iter().any(|it| matches!(*it, Change::Bury(dead) if dead == disk))
+    }
+
     /// `changes` may be in any order, older than this state, or never committed. An update is true all the
     /// same, since it tells what the disk's own log has committed, and its position shows which is the newest.
     pub fn recall(&self, changes: &[Change]) -> BTreeMap<DiskId, Recalled> {

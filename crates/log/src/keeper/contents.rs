@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use kelpie_epoch::View;
 use kelpie_types::{LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +39,8 @@ impl KnownRoster {
     }
 
     /// Whether a takeover would count on every commit's having a copy, with only these keepers left.
-    pub fn survives_on(&self, left: &BTreeSet<Tenure>) -> bool {
-        self.0.survives(|seat| !left.contains(&seat.into()))
+    pub fn survives_on(&self, left: &BTreeSet<Tenure>, view: &View) -> bool {
+        self.0.survives(|seat| !left.contains(&seat.into())) && !self.0.is_known_to_be_old(view)
     }
 }
 

@@ -44,7 +44,8 @@ impl Kept {
             return None;
         }
         // Removing a silent keeper makes it a lost one. One removal must be enough, so look that far ahead.
-        Obstacle::find(self.log, roster, view, is_silent, |seat| is_lost(seat) || is_silent(seat.node))
+        let may_be_lost = |seat| is_lost(seat) || is_silent(seat.node);
+        Obstacle::find(self.log, roster, view, is_silent, may_be_lost, finding.is_some())
     }
 }
 

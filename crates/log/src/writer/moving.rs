@@ -159,7 +159,7 @@ impl Shared {
         }
         // The old set has every commit, so an unfinished move may change its destination.
         if state.roster.next.as_ref() != Some(seats) {
-            state.roster.next = Some(seats.clone());
+            (state.roster.next, state.roster.epoch) = (Some(seats.clone()), view.number);
             self.restamp(state);
             state.members.seat_all(&state.roster, &view);
             state.follow_roster();

@@ -56,6 +56,8 @@ struct Node {
     stored: Stored,
     /// It is no longer the incarnation that had its seat.
     has_forgotten: bool,
+    /// It was out when health was last ok.
+    was_out: bool,
     /// The writer has its answer to the configuration that it last sent.
     has_acknowledged: bool,
 }
@@ -92,6 +94,11 @@ enum Action {
     },
     EmptyOverTheYears {
         node: usize,
+    },
+    /// Health is ok without the node, so this counts as no loss.
+    RollBackWhileOut {
+        node: usize,
+        to: Stored,
     },
 }
 
@@ -170,6 +177,9 @@ impl Model for Pointers {
         for node in (0..NODES).filter(|&node| self.roles(node) != 0) {
             actions.extend([Store { node }, DropPointer { node }, EmptyOverTheYears { node }]);
             actions.extend((0..=state.standing).step_by(2).map(|to| Point { node, to }));
+            if self.scenario.has_absentees {
+                actions.extend(self.pasts(state, node).map(|to| RollBackWhileOut { node, to }));
+            }
             if state.losses < self.scenario.losses {
                 actions.extend(self.pasts(state, node).map(|to| RollBack { node, to }));
             }

@@ -8,6 +8,8 @@ pub enum Rule {
     WeakTakeoverHearsHomes,
     /// A weak takeover that finds a seat lost hears only the keepers and the present homes, like any other.
     LostSeatHearsAll,
+    /// So does one that finds a seat from before its node was out through a report of ok.
+    AbsenteeHearsAll,
     /// A node that knows nothing of the log is taken for a keeper that merely has no news.
     UnknownIsLost,
     /// A home drops its pointer like any other node.

@@ -18,6 +18,8 @@ pub struct Scenario {
     pub years_pass: bool,
     /// Without this a successor never hears every member, which shows how far pointers protect a log by themselves.
     pub may_hear_all: bool,
+    /// While the log is healthy, nodes that have no part in it may be out, and be rolled back as no loss.
+    pub has_absentees: bool,
 }
 
 const TOUR: Scenario = Scenario {
@@ -27,6 +29,7 @@ const TOUR: Scenario = Scenario {
     homes: &[0o007],
     years_pass: false,
     may_hear_all: false,
+    has_absentees: false,
 };
 const YEARS: Scenario = Scenario { name: "pointers_years", route: &[0o070, 0o700], years_pass: true, ..TOUR };
 const OVERLAP: Scenario =
@@ -51,6 +54,14 @@ const THREE_OUT: Scenario = Scenario {
     homes: &[0b00111, 0b01011, 0b10011],
     years_pass: true,
     may_hear_all: true,
+    has_absentees: false,
+};
+/// The same, but the keeper that was left out comes back on an old folder.
+const THREE_RETURN: Scenario = Scenario {
+    name: "pointers_three_return",
+    homes: &[0b00111, 0b01011, 0b00111],
+    has_absentees: true,
+    ..THREE_OUT
 };
 const FOUR_OUT: Scenario = Scenario {
     name: "pointers_four_out",
@@ -86,6 +97,7 @@ pub const QUICK: &[Scenario] = &[
     FIVE_LEAVE,
     FIVE_RETURN,
     THREE_OUT,
+    THREE_RETURN,
     FOUR_OUT,
     FIVE_OUT,
     GROWN_OUT,
@@ -112,6 +124,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::LostSeatHearsAll, FIVE_OUT),
     (Rule::LostSeatHearsAll, GROWN_OUT),
     (Rule::LostSeatHearsAll, HOMES_OUT),
+    (Rule::AbsenteeHearsAll, THREE_RETURN),
     (Rule::UnknownIsLost, NEW_HOMES),
     (Rule::HomesKeepPointers, TOUR),
     (Rule::DropAfterHomesKnow, TOUR),

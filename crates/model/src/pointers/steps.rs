@@ -79,6 +79,10 @@ impl Pointers {
         state.sent == state.standing && (has_pointers || !self.keeps(Rule::HealthNeedsPointers))
     }
 
+    fn is_healthy_without(&self, state: &State, node: usize) -> bool {
+        self.is_healthy(state) && (self.homes(state) | self.keepers(state.standing)) >> node & 1 == 0
+    }
+
     /// `None` if the action can't be taken.
     pub(super) fn apply(&self, state: &mut State, action: Action) -> Option<()> {
         match action {
@@ -100,9 +104,13 @@ impl Pointers {
                 (state.nodes[node].stored, state.nodes[node].has_forgotten) = (to, true);
             }
             Action::EmptyOverTheYears { node } => {
-                let has_part = (self.homes(state) | self.keepers(state.standing)) >> node & 1 == 1;
-                require(self.scenario.years_pass && self.is_healthy(state) && !has_part)?;
+                require(self.scenario.years_pass && self.is_healthy_without(state, node))?;
                 state.nodes[node] = Node::default();
+            }
+            Action::RollBackWhileOut { node, to } => {
+                require(self.is_healthy_without(state, node))?;
+                state.nodes[node] =
+                    Node { stored: to, has_forgotten: true, was_out: true, ..Node::default() };
             }
         }
         Some(())

@@ -22,7 +22,10 @@ impl Pointers {
 
         let homes = if self.keeps(Rule::WeakTakeoverHearsHomes) { self.homes(state) } else { 0 };
         let has_lost_a_seat = self.sets(version).any(|(index, set)| set & !seated(index) != 0);
-        let hears_all = has_lost_a_seat && self.scenario.may_hear_all && self.keeps(Rule::LostSeatHearsAll);
+        let has_an_absentee = self.keepers(version) & state.those(|_, node| node.was_out) != 0;
+        let hears_all = self.scenario.may_hear_all
+            && (has_lost_a_seat && self.keeps(Rule::LostSeatHearsAll)
+                || has_an_absentee && self.keeps(Rule::AbsenteeHearsAll));
         let heard = if hears_all { Nodes::MAX } else { self.keepers(version) | homes };
         let hears_nothing_newer = heard & pointing_onward == 0;
         let has_lost_few = self.sets(version).all(|(index, set)| {

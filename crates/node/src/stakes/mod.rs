@@ -53,12 +53,7 @@ impl Remainder {
     /// A record is committed on three keepers, so it can be lost only with three of one set. A keeper that
     /// knows that it was damaged or rolled back is among them, though it still has something of the log.
     fn may_lack_records(&self, view: &View) -> bool {
-        let Some(roster) = &self.roster else { return true };
-        // Every log has moved off such a node. So this roster is an old one, and only absent nodes know the newest.
-        let was_made_good = |node| {
-            (view.is_removed(node) || view.is_replaced(node)) && !view.losses.folders.contains_key(&node)
-        };
-        !roster.survives_on(&self.tenures) || roster.sets().flatten().any(was_made_good)
+        self.roster.as_ref().is_none_or(|roster| !roster.survives_on(&self.tenures, view))
     }
 
     /// A keeper with the newest checkpoint. It differs from log to log, so that the work is shared.
@@ -155,8 +150,11 @@ impl Node {
             let is_in_doubt =
                 |shard: &u64| is_at_risk(LogId(*shard)) || stakes.catalog_shards.contains(shard);
             stakes.catalog_shards = (0..SHARDS).filter(is_in_doubt).collect();
-            let disks: BTreeSet<_> =
+            let mut disks: BTreeSet<_> =
                 logs.keys().filter_map(|log| log.disk()).chain(listed.keys().copied()).collect();
+            for dead in self.dead_among(&disks, &logs).await {
+                disks.remove(&dead);
+            }
             stakes.latest_writes =
                 disks.iter().copied().filter(|&disk| is_at_risk(disk.into())).map(refer).collect();
             let absent: Vec<_> = absent().map(|member| member.id).collect();
@@ -189,13 +187,25 @@ impl Node {
         }
         let recall = async |shard| {
             let left = logs.get(&shard)?;
-            let checkpoint = self.logs.read_mark_from(left.best_keeper(shard)?, shard).await?.state;
-            Catalog::listed_in(&checkpoint, &left.records)
+            Catalog::listed_in(&self.checkpoint_of(shard, left).await?, &left.records)
         };
         let shards = join_all((0..SHARDS).map(LogId).map(recall)).await;
         let unread =
             (0..SHARDS).zip(&shards).filter(|(_, disks)| disks.is_none()).map(|(shard, _)| shard).collect();
         (shards.into_iter().flatten().flatten().collect(), unread)
+    }
+
+    /// A keeper that was away or rolled back has a deleted disk's log until the catalog can tell it so.
+    async fn dead_among(&self, disks: &BTreeSet<DiskId>, logs: &BTreeMap<LogId, Remainder>) -> Vec<DiskId> {
+        let recall = async |shard| {
+            let left = logs.get(&shard)?;
+            Catalog::dead_in(shard, &self.checkpoint_of(shard, left).await?, &left.records, disks)
+        };
+        join_all((0..SHARDS).map(LogId).map(recall)).await.into_iter().flatten().flatten().collect()
+    }
+
+    async fn checkpoint_of(&self, shard: LogId, left: &Remainder) -> Option<Bytes> {
+        Some(self.logs.read_mark_from(left.best_keeper(shard)?, shard).await?.state)
     }
 
     async fn examine_all(

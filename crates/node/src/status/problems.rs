@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kelpie_catalog::SHARDS;
-use kelpie_epoch::{Member, RackLoss, State, may_be_superseded};
+use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_types::{COPIES, NodeId};
 
 use super::{RollCall, Stranded};
@@ -17,7 +17,7 @@ pub(super) const SLOW_FACTOR: u32 = 4;
 const STARVED_DELAY: Duration = Duration::from_millis(5);
 /// The most sentences of a kind that every node may have one of.
 pub(super) const SENTENCES_MAX: usize = 10;
-/// What an operator vouches for, to voters that are too few to be sure of it.
+/// What an operator vouches for, to voters that can't be sure of it.
 const LIST_IS_CURRENT: &str =
     "no node that is listed here has been removed or replaced, and none that has joined is missing";
 
@@ -141,13 +141,11 @@ impl RollCall<'_> {
         let remedy = (!names.is_empty()).then(|| {
             let command = match is_beyond_removal {
                 true => "see `kelpie cluster accept-loss`".into(),
-                false if may_be_superseded(self.view.voters.len(), self.view.voters.len()) => {
-                    format!(
-                        "check that {LIST_IS_CURRENT}, and run `kelpie member remove {}`",
-                        names.join(" ")
-                    )
-                }
-                false => format!("run `kelpie member remove {}`", names.join(" ")),
+                // However many voters there are, those that run may have gone back to an epoch with a node that left.
+                false => format!(
+                    "check that {LIST_IS_CURRENT}, and run `kelpie member remove {}`",
+                    names.join(" ")
+                ),
             };
             format!("bring back the nodes that are waited for or, if they are gone for good, {command}")
         });

@@ -56,15 +56,19 @@ fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
 
 /// The disk is refused, and the status names just the `awaited` nodes.
 async fn expect_wait(cluster: &Cluster, awaited: &[usize], asked: usize) {
+    let advice = format!("`kelpie member remove {}`", names(cluster, awaited).join(" "));
+    expect_refusal(cluster, &advice, asked).await;
+}
+
+async fn expect_refusal(cluster: &Cluster, advice: &str, asked: usize) {
     cluster.sleep(RECOVERY).await;
     let server = cluster.server(asked);
     if let Ok(guest) = server.open("disk").await {
         panic!("wrong answer: the disk is served, with write {}", read_number(&guest, SLOT).await);
     }
     let status = server.status().await.unwrap();
-    let advice = format!("`kelpie member remove {}`", names(cluster, awaited).join(" "));
     assert_eq!(status.health, Health::Unavailable);
-    assert!(status.problems.iter().any(|it| it.contains(&advice)), "{advice}: {:?}", status.problems);
+    assert!(status.problems.iter().any(|it| it.contains(advice)), "{advice}: {:?}", status.problems);
 }
 
 async fn expect_both_writes(cluster: &Cluster) {
@@ -147,6 +151,134 @@ fn a_saved_write_survives_one_rollback_and_the_return_of_two_keepers_that_slept_
             expect_wait_until_resumed(&cluster, &paused, asked).await;
         });
     }
+}
+
+/// Two of five keepers sleep through a move. A third is then restored from a backup and left switched off, and
+/// the cluster makes up for that too. Gives backups of the two that are still running.
+async fn leave_a_restored_keeper_out(cluster: &Cluster, keepers: &[usize]) -> Vec<DriveImage> {
+    let mut backups: Vec<_> = keepers[..3].iter().map(|&it| cluster.machine(it).drive().copy()).collect();
+    keepers[3..].iter().for_each(|&index| cluster.machine(index).power_cut());
+    cluster.sleep(secs(90)).await;
+    cluster.until_healthy(RECOVERY).await;
+    cluster.machine(keepers[2]).power_cut();
+    cluster.machine(keepers[2]).drive().restore(&backups.pop().unwrap());
+    cluster.sleep(secs(90)).await;
+    cluster.until_healthy(RECOVERY).await;
+    backups
+}
+
+#[test]
+fn a_saved_write_survives_two_rollbacks_and_the_return_of_a_keeper_that_was_restored_long_ago() {
+    for seed in 0..2 {
+        Cluster::simulate(seed, layout(16, 16), async |cluster| {
+            let keepers = begin(&cluster).await;
+            let backups = leave_a_restored_keeper_out(&cluster, &keepers).await;
+            save_second_write(&cluster, keepers[0]).await;
+
+            let mut paused = locate(&cluster, "disk").await.0;
+            paused.retain(|index| !keepers.contains(index));
+            let asked = cluster.nodes().find(|it| !keepers.contains(it) && !paused.contains(it)).unwrap();
+            pause_until_out(&cluster, &paused, asked).await;
+            keepers.iter().zip(&backups).for_each(|(&index, backup)| restore(&cluster, index, backup));
+            keepers[2..].iter().for_each(|&index| cluster.start(index));
+            expect_wait_until_resumed(&cluster, &paused, asked).await;
+        });
+    }
+}
+
+/// The same five start first after a power cut, and so have only the epoch of the backups.
+// Known issue: bug 127.
+#[test]
+#[should_panic(expected = "the first keepers served the disk as of their backups")]
+fn keepers_that_hear_of_no_later_epoch_do_not_serve_a_log_that_has_left_them() {
+    Cluster::simulate(0, layout(16, 16), async |cluster| {
+        let keepers = begin(&cluster).await;
+        let gateway = keepers[0];
+        let export = reserve_at(&cluster, "disk", gateway).await;
+        cluster.sleep(4 * QUIET).await;
+        let backups = leave_a_restored_keeper_out(&cluster, &keepers).await;
+        cluster.server(gateway).open(&export).await.unwrap().write(SLOT, block(2)).await.unwrap();
+        cluster.sleep(4 * QUIET).await;
+        cluster.until_healthy(RECOVERY).await;
+
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        keepers.iter().zip(&backups).for_each(|(&index, backup)| restore(&cluster, index, backup));
+        keepers[2..].iter().for_each(|&index| cluster.start(index));
+        cluster.sleep(secs(30)).await;
+        if let Ok(guest) = cluster.server(gateway).open(&export).await {
+            let number = read_number(&guest, SLOT).await;
+            assert_eq!(number, 2, "the first keepers served the disk as of their backups");
+        }
+    });
+}
+
+/// Five nodes become eight. Two of the five sleep from then on, and a third dies and is removed. After a power cut
+/// the other two are restored from backups and the sleepers are switched on, while the three newcomers are late.
+/// So the epoch of those that run lacks every node that knows better.
+async fn go_back_to_before_the_cluster_grew(cluster: &Cluster) {
+    begin(cluster).await;
+    let backups = [0, 1].map(|index| cluster.machine(index).drive().copy());
+    [3, 4].into_iter().for_each(|index| cluster.machine(index).power_cut());
+    (5..8).for_each(|host| cluster.start(cluster.add(host)));
+    cluster.sleep(secs(90)).await;
+    cluster.until_healthy(RECOVERY).await;
+    cluster.destroy(2);
+    cluster.sleep(secs(10)).await;
+    administer(cluster, ClusterCommand::Remove { nodes: names(cluster, &[2]), yes: false }).await;
+    cluster.until_healthy(RECOVERY).await;
+    save_second_write(cluster, 0).await;
+
+    cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+    backups.iter().enumerate().for_each(|(index, backup)| restore(cluster, index, backup));
+    [3, 4].into_iter().for_each(|index| cluster.start(index));
+    expect_wait(cluster, &[2], 0).await;
+}
+
+#[test]
+fn keepers_whose_epoch_lacks_the_nodes_that_have_the_log_wait_for_them() {
+    Cluster::simulate(1, layout(5, 5), async |cluster| {
+        go_back_to_before_the_cluster_grew(&cluster).await;
+        (5..8).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(10)).await;
+        expect_both_writes(&cluster).await;
+    });
+}
+
+// Known issue: bug 130.
+#[test]
+#[should_panic(expected = "removing a node a second time brought the old cluster back")]
+fn a_node_that_was_removed_long_ago_is_not_given_up_again_on_an_old_epoch() {
+    Cluster::simulate(1, layout(5, 5), async |cluster| {
+        go_back_to_before_the_cluster_grew(&cluster).await;
+        let remove = ClusterCommand::Remove { nodes: names(&cluster, &[2]), yes: false };
+        if cluster.server(0).administer(remove).await == Some(Ok(())) {
+            let number = read_number(&open(&cluster, "disk").await, SLOT).await;
+            assert_eq!(number, 2, "removing a node a second time brought the old cluster back");
+        }
+    });
+}
+
+/// The nodes that had the newest roster are given up, which is a third loss. The roster that is left names a node
+/// that was replaced long ago, so it is known to be an old one.
+#[test]
+fn a_roster_that_is_known_to_be_old_is_served_only_by_a_salvage() {
+    Cluster::simulate(1, layout(6, 3), async |cluster| {
+        let keepers = begin(&cluster).await;
+        let (restored, gone) = keepers.split_at(2);
+        let backups: Vec<_> = restored.iter().map(|&index| cluster.machine(index).drive().copy()).collect();
+        reinstall(&cluster, gone).await;
+        save_second_write(&cluster, restored[0]).await;
+        let asked = cluster.nodes().find(|index| !keepers.contains(index)).unwrap();
+        pause_until_out(&cluster, gone, asked).await;
+        restored.iter().zip(&backups).for_each(|(&index, backup)| restore(&cluster, index, backup));
+        expect_wait(&cluster, gone, asked).await;
+
+        cluster.destroy(gone[0]);
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, gone), yes: true }).await;
+        expect_refusal(&cluster, "`kelpie cluster accept-loss`", asked).await;
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 1);
+    });
 }
 
 /// A node that never kept the disk's log has been out for long, and then the power fails.

@@ -1,6 +1,6 @@
 //! What a removal is said to cost, against what it does cost.
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskRef, Refusal, Stakes};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, DiskRef, Refusal, Stakes};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
@@ -197,6 +197,42 @@ fn a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_be
         cluster.until_healthy(RECOVERY).await;
         assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2, "wrong answer");
     });
+}
+
+/// A disk is deleted, and after a power cut the catalog waits for a node that never returns. Either a rolled-back
+/// keeper has the disk's log, or the cut came so soon that the catalog's checkpoint lists the disk.
+fn remove_a_node_after_a_deletion(has_rollback: bool) {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        for disk in ["deleted", "disk"] {
+            write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, 1, 1).await;
+        }
+        cluster.sleep(4 * QUIET).await;
+        let backup = cluster.machine(1).drive().copy();
+        execute(&cluster, "deleted", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.sleep(if has_rollback { 4 * QUIET } else { secs(1) / 2 }).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        if has_rollback {
+            cluster.machine(1).drive().restore(&backup);
+        }
+        (0..4).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+
+        let stakes = stakes(&cluster, &[4]).await;
+        assert!(stakes.is_harmless(), "false alarm: {stakes:?}");
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[4]), yes: false }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 1, 1).await;
+    });
+}
+
+#[test]
+fn a_removal_is_harmless_although_a_keeper_has_gone_back_to_before_a_deletion() {
+    remove_a_node_after_a_deletion(true);
+}
+
+#[test]
+fn a_removal_is_harmless_although_a_disk_was_deleted_just_before_the_power_failed() {
+    remove_a_node_after_a_deletion(false);
 }
 
 /// Two holders of an object are emptied, and recovery is paused. Gives the third.

@@ -1,0 +1,23 @@
+# Bug 128: removing the nodes that a disk waits for has it served as of a backup, with no salvage
+
+Status: fixed.
+
+## How it showed
+
+In a review of the fix of bug 1. In that bug's state, the disk waited for the only node that had its log. `member remove --yes` warned that the disk would stop. Instead it was served, and a saved write read as zeros.
+
+## Cause
+
+The stakes could tell that the roster was an old one, since it named a node that had been replaced before health was last ok. The takeover didn't look.
+
+## Fix
+
+Both now use `Roster::is_known_to_be_old`. If the newest roster that can be heard names a node that is `out`, removed or replaced, and health has since been ok without it, no weak takeover goes on. `status` asks for `accept-loss`, whose salvage is on record.
+
+## Cost
+
+That command, beyond two losses. It is also needed if health was ok while all of a log's keepers were `out`, which takes `dismiss-loss` or a deleted disk that clones still need, and a weak takeover is needed when they return.
+
+## Tests
+
+`old_sets::a_roster_that_is_known_to_be_old_is_served_only_by_a_salvage`, in the simulator, checks the refusal and the advice, and follows it. Without the fix it read zeros.
