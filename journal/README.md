@@ -1,6 +1,7 @@
 # Journal
 
 One file for each decision: the problem, what was tried, what was chosen, and what went wrong.
+[Bugs](bugs/README.md) have a file each, and [the checks of the promises](promise-checks.md) one of their own.
 
 | The design | |
 |---|---|

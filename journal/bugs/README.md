@@ -1,0 +1,121 @@
+# Bugs
+
+One file for each: how it showed, its cause, its fix and what that cost, and the tests that show it. Bugs 1 to 86 were known at 6fbfada, and are numbered worst first. The others were found since, and their numbers have gaps.
+
+Each bug that isn't fixed is among the README's [known issues](../../README.md#known-issues), and has a test that is expected to fail: search for `Known issue: bug`.
+[The leads](../leads.md) are suspicions that nobody has yet shown or ruled out.
+
+| Bug | What a user sees | |
+|--:|---|---|
+| [1](01-old-roster.md) | After a rollback, a takeover revives a log's former keepers, and saved writes read as zeros | fixed |
+| [2](02-removed-voter-forks.md) | A removed voter's old folder and two lost nodes fork the cluster | **partly fixed** |
+| [3](03-replaced-node-wakes.md) | A replaced node wakes, takes its name back, and lets the old VM overwrite the new one's data | fixed |
+| [4](04-deleted-disk-returns.md) | A deleted disk's ended export is served again, with stale data | fixed |
+| [5](05-hung-drive-drops-last-copies.md) | A drive hangs for 10 s, and its node drops last copies that nobody has fetched | fixed |
+| [6](06-stale-answer-in-write-back.md) | A checkpoint counts a copy that was lost while write-back waited | fixed |
+| [7](07-fetched-copy-not-passed-on.md) | Health is `ok` with two copies after a draining source goes silent | fixed |
+| [8](08-torn-write-back.md) | One power cut during write-back makes saved data unreadable, and stops the disk's writes for good | fixed |
+| [9](09-failed-fsync-forgotten.md) | Without direct I/O, a failed fsync is forgotten at the restart, and saved writes are lost later | fixed |
+| [10](10-blank-reads-cached.md) | Without direct I/O, a few seconds of blank reads make all three holders forget an object | fixed |
+| [11](11-foreign-objects-in-data.md) | Another cluster's objects in `--data` overwrite all three copies, and are served to a different customer | fixed |
+| [12](12-foreign-logs.md) | Another cluster's logs, in a folder without its identity, make live disks read as zeros | fixed |
+| [13](13-emptied-while-running.md) | A folder that is emptied under a running node goes on counting as a copy | fixed |
+| [14](14-accept-loss-gives-up-unnamed-keeper.md) | `accept-loss` also gives up any keeper that restarts while it runs | fixed |
+| [15](15-accepted-loss-on-stalled-drive.md) | `accept-loss` says that nothing is at stake, and destroys a staged write on a stalled drive | fixed |
+| [16](16-unopened-drive-taken-for-drained.md) | `member remove` gives up last copies without `--yes` if their drive hasn't opened | fixed |
+| [17](17-given-up-hosts-return.md) | Hosts that return after `accept-loss` undo writes that were saved since | fixed |
+| [18](18-returning-hosts-replace-blocks.md) | Hosts that return after `accept-loss` destroy the data that had survived | fixed |
+| [19](19-two-histories-after-rejoin.md) | After a salvage and `--rejoin`, one snapshot reads differently on different nodes | fixed |
+| [20](20-unfinished-salvage.md) | After a salvage that didn't finish, a new disk shows another customer's data | fixed |
+| [21](21-salvage-loses-hold.md) | A salvage loses a clone's hold, so deleting its image destroys the clone | fixed |
+| [22](22-dismissal-forgets-losses.md) | `dismiss-loss` during an ordinary repair lets the last copy be removed without a word | fixed |
+| [23](23-migration-repeats-a-write.md) | A vhost-user migration that ends while the source's node is away repeats a saved write | fixed |
+| [24](24-old-qemu-writes-again.md) | After a migration, the source's finished QEMU overwrites what the guest has saved since | fixed |
+| [25](25-migration-forgets-reads.md) | A restart of the source's node leaves the reads that it had answered out of the migration | **partly fixed** |
+| [26](26-reads-before-the-dirty-log.md) | After a restart in mid-migration, reads are served before QEMU has sent its dirty log | fixed |
+| [27](27-unseen-process.md) | A node that can't see its clients in /proc gives a replaced VM its successor's disk | fixed |
+| [28](28-suspend-hides-a-loss.md) | A guest's suspend is taken for a reboot, and its fsync succeeds over a lost write | fixed |
+| [29](29-migration-hides-lost-writes.md) | Under a bare name, migration hides lost `writeback` writes | fixed |
+| [30](30-bare-names.md) | Under a bare name, a replaced QEMU that reconnects overwrites saved data, and a flush succeeds over a lost write | **partly fixed** |
+| [31](31-slow-keepers-cost-a-gateway-its-disk.md) | A healthy gateway loses a bare-name disk when other nodes are slow | fixed |
+| [32](32-snapshot-fences-cut-off-client.md) | A snapshot costs a cut-off bare-name guest its answered writes, and its disk | fixed |
+| [33](33-replaced-gateway-answers-writes.md) | A replaced gateway whose clock stopped answers `writeback` writes | fixed |
+| [34](34-repeated-trims.md) | A guest's repeated trims take gigabytes of its host's memory | fixed |
+| [35](35-long-request-freezes-node.md) | A guest with a snapshot attached freezes its node | fixed |
+| [36](36-trims-freeze-a-takeover.md) | A guest's discards freeze other hosts when its disk is taken over | fixed |
+| [37](37-nbd-client-takes-memory.md) | One NBD client takes gigabytes of memory, by unread replies or by block status | fixed |
+| [38](38-eventfd-hangs-node.md) | A compromised QEMU hangs its node for ever | fixed |
+| [39](39-memory-shrinks.md) | A compromised QEMU crashes its node, and the core holds every other guest's memory | fixed |
+| [40](40-port-for-vms.md) | A VM that reaches its export over TCP can read and write other customers' disks | fixed |
+| [41](41-dashboard-secret.md) | The dashboard takes the cluster's secret in a plain-HTTP page, and any local user can take its port | **partly fixed** |
+| [42](42-openapi-flood.md) | A stranger's requests for /openapi.json keep the operator out of a node's API | fixed |
+| [43](43-retired-newcomers.md) | A power cut and one lost gateway strand its disks until `accept-loss` | fixed |
+| [44](44-two-full-keepers.md) | Two full keepers and a dead gateway stop a disk, however much room the cluster has | **open** |
+| [45](45-refused-writes-jam-keepers.md) | Some 25 refused writes on full drives jam the keepers, for every disk | fixed |
+| [46](46-full-writeback-disk.md) | A `writeback` disk that fills the cluster can't be opened, trimmed or deleted | **open** |
+| [47](47-rollback-on-full-drives.md) | After a rollback on full drives, the disk can't be read | **open** |
+| [48](48-slow-keeper.md) | One keeper whose syncs take 1.1 s stops every takeover that needs it | **partly fixed** |
+| [49](49-stuck-on-sick-gateway.md) | A VM can't be moved off a gateway that is sick in two ways, and health is `ok` | fixed |
+| [50](50-mistaken-founder-sticks.md) | After a power cut, an emptied founder with `--bootstrap` can stop every disk for ever | fixed |
+| [51](51-unreadable-log-tail.md) | One unreadable sector in one mirror keeps a store from ever opening | fixed |
+| [52](52-hung-drive-blocks-restart.md) | With one drive hung in a flush, a node can't be stopped or restarted | **open** |
+| [53](53-failed-start-hangs-guests.md) | A node that keeps failing to start hangs its running vhost-user guests for ever | fixed |
+| [54](54-restart-during-a-reboot.md) | A node's restart while a guest reboots hangs that guest for ever | **open** |
+| [55](55-save-during-a-restart.md) | A VM that is saved during its node's restart can't be restored | **open** |
+| [56](56-boot-before-network.md) | A host that boots before its network never starts its node | fixed |
+| [57](57-accept-loss-refused-beside-returned-node.md) | `accept-loss` is impossible while a node that was marked down runs again | fixed |
+| [58](58-low-limit-outlasts-resume.md) | After `recovery limit 20`, meant as `20M`, repair sleeps for 13 hours, even after `recovery resume` | fixed |
+| [59](59-drain-stops-disks.md) | `member drain` is accepted although it stops every disk | fixed |
+| [60](60-live-name-taken.md) | A newcomer replaces a healthy member that it alone can't reach | fixed |
+| [61](61-up-after-remove.md) | `kelpie up` can never bring a cluster back after `member remove` | fixed |
+| [62](62-relabelled-host.md) | After a `--host` label changes, a log's move sticks, and health is never `ok` | fixed |
+| [63](63-patch-dropped-while-moving.md) | A patch that is dropped while it moves between drives keeps health `degraded` | fixed |
+| [64](64-recovery-never-ends-after-rejoin.md) | After `--rejoin`, recovery never ends, and `status` tells the operator to delete disks that are whole | fixed |
+| [65](65-sole-voter-lost.md) | On three hosts, a removal and a second loss need `accept-loss`, and `status` names a command that is refused | **partly fixed** |
+| [66](66-refused-deletes.md) | Days of refused deletes in a full cluster make a log too long to take over | fixed |
+| [67](67-ok-after-check-found-rot.md) | Health says "Everything has three copies" after `check` has found one good copy, or none | fixed |
+| [68](68-check-excuses-rotten-patch.md) | `kelpie check` passes with a block rotten in all three copies of a patch | fixed |
+| [69](69-false-alarm-at-removal.md) | `member remove` falsely says that saved writes would be lost | fixed |
+| [70](70-search-stops-at-unreadable-copy.md) | A read fails although running nodes have the block | fixed |
+| [71](71-two-short-outages.md) | Two outages of 15 s fail a reserved VM's writes after 10 s | **open** |
+| [72](72-slow-reader.md) | A stall of 2 s fails a slow reader's requests 27 s later, on a healthy cluster | **open** |
+| [73](73-paused-client.md) | A gateway hangs up on a live client that is paused for 30 s, and gives its disk away | fixed |
+| [74](74-slow-start-fails-requests.md) | A start of over 25 s gives vhost-user guests I/O errors | fixed |
+| [75](75-limits-at-a-destination.md) | At a migration's destination, a wait for the disk's limits ends in errors | **open** |
+| [76](76-qemus-own-queue.md) | In an outage, 64 writes that QEMU's NBD driver has queued wait up to 100 s | **open** |
+| [77](77-outages-add-up.md) | With under 2 GiB free for the spool, short outages add up and fail writes early | **open** |
+| [78](78-deep-queue-is-late.md) | A deep NBD queue waits over 30 s | **open** |
+| [79](79-write-fails-in-last-challenge.md) | A bare-name write fails with no fault, during its last challenge | fixed |
+| [80](80-snapshot-refused-while-node-is-silent.md) | A snapshot or migration is refused while a reserved `writeback` disk's node is silent | **open** |
+| [81](81-sick-bystander.md) | A sick bystander makes a move between healthy nodes take 10 to 20 s | fixed |
+| [82](82-export-of-a-long-hole.md) | `disk export` to a pipe always fails if a hole takes 120 s to write | fixed |
+| [83](83-bad-leaf-costs-drive.md) | One unreadable leaf takes its whole drive out of service | fixed |
+| [84](84-staged-copy-buried.md) | The store's writer buries a staged copy that it has answered for, and then miscounts | fixed |
+| [85](85-idle-nbd-guest.md) | Under libvirt 9.0, an idle NBD guest pauses long after its node's restart | **open** |
+| [86](86-forwarded-read-as-a-client.md) | `detach` is refused as in use after its client has left | fixed |
+| [90](90-two-of-three-cut-off-and-given-up.md) | Two of three hosts that were given up while only cut off can fork the cluster | **open** |
+| [99](99-two-histories-on-surviving-holder.md) | After a salvage, copies can disagree with a holder that survived | fixed |
+| [108](108-lingering-descriptor.md) | A compromised QEMU freezes its node by sending it a socket that is slow to close | **open** |
+| [111](111-restart-strands-a-migration.md) | A node's restart at the end of a vhost-user migration leaves the guest stranded | **open** |
+| [112](112-suspended-guest-moves.md) | A guest that is moved while it is suspended has its fsync succeed over a lost write | **partly fixed** |
+| [113](113-snapshot-blocks-migration.md) | A VM that has a snapshot over vhost-user can't be migrated or saved | **open** |
+| [114](114-huge-pages-refused.md) | A VM with huge pages, or with its memory in a file, can't use vhost-user | **open** |
+| [115](115-delete-under-a-silent-gateway.md) | A delete or rollback goes ahead under a bare name's client whose gateway is silent | **open** |
+| [116](116-command-skips-the-gateway.md) | A rollback goes ahead under a healthy client, if another command has just made it possible | fixed |
+| [117](117-late-answers-pass-for-silence.md) | A gateway whose round trips take 0.3 s loses its bare-name disk | fixed |
+| [119](119-foreign-files-beside-a-good-label.md) | Another cluster's `store-*` or `wal*`, copied beside a good identity and label, are served | fixed |
+| [120](120-rejoin-erases-before-refusing.md) | `--rejoin` erases a removed folder's logs, and only then refuses another cluster's `--join` | fixed |
+| [121](121-late-merge-unreported.md) | A patch that lands after its stalled drive has returned goes unnoticed | fixed |
+| [123](123-ok-while-paying-for-a-fetch.md) | Under a low limit on recovery, health is `ok` with one copy | fixed |
+| [124](124-seen-damage-forgotten.md) | Health returns to `ok` with a copy that a check has found rotten | fixed |
+| [125](125-ok-just-after-a-report.md) | Health is `ok` for a moment with two copies, just after a lost drive is reported | fixed |
+| [131](131-bare-accept-loss-takes-a-restarting-node.md) | `accept-loss --yes` without names gives up a node that fell silent after the preview | **open** |
+| [132](132-rejoin-misses-a-copy-that-is-out.md) | Hosts that rejoin destroy surviving blocks whose only copy is on a node that is out | fixed |
+| [135](135-power-cut-needs-an-operator.md) | With three or four voters, a power cut needs an operator | **open** |
+| [136](136-five-voters-rolled-back-with-former-ones.md) | Five voters fork if two are rolled back and three that had left come back without their memory of it | **open** |
+| [137](137-removed-node-takes-namesakes-disk.md) | A removed node wakes, and its old VM writes to the disk of a new node with its name | fixed |
+| [138](138-out-early.md) | A node is put out before `--repair-after` has passed | fixed |
+| [139](139-drain-without-pauses.md) | A guest waits over a second while a drive is drained onto a slow one | fixed |
+| [140](140-advice-to-remove-a-running-node.md) | `status` calls an emptied, running node "not answering", and advises removing it | **open** |
+| [141](141-sigterm-without-keepers.md) | A SIGTERM loses a reserved `writeback` disk's answered writes if its keepers are gone | **open** |
+| [142](142-long-read-hangs-up.md) | A long read with simple replies that fails midway makes the gateway hang up | **open** |
