@@ -109,6 +109,10 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [123](123-ok-while-paying-for-a-fetch.md) | Under a low limit on recovery, health is `ok` with one copy | fixed |
 | [124](124-seen-damage-forgotten.md) | Health returns to `ok` with a copy that a check has found rotten | fixed |
 | [125](125-ok-just-after-a-report.md) | Health is `ok` for a moment with two copies, just after a lost drive is reported | fixed |
+| [127](127-keeper-restored-long-ago.md) | A keeper that was restored long ago, and left switched off, helps two rollbacks bring an old log back | **partly fixed** |
+| [128](128-old-roster-after-removal.md) | Removing the nodes that a disk waits for has it served as of a backup, with no salvage | fixed |
+| [129](129-deleted-disk-at-stake.md) | `member remove` says that a deleted disk would lose saved writes | fixed |
+| [130](130-removed-a-second-time.md) | After two rollbacks, removing a long-gone node a second time brings the old cluster back | **open** |
 | [131](131-bare-accept-loss-takes-a-restarting-node.md) | `accept-loss --yes` without names gives up a node that fell silent after the preview | **open** |
 | [132](132-rejoin-misses-a-copy-that-is-out.md) | Hosts that rejoin destroy surviving blocks whose only copy is on a node that is out | fixed |
 | [135](135-power-cut-needs-an-operator.md) | With three or four voters, a power cut needs an operator | **open** |
