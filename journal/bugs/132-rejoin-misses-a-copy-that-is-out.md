@@ -21,3 +21,7 @@ Availability: a node that rejoins with old objects of a salvaged disk serves non
 ## Tests
 
 `salvage::rejoining::hosts_that_rejoin_replace_no_block_whose_only_copy_is_on_a_node_that_is_out` failed without the fix.
+
+## Attack
+
+A review ran rejoins while the only surviving copy had rotted. The good copies were dropped if nothing had read it, which is [bug 144](144-rejoin-trusts-an-unread-copy.md), or if its drive was full, which is [bug 145](145-rejoin-drops-a-copy-before-it-is-used.md).

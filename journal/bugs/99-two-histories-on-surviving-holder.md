@@ -30,7 +30,17 @@ Format: a checkpoint before a leap may name positions beyond itself.
 ## Tests
 
 `salvage::rejoining::a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_another_history` failed without the fix.
-`salvage::tail` takes a staged write, a trim and a snapshot through two salvages, and interrupts one at each step, also between the checkpoint and the leap. A hold on a snapshot that moves has no test.
+`salvage::tail` takes a staged write, a trim and a snapshot through two salvages, and interrupts one at each step, also between the checkpoint and the leap.
 
 Two tests relied on the tail going into the old object: `a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost` and `hosts_that_rejoin_complete_a_patch_without_their_later_writes`.
 They now let that write reach a checkpoint first, and assert what they did. The first one's old steps are `a_block_that_a_snapshot_kept_from_a_lost_write_reads_as_before_it`, since that block can now be read.
+
+## Attack
+
+A review ran a clone of a snapshot that moves (`a_clone_whose_snapshot_moved_past_the_leap_outlives_its_image`). It kept its blocks while its image was overwritten and deleted, and all was freed in the end.
+Its hold is recovered from the catalog. By reading, the hold's own record can't be in such a tail: it follows a checkpoint that covers the snapshot, and a replay starts from that.
+
+With a full host the salvage waits, and loses nothing, but the disk can't be read meanwhile. That is [bug 146](146-salvage-without-room.md).
+
+The two changed tests assert what they did, and the second one's old steps are now a test again too, with the same results. A block that reads as before a lost write is what the runbook has always said of a disk that
+`accept-loss` lists: it may lose its latest writes, saved ones too. The test now also reads it before any new write, to show that the answer doesn't change.

@@ -24,7 +24,7 @@ use kelpie_env::{FileError, Folder, small_file};
 use kelpie_store::{CopyInfo, Export};
 use kelpie_types::{Block, Content, Coverage, NodeId, ObjectId, Position};
 
-use crate::messages::{Fetch, Screen};
+use crate::messages::{Fetch, Inspect, Inspected, Screen};
 use crate::{Auditor, Holder};
 
 /// In the data directory for as long as its copies are yet to be screened.
@@ -148,9 +148,9 @@ impl Holder {
             return Some(());
         }
         let intact = mine.coverage.without(&Coverage::span(intact_through, Position(u64::MAX)));
-        let holes = theirs.iter().fold(intact, |holes, (_, copy)| holes.without(&copy.coverage));
+        let holes = theirs.iter().fold(intact.clone(), |holes, (_, copy)| holes.without(&copy.coverage));
         let has_holes = !holes.spans().is_empty();
-        if has_holes || theirs.iter().all(|(_, copy)| copy.damaged) {
+        if has_holes || !self.is_any_verified(object, &theirs, &intact).await {
             self.rejoining.parts.borrow_mut().insert(object, Part { intact_through, holes: holes.clone() });
             let fetch =
                 || Fetch { object, coverage: holes.clone(), source: self.peers.me(), urgent: has_holes };
@@ -163,6 +163,22 @@ impl Holder {
         }
         self.store.remove(object);
         Some(())
+    }
+
+    /// Whether one of `copies` covers `wanted`, and reads back well now. Rot that nothing has read doesn't show otherwise.
+    async fn is_any_verified(
+        &self,
+        object: ObjectId,
+        copies: &[(NodeId, CopyInfo)],
+        wanted: &Coverage,
+    ) -> bool {
+        let verify = |node| self.peers.call_while_alive(node, Inspect::verify(object), PATIENCE, SILENCE);
+        let replies = join_all(copies.iter().map(|&(node, _)| verify(node))).await;
+        replies
+            .into_iter()
+            .flatten()
+            .flat_map(Inspected::held)
+            .any(|it| !it.damaged && it.coverage.includes(wanted))
     }
 
     /// `None` unless every member knows. The only copy may be on a former home, even one that is out.

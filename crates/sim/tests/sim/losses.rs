@@ -296,6 +296,7 @@ fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
 fn a_block_that_a_snapshot_kept_from_a_lost_write_reads_as_before_it() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
         lose_a_write_that_was_written_back(&cluster, false).await;
+        expect_slots(&open(&cluster, "disk").await, 1, 1).await;
         assert_eq!(read_number(&open(&cluster, "disk").await, BLOCK as u64).await, 2);
         write_and_settle(&cluster, BLOCK as u64, 3).await;
         cluster.until_healthy(RECOVERY).await;

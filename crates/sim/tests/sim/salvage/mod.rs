@@ -1,7 +1,9 @@
 //! `accept-loss` and its aftermath. Beyond two losses there may be errors, but no wrong data and no further loss.
 
+mod full;
 mod given_up;
 mod holds;
+mod last_copy;
 mod rejoining;
 mod tail;
 mod unfinished;

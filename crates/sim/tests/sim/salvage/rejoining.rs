@@ -13,7 +13,7 @@ const BLOCKS: u64 = 8;
 const SLOTS: u64 = 20;
 
 /// What each block reads as through a node, if it can be read.
-async fn image(cluster: &Cluster, node: usize, export: &str, offsets: &[u64]) -> Vec<Option<u64>> {
+pub(super) async fn image(cluster: &Cluster, node: usize, export: &str, offsets: &[u64]) -> Vec<Option<u64>> {
     let guest = cluster.server(node).open(export).await.unwrap();
     let reads = offsets.iter().map(async |&offset| guest.read(offset, BLOCK).await.ok());
     let blocks = futures::future::join_all(reads).await.into_iter();
@@ -21,7 +21,7 @@ async fn image(cluster: &Cluster, node: usize, export: &str, offsets: &[u64]) ->
 }
 
 /// Also restarts the others, so that no cache answers for the copies.
-async fn rejoin(cluster: &Cluster, nodes: &[usize]) {
+pub(super) async fn rejoin(cluster: &Cluster, nodes: &[usize]) {
     nodes.iter().for_each(|&index| cluster.start(index));
     cluster.sleep(secs(10)).await;
     for &index in nodes {
@@ -34,7 +34,7 @@ async fn rejoin(cluster: &Cluster, nodes: &[usize]) {
     cluster.sleep(secs(10)).await;
 }
 
-async fn holders_of(cluster: &Cluster, slot: u64) -> Vec<usize> {
+pub(super) async fn holders_of(cluster: &Cluster, slot: u64) -> Vec<usize> {
     let found =
         cluster.any_server().await.call(async move |node| node.locate("disk", slot * SLOT).await).await;
     found.unwrap().unwrap().holders.iter().map(|name| cluster.index_of(name)).collect()
@@ -81,9 +81,8 @@ fn hosts_that_rejoin_replace_no_block_that_survived_and_bring_back_those_that_di
     });
 }
 
-/// The survivors stood in for holders, and so have a patch, whose older part is only on the three.
-#[test]
-fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
+/// The survivors have one write to a slot, whose older part is only on the three.
+fn expect_the_older_part_to_return(is_written_back: bool) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
         let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
@@ -96,13 +95,17 @@ fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
         snapshot(&cluster, "disk", "old").await;
         guest.write(offsets[0], block(1).repeat(2)).await.unwrap();
         cluster.sleep(4 * QUIET).await;
-        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
-        // With two of the three cut off from the gateway, this is written back to the spared nodes.
+        if is_written_back {
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        }
+        // With two of the three cut off from the gateway, this goes to the spared nodes.
         lost[1..]
             .iter()
             .for_each(|&node| cluster.world.cut(&cluster.machine(lost[0]), &cluster.machine(node)));
         guest.write(offsets[2], block(2)).await.unwrap();
-        cluster.sleep(QUIET).await;
+        if is_written_back {
+            cluster.sleep(QUIET).await;
+        }
         spared.iter().for_each(|&index| cluster.machine(index).kill());
         cluster.world.heal();
         for offset in [offsets[0], offsets[2]] {
@@ -124,6 +127,17 @@ fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
         assert_eq!(image(&cluster, 1, "disk", &offsets).await, [None, Some(1), Some(2)]);
         assert_eq!(image(&cluster, 1, "disk@old", &offsets[..1]).await, [Some(7)]);
     });
+}
+
+/// The survivors stood in for holders, and so have a patch.
+#[test]
+fn hosts_that_rejoin_complete_a_patch_without_their_later_writes() {
+    expect_the_older_part_to_return(true);
+}
+
+#[test]
+fn hosts_that_rejoin_complete_a_slot_that_the_tail_wrote_to_without_their_later_writes() {
+    expect_the_older_part_to_return(false);
 }
 
 /// Two keepers, one of them the gateway, are cut off while the guest writes 2s, which are never answered. The VM is

@@ -1,0 +1,25 @@
+# Bug 144: hosts that rejoin drop the last good copies of a block that has rotted unread
+
+Status: fixed.
+
+## How it showed
+
+In a review of [bug 132](132-rejoin-misses-a-copy-that-is-out.md)'s fix. Three hosts were given up, and a block rotted on its one surviving holder before anything had read it there.
+The three rejoined, two of them with good copies. Afterwards the block was an error for good.
+
+## Cause
+
+Screening took a copy for good unless its node already knew of damage. The rejoining node then dropped its own, which might be the last good one.
+
+## Fix
+
+It has the other copies read from their drives first (`Holder::is_any_verified`). Unless one that covers all of its own part reads back well, they mend from it before it drops its copy.
+A mending that fails is [bug 145](145-rejoin-drops-a-copy-before-it-is-used.md), and so is an object in which they also have holes to fill: that is neither verified nor mended by name.
+
+## Cost
+
+Speed: each node that rejoins has the other copies of its old objects of salvaged disks read once, outside the recovery limit. It serves no objects meanwhile.
+
+## Tests
+
+`salvage::last_copy::hosts_that_rejoin_keep_a_block_that_has_rotted_unread_on_the_survivor` failed without the fix. Its control, `hosts_that_rejoin_mend_a_block_that_is_known_to_have_rotted`, passed.
