@@ -1,5 +1,9 @@
 //! What a removal is said to cost, against what it does cost.
 
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::select;
 use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, DiskRef, Refusal, Stakes};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
@@ -7,6 +11,8 @@ use kelpie_sim::{Cluster, Layout};
 use crate::rig::*;
 
 const DISKS: usize = 24;
+/// Draws each step of a write-back out, so that a power cut can be aimed at it.
+const SLOW_DRIVE: Duration = Duration::from_millis(4);
 
 fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
     nodes.iter().map(|&node| cluster.member(node).name.clone()).collect()
@@ -273,5 +279,73 @@ fn a_dismissal_forgets_no_loss_that_is_still_being_repaired() {
             let problems = cluster.any_server().await.status().await.unwrap().problems;
             assert!(problems.iter().any(|it| it.contains("out of reach in: disk;")), "{problems:?}");
         });
+    }
+}
+
+/// Four hosts lose power `delay` into some commands that prompt the write-back of `blocks` blocks. One home stays
+/// away, and one is rolled back. Says whether the first was said to have last copies, having shown that it had none.
+fn is_alarmed_after_power_cut(seed: u64, blocks: usize, delay: Duration) -> bool {
+    Cluster::simulate(seed, Layout::of(4), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        guest.write(0, block(1).repeat(blocks)).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        snapshot(&cluster, "disk", "old").await;
+        cluster.sleep(2 * QUIET).await;
+        let (_, homes) = locate(&cluster, "disk").await;
+        let (gone, stale) = (homes[0], homes[1]);
+        let backup = cluster.machine(stale).drive().copy();
+        guest.write(0, block(2).repeat(blocks)).await.unwrap();
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().set_latency(SLOW_DRIVE..=SLOW_DRIVE));
+        let prompt = async {
+            execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
+            snapshot(&cluster, "disk", "new").await;
+            std::future::pending::<()>().await;
+        };
+        select(pin!(prompt), pin!(cluster.sleep(delay))).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.machine(stale).drive().restore(&backup);
+        cluster.nodes().filter(|&node| node != gone).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+
+        let is_alarmed = has(&stakes(&cluster, &[gone]).await.last_copies, "disk");
+        assert_eq!(is_refused_without_yes(&cluster, &[gone]).await, is_alarmed);
+        if is_alarmed {
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[gone]), yes: true }).await;
+        }
+        cluster.until_healthy(RECOVERY).await;
+        let bytes = open(&cluster, "disk").await.read(0, blocks * BLOCK).await.unwrap();
+        assert!(bytes == block(2).repeat(blocks), "wrong answer");
+        expect_three_copies(&cluster, "disk").await;
+        is_alarmed
+    })
+}
+
+/// Tries cuts all through the write-back, and with several seeds, since what a cut tears is a matter of chance.
+fn first_false_alarm(blocks: usize) -> Option<(u64, Duration)> {
+    let mut cuts = (1..=4).flat_map(|seed| (0..30).map(move |step| (seed, step * SLOW_DRIVE / 2)));
+    cuts.find(|&(seed, delay)| is_alarmed_after_power_cut(seed, blocks, delay))
+}
+
+// Known issue: bug 143.
+#[test]
+#[should_panic(expected = "a staged write that is in its object already was taken for lost")]
+fn a_removal_within_two_losses_is_harmless_although_a_power_cut_followed_a_promotion() {
+    let alarm = first_false_alarm(256);
+    assert_eq!(alarm, None, "a staged write that is in its object already was taken for lost");
+}
+
+// Known issue: bug 143.
+#[test]
+#[should_panic(expected = "a torn block that the log still has was taken for lost")]
+fn a_removal_within_two_losses_is_harmless_although_a_power_cut_tore_an_overwrite() {
+    assert_eq!(first_false_alarm(4), None, "a torn block that the log still has was taken for lost");
+}
+
+#[test]
+fn a_removal_within_two_losses_is_harmless_after_a_power_cut_between_write_backs() {
+    for blocks in [4, 256] {
+        for delay in [Duration::ZERO, 2 * QUIET] {
+            assert!(!is_alarmed_after_power_cut(1, blocks, delay), "false alarm: {blocks} blocks, {delay:?}");
+        }
     }
 }
