@@ -123,3 +123,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [140](140-advice-to-remove-a-running-node.md) | `status` calls an emptied, running node "not answering", and advises removing it | **open** |
 | [141](141-sigterm-without-keepers.md) | A SIGTERM loses a reserved `writeback` disk's answered writes if its keepers are gone | **open** |
 | [142](142-long-read-hangs-up.md) | A long read with simple replies that fails midway makes the gateway hang up | **open** |
+| [143](143-false-last-copies-after-a-power-cut.md) | After a power cut, a harmless removal is said to take a disk's last copies | **open** |
+| [144](144-rejoin-trusts-an-unread-copy.md) | Hosts that rejoin drop the last good copies of a block that has rotted unread | fixed |
+| [145](145-rejoin-drops-a-copy-before-it-is-used.md) | Hosts that rejoin drop the last good copies of a block that the survivor could not mend | **open** |
+| [146](146-salvage-without-room.md) | A disk that is salvaged with no room for its latest writes can't be read | **open** |
