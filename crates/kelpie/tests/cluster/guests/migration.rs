@@ -177,6 +177,28 @@ fn a_migration_over_vhost_survives_a_crash_of_the_source_at_each_step() {
     survives_restarts_at_each_step(Vhost, "writethrough", |cluster, node| cluster.kill(&[node]));
 }
 
+/// The test above lets the guest be stranded. This one spares the one moment that excuses that, so it must arrive.
+#[test]
+fn a_migration_over_vhost_finishes_unless_the_source_crashes_just_before_its_hand_over() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let vm = busy_guest(&cluster, Vhost);
+    let crash = |cluster: &mut Cluster, step, running: Option<&Vm>| {
+        if step == Step::Copied {
+            let is_handed_over = || cluster.log(0).contains("handed a migrating guest over");
+            until("the source's node to hand the guest over", is_handed_over, |&is_so| is_so);
+        }
+        let nodes: &[usize] = if matches!(step, Step::Allowed | Step::Resumed) { &[0, 1] } else { &[0] };
+        for &node in nodes {
+            cluster.kill(&[node]);
+            cluster.revive(&[node]);
+            running.into_iter().for_each(files::await_progress);
+        }
+        true
+    };
+    let vm = migrate(&mut cluster, Vhost, (vm, 0), |_| false, crash);
+    files::finish(&cluster, vm);
+}
+
 /// Returns the source's QEMU and the destination's. The source's node is left dead.
 fn strand(cluster: &mut Cluster) -> (Vm, Vm) {
     let source = busy_guest(cluster, Vhost);
