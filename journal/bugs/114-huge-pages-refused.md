@@ -2,7 +2,7 @@
 
 Status: open.
 
-Known issue: vhost-user should need only guest memory that is shared, but the node refuses huge pages, `memory-backend-file` and `seal=off`. Such a VM has to use NBD, and must be changed before its node is upgraded.
+Known issue: Using vhost-user should need only guest memory that is shared, but the node refuses huge pages, `memory-backend-file` and `seal=off`. Such a VM has to use NBD, and must be changed before its node is upgraded.
 
 ## How it showed
 

@@ -2,12 +2,14 @@
 
 Status: open.
 
-Known issue: if the power fails while a disk is being written back, and then one host stays away and another is rolled back or emptied, the `member remove` that `status` advises may be refused, saying that the host has the disk's last copies when it hasn't. With `--yes` nothing is then lost, but the warning can't be told from a true one.
+Known issue: if the power fails while a disk is being written back, and one host then stays away, above all if another is rolled back or emptied, the `member remove` that `status` advises may be refused, saying that the host has the disk's last copies when it hasn't. With `--yes` nothing is then lost, but the warning can't be told from a true one.
 
 ## How it showed
 
 In 2 of 21 trials with four real nodes under load, each time after a power cut of all four. One host was gone, and another was rolled back in one trial and emptied in the other.
 `member remove` exited 1 and listed one disk in `last_copies`, in the second trial at every try for 35 s. After `--yes`, every byte was right and `check` found nothing.
+
+At 8cfc595 it came five times, in 3 of 11 trials on four to seven nodes. Once, no second host had been rolled back or emptied. That case wasn't traced, has no test of its own, and may have another cause.
 
 ## Cause
 
