@@ -251,11 +251,12 @@ impl Epoch {
 /// them are `unproven`: rebooted, rolled back or emptied.
 ///
 /// Two voters at most are left out of a decision that gives them up. With fewer than five, the rest are so few that
-/// they may all be lost later, and then a removed voter takes the old epoch for the newest.
+/// they may all be lost later: one of three, or two of four. Those that were given up may have run on unaware, and
+/// take the old epoch for the newest. The same goes for a log's keepers and its roster.
 pub fn may_be_superseded(voters: usize, unproven: usize) -> bool {
     match voters {
-        ..3 => unproven > 0,
-        3..5 => unproven >= 2,
+        ..4 => unproven > 0,
+        4 => unproven >= 2,
         5.. => false,
     }
 }

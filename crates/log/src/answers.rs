@@ -111,11 +111,19 @@ impl Answers {
         // Two hosts may both have been rolled back, to an epoch that had no others. Restamped on their word, an
         // old roster would outrank the real one. Nothing could commit without a third anyway.
         let is_corroborated = placement_is_current && self.hosts() >= COPIES;
-        if is_corroborated && !self.is_epoch_in_doubt() && nobody_refused && is_clear {
+        let is_in_doubt = self.is_epoch_in_doubt() || roster.sets().any(|set| self.is_set_in_doubt(set));
+        if is_corroborated && !is_in_doubt && nobody_refused && is_clear {
             Verdict::Weak
         } else {
             Verdict::TooFew
         }
+    }
+
+    /// Whether two of a small set may have been given up, and the rest rolled back to before that, however many the
+    /// voters are. An epoch that lists the present incarnations is newer than the rollback, and would say so.
+    fn is_set_in_doubt(&self, set: &[Seat]) -> bool {
+        let is_unlisted = |seat: &&Seat| self.by_node.get(&seat.node).is_some_and(|it| it.is_unlisted);
+        may_be_superseded(set.len(), set.iter().filter(is_unlisted).count())
     }
 
     /// Whether the cluster may have gone on without some of these nodes, and the others been rolled back to before

@@ -53,8 +53,8 @@ mod tests {
             &[Seated, Seated, Seated, Silent, Silent],
             &[Unproven; 5],
             &[Unproven, Unproven, Unproven, Gone, Gone],
-            &[Seated, Seated, Unproven],
-            &[Seated, Seated, Gone],
+            &[Seated, Seated, Seated, Unproven],
+            &[Seated; 3],
             &[Seated],
         ];
         enough.iter().for_each(|votes| assert!(is_quorum(votes, false), "{votes:?}"));
@@ -70,8 +70,10 @@ mod tests {
 
     #[test]
     fn fewer_than_five_need_confirmation_if_all_who_gave_some_up_may_have_forgotten_it() {
-        let in_doubt: [&[Vote]; 8] = [
+        let in_doubt: [&[Vote]; 10] = [
             &[Unproven],
+            &[Seated, Seated, Unproven],
+            &[Seated, Seated, Gone],
             &[Unproven, Gone, Gone],
             &[Seated, Gone, Gone],
             &[Seated, Unproven, Gone],

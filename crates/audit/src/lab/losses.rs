@@ -82,11 +82,11 @@ impl Nemesis<'_> {
         })
     }
 
-    /// Follows the advice to confirm the voters, but only if they are three or four, and two may have forgotten
-    /// something. In any other case health must return without it.
+    /// Follows the advice to confirm the voters, but only if they are three or four, of which fewer than three are
+    /// above doubt, and the status lists the present members. In any other case health must return without it.
     pub(super) fn confirm_voters_if_due(&self) {
         let doubted: Vec<_> = self.doubted.iter().chain(&self.rotten).map(|&it| cluster::name(it)).collect();
-        if doubted.len() < 2 {
+        if doubted.is_empty() {
             return;
         }
         let kelpie = &self.recorder.kelpie;
@@ -99,7 +99,7 @@ impl Nemesis<'_> {
         let Some((status, node)) = kelpie.members().into_iter().find_map(advice) else { return };
         let voters = status["voters"].as_array().map_or(&[][..], Vec::as_slice);
         let in_doubt = voters.iter().filter(|&voter| doubted.iter().any(|name| voter == name)).count();
-        if (3..5).contains(&voters.len()) && in_doubt >= 2 {
+        if (3..5).contains(&voters.len()) && voters.len() - in_doubt < 3 && self.lists_the_members(&status) {
             let outcome = kelpie.run(&node, "cluster confirm-voter", COMMAND_TIMEOUT);
             self.recorder.tally(if outcome.exit == Some(0) {
                 "confirm-voter"
@@ -109,8 +109,19 @@ impl Nemesis<'_> {
         }
     }
 
+    /// What the advice has an operator check: no node that was removed is listed, and none that has joined is missing.
+    fn lists_the_members(&self, status: &serde_json::Value) -> bool {
+        let nodes = status["nodes"].as_array().map_or(&[][..], Vec::as_slice);
+        let is_listed = |node: usize| nodes.iter().any(|it| it["name"] == cluster::name(node));
+        let has_joined =
+            |node| self.recorder.kelpie.query(&self.cluster.trial.endpoint(node), "status").is_some();
+        self.removed.iter().all(|node| self.members.contains(node) || !is_listed(*node))
+            && self.members.iter().all(|&node| is_listed(node) || !has_joined(node))
+    }
+
     /// One command must do. It is repeated only if its outcome is unknown.
     fn remove(&mut self, nodes: &[usize]) {
+        self.removed.extend(nodes);
         let names: Vec<_> = nodes.iter().copied().map(cluster::name).collect();
         let line = format!("member remove {} --yes", names.join(" "));
         let (kelpie, journal) = (&self.recorder.kelpie, &self.recorder.journal);

@@ -34,6 +34,8 @@ pub struct Nemesis<'a> {
     pub silent: Vec<usize>,
     /// Nodes that have been rebooted, emptied or rolled back since the cluster was last healthy.
     pub doubted: BTreeSet<usize>,
+    /// Nodes that have been removed. Their machines may have joined again since.
+    pub removed: BTreeSet<usize>,
     /// How many rounds of the scenario are over.
     pub rounds: usize,
     /// Whether there has been no fault since the cluster was last healthy.
@@ -56,6 +58,7 @@ impl<'a> Nemesis<'a> {
             full: Vec::new(),
             silent: Vec::new(),
             doubted: BTreeSet::new(),
+            removed: BTreeSet::new(),
             rounds: 0,
             settled: true,
             stuck: false,

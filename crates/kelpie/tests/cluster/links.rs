@@ -13,7 +13,8 @@ fn three_hosts_bear_a_broken_link_and_an_emptied_drive_together() {
         let image = cluster.fill("vm", 16 * MIB);
         cluster.drop_packets(0, "input", "ip saddr 10.91.0.2");
         cluster.destroy(&[2]);
-        cluster.revive(&[2]);
+        cluster.spawn(2);
+        cluster.confirm_voters();
         cluster.assert_heals(&[("vm", &image)]);
     });
 }

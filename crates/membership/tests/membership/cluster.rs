@@ -325,7 +325,7 @@ impl History {
 pub fn needs_confirming(view: &View, met: &[(NodeId, Incarnation)]) -> bool {
     let is_seated =
         |&&(node, it): &&(_, _)| view.member(node).is_some_and(|seat| seat.voter_incarnation == it);
-    matches!((view.voters.len(), met.iter().filter(is_seated).count()), (1, 0) | (3, ..=1) | (4, ..=2))
+    matches!((view.voters.len(), met.iter().filter(is_seated).count()), (1, 0) | (3 | 4, ..=2))
 }
 
 fn complaints(membership: &Membership) -> Vec<String> {

@@ -50,7 +50,7 @@ fn meet_again(story: Story, losses: &[Loss]) {
     }
     later.iter().for_each(|&index| cluster.start(index));
     cluster.run_for(secs(20));
-    if story.is_replaced && story.leavers == 2 {
+    if story.is_replaced {
         assert_eq!(cluster.confirm_voters(0), Some(Ok(())));
         cluster.run_for(secs(20));
     }
@@ -109,11 +109,11 @@ fn two_former_voters_of_three_that_were_switched_off_make_no_epoch_with_one_that
     }
 }
 
-// Known issue: bug 90.
 #[test]
-#[should_panic(expected = "former voters made an epoch")]
 fn two_former_voters_of_three_that_were_only_cut_off_make_no_epoch_with_one_that_is_lost() {
-    meet_again(Story { leavers: 2, is_replaced: false, only_cut_off: true }, &[Loss::Emptied]);
+    for story in stories(2).filter(|story| story.only_cut_off) {
+        [Loss::Emptied, Loss::RolledBack].into_iter().for_each(|loss| meet_again(story, &[loss]));
+    }
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn after_power_cut(seed: u64, count: usize, missing: usize) -> (Cluster, Vec<usi
 }
 
 #[test]
-fn three_or_four_voters_that_are_rebooted_or_emptied_in_turn_need_no_operator() {
+fn voters_that_are_rebooted_or_emptied_in_turn_need_an_operator_if_they_are_three_and_not_if_four() {
     for count in [3, 4] {
         let mut cluster = Cluster::formed(1, count);
         for turn in 0..2 * count {
@@ -101,7 +101,10 @@ fn three_or_four_voters_that_are_rebooted_or_emptied_in_turn_need_no_operator() 
                 cluster.machine(turn % count).drive().wipe();
             }
             cluster.start(turn % count);
-            cluster.settle(secs(5));
+            match count {
+                3 => cluster.settle_once_confirmed((turn + 1) % count, secs(5)),
+                _ => _ = cluster.settle(secs(5)),
+            }
         }
     }
 }

@@ -47,7 +47,10 @@ fn an_empty_folder_takes_over_its_name_at_once_and_founds_nothing() {
         cluster.machine(0).kill();
         cluster.machine(0).drive().wipe();
         cluster.start(0);
-        cluster.settle(secs(2));
+        match cluster.hosts.len() {
+            3 => cluster.settle_once_confirmed(1, secs(2)),
+            _ => _ = cluster.settle(secs(2)),
+        }
         assert!(cluster.newest().member(old).is_none());
         assert_eq!(cluster.newest().members.len(), cluster.hosts.len());
         assert_eq!(cluster.history.borrow().foundings, 1);

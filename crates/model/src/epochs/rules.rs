@@ -14,8 +14,8 @@ pub enum Rule {
     SoleVoterMustBeSeated,
     /// Three or four voters are "everybody" without an operator's word, however few of them are seated.
     FewVotersNeedConfirmation,
-    /// Two of three voters are given up together, and both run on. The code can only assume this rule: bug 90.
-    OneOfTwoGoneIsSwitchedOff,
+    /// Three voters need that word only if two of them aren't seated, as four do.
+    OneOfThreeNeedsConfirmation,
     /// Any number of voters may be excused for being emptied or removed.
     AtMostTwoGone,
     /// Answers count from incarnations, and empty data directories, that began after the round did.

@@ -109,7 +109,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::SoleVoterMustBeSeated, UP_FROM_ONE),
     (Rule::FewVotersNeedConfirmation, THREE_TWO_RETIRED),
     (Rule::FewVotersNeedConfirmation, FOUR_EMPTIED_TWO_RETIRED),
-    (Rule::OneOfTwoGoneIsSwitchedOff, THREE_TWO_RETIRED),
+    (Rule::OneOfThreeNeedsConfirmation, THREE_TWO_RETIRED),
     (Rule::AtMostTwoGone, THREE_GONE),
     (Rule::OnlyProbedIncarnations, THREE),
     (Rule::VoteOnlyInOwnEpoch, THREE),

@@ -65,13 +65,9 @@ impl Epochs {
             }
             Action::Repair { host } => Self::repair(&mut state.hosts[host], newest)?,
             Action::Retire { host } => {
-                let gone = state.hosts.iter().filter(|host| host.directory == Directory::Gone).count();
                 let host = &mut state.hosts[host];
                 (host.directory == Directory::Gone && !host.is_rolled_back && newest >= host.repaired_in)
                     .then_some(())?;
-                if (gone, self.voter_count(0)) == (2, 3) && self.keeps(Rule::OneOfTwoGoneIsSwitchedOff) {
-                    host.end_incarnation();
-                }
                 (host.directory, host.repaired_in, host.is_retired) = (Directory::Intact, 0, true);
             }
         }
@@ -148,8 +144,9 @@ impl Epochs {
         let everybody_answered =
             self.silent(state, round) <= usize::from(!self.keeps(Rule::SilenceExcusesNobody));
         let few_are_gone = gone < QUORUM.min(voters) || !self.keeps(Rule::AtMostTwoGone);
-        // Among three or four, two voters can have been the only ones to store a decision.
-        let may_be_superseded = (3..5).contains(&voters) && voters - seated >= 2;
+        // All but two of the voters can have been the only ones to store a decision.
+        let stored_by = if voters == 3 && self.keeps(Rule::OneOfThreeNeedsConfirmation) { 1 } else { 2 };
+        let may_be_superseded = (3..5).contains(&voters) && voters - seated >= stored_by;
         let is_confirmed = state.is_confirmed[round] || !self.keeps(Rule::FewVotersNeedConfirmation);
         seated >= needed || (everybody_answered && few_are_gone && (is_confirmed || !may_be_superseded))
     }

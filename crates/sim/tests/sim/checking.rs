@@ -106,6 +106,7 @@ fn a_quick_check_finds_copies_that_are_missing_or_behind() {
         cluster.machine(2).reboot();
         cluster.machine(2).drive().restore(&older);
         cluster.start(2);
+        cluster.confirm_voters().await;
         cluster.sleep(2 * QUIET).await;
         let report = check_all(&cluster, QUICK).await;
         assert_eq!((report.degraded, report.bytes_read), (2, 0), "{report:?}");

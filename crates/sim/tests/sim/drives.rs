@@ -145,6 +145,7 @@ fn a_keeper_with_bad_sectors_starts_and_is_repaired_by_its_peers() {
         assert_eq!(cluster.member(2).exit_reason(), None);
         cluster.destroy(0);
         cluster.start(0);
+        cluster.confirm_voters().await;
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, 20, 1).await;
     });

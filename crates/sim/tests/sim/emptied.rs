@@ -37,6 +37,7 @@ fn no_write_is_saved_in_files_that_have_just_been_deleted() {
         let write = cluster.rt().timeout(secs(5), guest.write(0, block(2))).await;
         assert!(write.is_err(), "a write was answered with two copies");
         cluster.start(2);
+        cluster.confirm_voters().await;
         cluster.until_healthy(RECOVERY).await;
         assert!(matches!(read_number(&guest, 0).await, 1 | 2));
     });

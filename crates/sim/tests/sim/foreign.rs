@@ -153,6 +153,7 @@ fn expect_copied_files_refused(prefix: &str) {
 
         drive.restore(&own);
         cluster.start(2);
+        cluster.confirm_voters().await;
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
     });
@@ -184,6 +185,7 @@ fn another_clusters_store_is_refused_beside_a_good_head_too() {
         }
         cluster.destroy(2);
         cluster.start(2);
+        cluster.confirm_voters().await;
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
     });

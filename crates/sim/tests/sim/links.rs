@@ -309,7 +309,7 @@ fn three_nodes_that_restart_across_a_lasting_cut_become_healthy() {
             }
             cluster.sleep(secs(5)).await;
             let operator = async {
-                if cluster.nodes().filter(|&node| cluster.machine(node).reboots() > 0).count() >= 2 {
+                if cluster.nodes().any(|node| cluster.machine(node).reboots() > 0) {
                     cluster.confirm_voters().await;
                 }
                 std::future::pending().await

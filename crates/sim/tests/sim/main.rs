@@ -10,6 +10,7 @@ mod costs;
 mod drives;
 mod emptied;
 mod failover;
+mod few_hosts;
 mod filling;
 mod fleet;
 mod following;

@@ -630,6 +630,8 @@ fn a_rolled_back_keeper_does_not_bring_a_deleted_disks_export_back() {
             cluster.machine(0).reboot();
             cluster.machine(0).drive().restore(&backup);
             restart(&cluster, 0).await;
+            assert!(cluster.server(0).open(&export).await.is_err(), "wrong answer");
+            cluster.confirm_voters().await;
             assert_eq!(cluster.server(0).open(&export).await.err(), Some(ENDED), "wrong answer");
             cluster.until_empty(RECOVERY).await;
         });
@@ -651,6 +653,7 @@ fn a_rolled_back_keeper_does_not_bring_a_deleted_disk_back_after_the_others_were
             for node in replaced {
                 cluster.destroy(node);
                 cluster.start(node);
+                cluster.confirm_voters().await;
                 cluster.sleep(secs(10)).await;
                 cluster.until_healthy(RECOVERY).await;
             }
@@ -658,6 +661,8 @@ fn a_rolled_back_keeper_does_not_bring_a_deleted_disk_back_after_the_others_were
             cluster.machine(0).reboot();
             cluster.machine(0).drive().restore(&backup);
             restart(&cluster, 0).await;
+            assert!(cluster.server(0).open(&export).await.is_err(), "wrong answer");
+            cluster.confirm_voters().await;
             assert_eq!(cluster.server(0).open(&export).await.err(), Some(ENDED), "wrong answer");
             cluster.until_empty(RECOVERY).await;
         });

@@ -3,7 +3,7 @@
 //! A set of keepers or voters goes on by itself if three of them are known to have forgotten nothing, or once
 //! all have answered. So it can wait for ever only if one of them is gone for good, and fewer than three are
 //! above doubt. A set that has lost a keeper waits for every member, so then any node that is gone for good can
-//! hold it up. And three or four voters wait to be confirmed if two of them are in doubt.
+//! hold it up. And three or four voters wait to be confirmed if fewer than three of them are above doubt.
 //!
 //! In every other case there is no operator, and health must return without one.
 
@@ -97,14 +97,18 @@ impl Nemesis {
         self.remove_if_due().await;
     }
 
-    /// Runs the `confirm-voter` that the status advises, if this is a case that needs it. The word is true, since
-    /// the nemesis never starts a folder again that has been removed or replaced.
+    /// Runs the `confirm-voter` that the status advises, if this is a case that needs it and every node that has
+    /// joined is listed. The nemesis never starts a folder again that has been removed or replaced.
     async fn confirm_if_due(&self) {
         let (server, sound) = (self.cluster.any_server().await, self.sound());
         let Some(status) = server.status().await else { return };
         let doubted = status.voters.iter().filter(|&voter| !sound.contains(voter)).count();
-        let is_due = (QUORUM..FULL_SET).contains(&status.voters.len()) && doubted >= 2;
-        if is_due && server.is_confirmation_advised().await {
+        let is_due =
+            (QUORUM..FULL_SET).contains(&status.voters.len()) && status.voters.len() - doubted < QUORUM;
+        let is_listed = |index| status.nodes.iter().any(|node| node.name == self.cluster.member(index).name);
+        let is_complete =
+            self.cluster.nodes().filter(|&it| self.cluster.try_server(it).is_some()).all(is_listed);
+        if is_due && is_complete && server.is_confirmation_advised().await {
             let outcome = server.administer(ClusterCommand::ConfirmVoter).await;
             tracing::info!("confirming the voters ended with {outcome:?}");
         }
