@@ -166,6 +166,11 @@ pub enum Refusal {
     #[error("node {node} does not answer, and its VM may still be running; if it is not, add --force")]
     NodeSilent { node: String },
     #[error(
+        "node {node} does not answer, and may still have a client on the disk; wait for it, or end that client with \
+         `kelpie disk attach --force` at another node, and then `kelpie disk detach` there"
+    )]
+    MayBeInUse { node: String },
+    #[error(
         "node {node} is out of touch, and may have cached writes that this would cost its VM; wait for it, or give them up with `kelpie disk detach --force`"
     )]
     CachedWrites { node: String },

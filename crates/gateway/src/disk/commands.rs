@@ -135,10 +135,15 @@ impl Disk {
         let is_due = vet() == Ok(Verdict::Append);
         let mut cut_off = None;
         if needs_vacancy && is_due {
-            if let Absentee::CutOff(gateway) | Absentee::Returning(gateway) =
-                self.defer_to_gateway(session).await?
-            {
-                cut_off = Some(gateway);
+            match self.defer_to_gateway(session).await? {
+                Absentee::CutOff(gateway) | Absentee::Returning(gateway) => cut_off = Some(gateway),
+                // Silence doesn't show that the client has left. An attach takes no more from it than
+                // another connection may, but these would destroy what it has saved.
+                Absentee::Silent(gateway) if !matches!(action, Action::Reservation(_)) => {
+                    let node = self.gateway.peers.view().name_of(gateway);
+                    objection.get_or_insert(Refusal::MayBeInUse { node });
+                }
+                Absentee::Silent(_) | Absentee::None => {}
             }
             self.is_vacated().await;
         }

@@ -43,7 +43,8 @@ pub(super) enum Absentee {
     Returning(NodeId),
     /// Its gateway says that it can't reach them, which may be their fault.
     CutOff(NodeId),
-    Silent,
+    /// Its gateway doesn't answer, and may be dead, paused or cut off from this node.
+    Silent(NodeId),
 }
 
 impl Disk {
@@ -60,7 +61,7 @@ impl Disk {
                 (self.invite_gateway(session, time), async || session.writer.confirm().await);
             let (absentee, slowest_round) = with_slowest(&session.rt, asking, rounds).await;
             match absentee.map_err(|Deposed| Setback::Delay)? {
-                Absentee::None | Absentee::Silent => return Ok(()),
+                Absentee::None | Absentee::Silent(_) => return Ok(()),
                 Absentee::Returning(gateway) => return Err(Setback::InUse(gateway)),
                 Absentee::CutOff(_) if slowest_round * MARGIN <= time => return Ok(()),
                 // The keepers were slow for this node too, so the gateway is yet to have a fair try.
@@ -93,7 +94,7 @@ impl Disk {
                 Ok(Claim::Sound | Claim::Weak) => Absentee::CutOff(gateway),
                 Err(_) if own_stall >= OWN_STALL => continue,
                 Err(_) if !is_sick && self.answers_like_keepers(session, gateway).await? => continue,
-                Err(_) => Absentee::Silent,
+                Err(_) => Absentee::Silent(gateway),
             });
         }
         Ok(Absentee::None)

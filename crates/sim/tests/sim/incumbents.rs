@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
-use kelpie_front::{CacheMode, Control, DiskCommand, Error, NodeState, Refusal, Ticket};
+use kelpie_front::{CacheMode, Control, DiskCommand, Error, NodeState, Refusal, ReservationCommand, Ticket};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -160,16 +160,42 @@ fn a_reserved_disk_is_neither_deleted_nor_rolled_back_while_its_gateway_is_pause
     is_refused_under_a_client(DiskCommand::Rollback { snapshot: "empty".into() }, true);
 }
 
-// Known issue: bug 115.
 #[test]
-#[should_panic(expected = "it went ahead under a paused gateway's client")]
 fn a_delete_is_refused_under_a_bare_names_client_whose_gateway_is_paused() {
     is_refused_under_a_client(DiskCommand::Delete { with_snapshots: true }, false);
 }
 
-// Known issue: bug 115.
 #[test]
-#[should_panic(expected = "it went ahead under a paused gateway's client")]
 fn a_rollback_is_refused_under_a_bare_names_client_whose_gateway_is_paused() {
     is_refused_under_a_client(DiskCommand::Rollback { snapshot: "empty".into() }, false);
+}
+
+#[test]
+fn a_dead_gateways_disk_is_rolled_back_or_deleted_once_the_refusals_advice_is_followed() {
+    let rollback = DiskCommand::Rollback { snapshot: "first".into() };
+    for command in [rollback.clone(), DiskCommand::Delete { with_snapshots: true }] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let guest = idle_guest(&cluster).await;
+            snapshot(&cluster, "disk", "first").await;
+            write_slots(&guest, 1, 2).await;
+            cluster.machine(GATEWAY).kill();
+            let (server, node) = (cluster.server(RIVAL), format!("n{RIVAL}"));
+            let refusal = Refusal::MayBeInUse { node: format!("n{GATEWAY}") };
+            assert_eq!(server.execute("disk", command.clone()).await, Err(refusal.into()));
+
+            let (owner, socket, outage) = (None, None, None);
+            let attach =
+                ReservationCommand::Attach { node: node.clone(), owner, socket, outage, force: true };
+            for step in [attach, ReservationCommand::Detach { node, force: false }] {
+                let change =
+                    async |node: Rc<Node>| node.reserve("disk", step, node.ticket("disk").await?).await;
+                server.call(change).await.unwrap().unwrap();
+            }
+            assert_eq!(server.execute("disk", command.clone()).await, Ok(()));
+            match server.open("disk").await {
+                Ok(guest) if command == rollback => expect_slots(&guest, 1, 1).await,
+                outcome => assert_eq!(outcome.err(), Some(Refusal::NoSuchDisk.into())),
+            }
+        });
+    }
 }

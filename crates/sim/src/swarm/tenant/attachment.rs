@@ -49,6 +49,13 @@ impl Tenant {
         }
     }
 
+    /// Whether there has been no fault since its last client came.
+    pub(super) fn has_sound_gateway(&self) -> bool {
+        let era =
+            self.client.as_ref().map(|busy| busy.client.era).or(self.departed.as_ref().map(|it| it.era));
+        era.is_some_and(|era| self.stage.is_calm_since(era))
+    }
+
     /// The disk has been taken from its client, if it has one. That must not happen to a healthy one.
     pub(super) fn supersede(&mut self) {
         if let Some(busy) = self.client.take() {

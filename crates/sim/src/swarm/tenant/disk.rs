@@ -115,6 +115,11 @@ impl Tenant {
             Outcome::Refused(Refusal::InUse { .. } | Refusal::Superseded)
             | Outcome::RefusedOnRepeat(Refusal::InUse { .. } | Refusal::Superseded)
             | Outcome::Unavailable => return false,
+            Outcome::Refused(Refusal::MayBeInUse { node })
+            | Outcome::RefusedOnRepeat(Refusal::MayBeInUse { node }) => {
+                assert!(!self.has_sound_gateway(), "needless error: {}: {node} was called silent", self.name);
+                return false;
+            }
             refused => panic!("wrong answer: {}: {command:?} gave {refused:?}", self.name),
         }
         self.supersede();
