@@ -1,26 +1,28 @@
 # Bug 141: a SIGTERM loses a reserved `writeback` disk's answered writes if its keepers are gone
 
-Status: open.
-
-Known issue: a node that gets SIGTERM while a reserved `writeback` disk's keepers are gone loses the unflushed writes that it has answered but not yet saved. It exits 1 and says so.
+Status: fixed.
 
 ## How it showed
 
-In comparing the promises: a SIGTERM is to save every answered write, but `docs/promises.md` says so only "while the disk's keepers are up". In the simulator, the keepers confirm a write and are killed before they get it.
-The gateway is then stopped, and reports the failure. When all are back, the write is gone. A gateway that was itself one of the keepers reported the failure too, but kept the write.
+In comparing the promises: a SIGTERM is to save every answered write first, but `docs/promises.md` said so only "while the disk's keepers are up". In the simulator, the keepers confirm a write and are killed before they get it.
+The gateway was then stopped, and reported the failure. When all were back, the write was gone.
 
 ## Cause
 
-A cached write is answered once its keepers have confirmed the gateway, and may then be in the gateway's memory alone. `Disk::shut_down` tries for 10 s to save it at the keepers, and has nowhere else to put it.
+A cached write is answered once its keepers have confirmed the gateway, and may then be in the gateway's memory alone. `Disk::shut_down` tried for 10 s to save it, and then let a timer give it up.
 
-## What was tried
+## Fix
 
-No fix yet. The gateway could put such writes on its own drive, and replay them if the log has had no other writer since. That is a new record and a new rule for takeovers, so it needs the model first.
+The node waits for as long as it takes, names each such disk in its log every 10 s, and goes on as a keeper and holder meanwhile. It asks systemd to put off the kill that `TimeoutStopSec` would bring.
+Only an operator ends the wait: by SIGKILL, by `--force`, or by removing or replacing the node. A node that was removed tries for 10 s more. One that leaves writes unsaved exits 1, and says so.
+
+Putting the writes on the gateway's own drive would let it stop at once. That needs a new record and a new rule for takeovers, and would leave them with one copy.
 
 ## Cost
 
-None.
+A node with such writes doesn't stop while their keepers are away, and holds up its host's shutdown until systemd forces that. `kelpie down` kills it after 45 s, and says what may be lost, as it did before.
 
 ## Tests
 
-`a_sigterm_saves_cached_writes_while_the_keepers_are_gone` is expected to fail. Its control, `a_sigterm_saves_cached_writes_while_the_keepers_are_up`, passes.
+`a_sigterm_saves_cached_writes_while_the_keepers_are_gone`, in the simulator, is the original case, except that the keepers now come back five minutes after the signal, and not after the exit. On real processes,
+`sigterm_waits_for_keepers_that_are_gone_and_has_systemd_wait_too` has a stand-in for systemd; no real one was tried. Both fail without the fix. `a_node_that_waits_to_save_cached_writes_stops_once_it_is_detached_by_force` and `..._once_another_has_its_name` check the ways out.

@@ -73,7 +73,7 @@ pub struct Gateway {
     stopping: Cell<bool>,
 }
 
-/// Acknowledged writes could not be saved before the node stopped.
+/// An attachment was ended before its acknowledged writes were known to be saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unsaved;
 
@@ -181,7 +181,12 @@ impl Gateway {
         loads
     }
 
-    /// Refuses further requests, saves every acknowledged write, and gives up all logs.
+    /// Whether it has answered writes that no keeper is known to have saved.
+    pub fn has_unsaved_writes(&self) -> bool {
+        self.open_disks().iter().any(|disk| disk.has_unsaved_writes())
+    }
+
+    /// Refuses further requests, saves every acknowledged write however long that takes, and gives up all logs.
     pub async fn shut_down(&self) -> Result<(), Unsaved> {
         self.stopping.set(true);
         let disks = self.open_disks();

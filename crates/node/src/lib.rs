@@ -36,7 +36,7 @@ use futures::FutureExt;
 use holder_thread::HolderThread;
 use kelpie_catalog::Catalog;
 pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
-use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service};
+use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, race};
 use kelpie_epoch::Epoch;
 use kelpie_front::{Histogram, PATIENCE};
 use kelpie_gateway::Gateway;
@@ -47,6 +47,8 @@ use kelpie_peers::Peers;
 use kelpie_types::NodeId;
 use kelpie_wal::Wal;
 
+/// How long a node that was removed or replaced still tries to hand over its logs.
+const FORMER_MEMBER_WAIT: Duration = Duration::from_secs(10);
 /// Other nodes that are stopping at the same moment may still need this one as a keeper.
 const LINGER: Duration = Duration::from_millis(200);
 
@@ -75,7 +77,9 @@ pub enum StartError {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("writes that were acknowledged but not flushed could not be saved, because too few nodes answer")]
+#[error(
+    "writes that were acknowledged but not flushed could not be saved, because an operator gave up this node or its part of a reservation"
+)]
 pub struct ShutdownError;
 
 pub struct Node {
@@ -249,13 +253,25 @@ impl Node {
             .collect()
     }
 
+    /// Whether killing the process would lose writes that it has acknowledged.
+    pub fn has_unsaved_writes(&self) -> bool {
+        self.gateway.has_unsaved_writes()
+    }
+
     /// Saves every acknowledged write and hands over all logs. The process should then end.
+    ///
+    /// It waits for keepers that are away. Only a node that is no longer a member gives up, since they may never hear it.
     pub async fn shutdown(&self) -> Result<(), ShutdownError> {
         self.stopping.set(true);
-        let saved = self.gateway.shut_down().await;
+        let given_up = async {
+            self.membership.until_former().await;
+            self.rt().sleep(FORMER_MEMBER_WAIT).await;
+            !self.has_unsaved_writes()
+        };
+        let is_saved = race(async { self.gateway.shut_down().await.is_ok() }, given_up).await;
         self.rt().sleep(LINGER).await;
         self.catalog.shut_down().await;
-        saved.map_err(|_| ShutdownError)
+        if is_saved { Ok(()) } else { Err(ShutdownError) }
     }
 
     fn rt(&self) -> &Rt {

@@ -149,6 +149,11 @@ impl Disk {
         self.gateway.rt().timeout(DEPARTURE_WAIT, vacated).await.is_ok()
     }
 
+    pub fn has_unsaved_writes(&self) -> bool {
+        self.attachment().is_some()
+            && self.session.borrow().as_ref().is_some_and(|session| session.owes_guest())
+    }
+
     /// Returns once every answered write is saved, or can't be any more because the attachment has ended.
     async fn save_answered_writes(&self) {
         loop {
@@ -165,10 +170,17 @@ impl Disk {
         }
     }
 
+    /// Waits for as long as it takes to save the answered writes, since they are nowhere else.
     pub async fn shut_down(&self) -> Result<(), Unsaved> {
-        let deadline = self.gateway.rt().now() + SHUTDOWN_PATIENCE;
-        let saved = self.gateway.rt().deadline(deadline, self.save_answered_writes()).await;
-        let _ = self.gateway.rt().deadline(deadline, self.until_marked_flushed()).await;
+        let had_unsaved_writes = self.has_unsaved_writes();
+        while self.gateway.rt().timeout(SHUTDOWN_PATIENCE, self.save_answered_writes()).await.is_err() {
+            tracing::warn!(
+                disk = self.attachment().map(|attachment| attachment.name.clone()),
+                "cannot stop until this disk's keepers have saved its cached writes; SIGKILL would lose them"
+            );
+        }
+        let was_fenced_first = had_unsaved_writes && self.attachment().is_none();
+        let _ = self.gateway.rt().timeout(SHUTDOWN_PATIENCE, self.until_marked_flushed()).await;
         self.attachment.take().inspect(|attachment| attachment.fenced.set(true));
         self.changed.notify();
         if let Some(session) = self.live_session() {
@@ -177,6 +189,6 @@ impl Disk {
             }
             session.writer.close().await;
         }
-        saved.map_err(|_| Unsaved)
+        if was_fenced_first { Err(Unsaved) } else { Ok(()) }
     }
 }

@@ -91,6 +91,8 @@ pub async fn stop(manifest: &Manifest, processes: &[Process]) -> Result {
         process.is_alive() && manifest.nodes[process.index].api.parse().is_ok_and(is_open)
     };
     let unsaved = outlast(processes, saving).await;
+    // These would wait for ever, for keepers that are about to stop.
+    unsaved.iter().for_each(|process| process.signal(Signal::KILL));
     signal_all(Signal::TERM);
     let stuck = outlast(processes, Process::is_alive).await;
     signal_all(Signal::KILL);

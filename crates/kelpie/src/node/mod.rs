@@ -123,7 +123,10 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     };
     let (ending, dismissed) = serve_guests(&exports, &nbd, &sockets, front_ends, ending).await?;
     let Some(node) = exports.node() else { return dismissed };
-    let saved = node.shutdown().await.map_err(Error::failed);
+    let saved = tokio::select! {
+        saved = node.shutdown() => saved.map_err(Error::failed),
+        never = systemd::put_off_kill(|| node.has_unsaved_writes()) => match never {},
+    };
     // `kelpie down` takes a closed API to mean that all is saved.
     if saved.is_ok() {
         drop(api);

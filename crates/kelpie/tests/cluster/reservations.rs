@@ -191,10 +191,18 @@ fn a_replaced_vm_cannot_reach_a_new_disk_of_the_same_name() {
     assert_ended(&cluster, &[0, 1], &old);
 }
 
-#[test]
-fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
+/// A write to the first block of `vm` that `node` has answered, and that its frozen keepers haven't got.
+struct CachedWrite {
+    cluster: Cluster,
+    node: usize,
+    keepers: Vec<usize>,
+    export: String,
+    client: Client,
+    data: Vec<u8>,
+}
+
+fn cache_a_write(mut cluster: Cluster) -> CachedWrite {
     // No test could freeze the keepers between their confirming a write and their getting it.
-    let mut cluster = Cluster::plan(6, &[]);
     cluster.environment.push(("KELPIE_SABOTAGE", "SkipConfirmation"));
     let mut cluster = cluster.launch();
     cluster.run("disk create vm --size 8M --cache writeback");
@@ -223,6 +231,83 @@ fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
         client = cluster.connect(node, &export);
         Err("the gateway waited for its keepers")
     });
+    CachedWrite { cluster, node, keepers, export, client, data }
+}
+
+#[test]
+fn sigterm_waits_for_keepers_that_are_gone_and_has_systemd_wait_too() {
+    let (mut cluster, folder) = (Cluster::plan(6, &[]), tempfile::tempdir().unwrap());
+    let path = folder.path().join("notify");
+    let systemd = std::os::unix::net::UnixDatagram::bind(&path).unwrap();
+    cluster.environment.push(("NOTIFY_SOCKET", path.display().to_string().leak()));
+    let (messages, heard) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let mut message = [0; 64];
+        while let Ok(length) = systemd.recv(&mut message)
+            && messages.send(message[..length].to_vec()).is_ok()
+        {}
+    });
+    let CachedWrite { mut cluster, node, keepers, export, client, data } = cache_a_write(cluster);
+    cluster.kill(&keepers);
+    drop(client);
+
+    cluster.ask_to_stop(node);
+    eventually("the node to say what it waits for", || {
+        let log = cluster.log(node);
+        assert!(!log.contains("could not be saved"), "a SIGTERM lost an answered write");
+        log.contains("cannot stop until").then_some(()).ok_or("it has said nothing")
+    });
+    assert!(heard.try_iter().any(|message| message.starts_with(b"EXTEND_TIMEOUT_USEC=")));
+
+    cluster.environment.clear();
+    keepers.iter().for_each(|&keeper| cluster.spawn(keeper));
+    assert_eq!(cluster.await_exit(node).code(), Some(0));
+    cluster.revive(&[node]);
+    let mut client = cluster.connect(node, &export);
+    assert_same(&client.read(0, BLOCK).unwrap(), &data, "the write that was cached");
+    client.flush().unwrap();
+}
+
+/// A node waits to save a cached write, and is frozen while an operator does `give_up` to it.
+fn stops_and_reports_its_loss(give_up: impl FnOnce(&mut Cluster, usize)) {
+    let CachedWrite { mut cluster, node, keepers, .. } = cache_a_write(Cluster::plan(6, &[]));
+    cluster.kill(&keepers);
+    cluster.ask_to_stop(node);
+    eventually("the node to wait", || {
+        cluster.log(node).contains("cannot stop until").then_some(()).ok_or(node)
+    });
+    cluster.freeze(&[node]);
+    cluster.environment.clear();
+    cluster.revive(&keepers);
+    cluster.await_state(node, "down");
+    give_up(&mut cluster, node);
+    cluster.thaw(&[node]);
+    assert_eq!(cluster.await_exit(node).code(), Some(1));
+    assert!(cluster.log(node).contains("could not be saved, because an operator gave up this node"));
+}
+
+#[test]
+fn a_node_that_waits_to_save_cached_writes_stops_once_it_is_detached_by_force() {
+    stops_and_reports_its_loss(|cluster, node| {
+        cluster.run(&format!("disk detach vm --node n{node} --force"));
+    });
+}
+
+#[test]
+fn a_node_that_waits_to_save_cached_writes_stops_once_another_has_its_name() {
+    stops_and_reports_its_loss(|cluster, node| {
+        cluster.run(&format!("member remove n{node} --yes"));
+        let successor = cluster.plan_node();
+        cluster.set_flag(successor, "name", format!("n{node}"));
+        cluster.spawn(successor);
+        cluster.await_state(node, "up");
+    });
+}
+
+#[test]
+fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
+    let CachedWrite { mut cluster, node, export, client: _client, data, .. } =
+        cache_a_write(Cluster::plan(6, &[]));
     cluster.kill(&cluster.all());
     cluster.environment.clear();
     cluster.revive(&cluster.all());

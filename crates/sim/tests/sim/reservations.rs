@@ -163,9 +163,13 @@ fn stop_with_a_cached_write(are_keepers_gone: bool) {
         let gone = if are_keepers_gone { keepers } else { Vec::new() };
         gone.iter().for_each(|&node| cluster.machine(node).kill());
         cluster.machine(gateway).set_isolated(false);
-        let stopped = cluster.server(gateway).shut_down().await.unwrap();
+        let keepers_return = async {
+            cluster.sleep(secs(300)).await;
+            gone.iter().for_each(|&node| cluster.start(node));
+        };
+        let server = cluster.server(gateway);
+        let stopped = futures::join!(server.shut_down(), keepers_return).0.unwrap();
 
-        gone.iter().for_each(|&node| cluster.start(node));
         restart(&cluster, gateway).await;
         cluster.until_healthy(RECOVERY).await;
         let rebooted = cluster.server(gateway).open_flushed(&export).await.unwrap();
@@ -181,9 +185,7 @@ fn a_sigterm_saves_cached_writes_while_the_keepers_are_up() {
     stop_with_a_cached_write(false);
 }
 
-// Known issue: bug 141.
 #[test]
-#[should_panic(expected = "a SIGTERM lost an answered write")]
 fn a_sigterm_saves_cached_writes_while_the_keepers_are_gone() {
     stop_with_a_cached_write(true);
 }

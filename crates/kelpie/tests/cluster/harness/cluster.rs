@@ -242,8 +242,13 @@ impl Cluster {
     /// With SIGTERM, which the node must take well.
     #[track_caller]
     pub fn stop(&mut self, node: usize) {
-        self.signal(&[node], Signal::TERM);
+        self.ask_to_stop(node);
         assert_eq!(self.await_exit(node).code(), Some(0));
+    }
+
+    #[track_caller]
+    pub fn ask_to_stop(&mut self, node: usize) {
+        self.signal(&[node], Signal::TERM);
     }
 
     /// Kills nodes, and deletes their folders.
