@@ -15,16 +15,16 @@ Linux resets the device to suspend. The node took a blank mark with unused rings
 A reset clears nothing. Only a guest that boots in a new QEMU is vouched for (`vhost/session/history.rs`). The node knows one by its asking for the disk's size before it starts a ring, which QEMU does only when it makes the device.
 A guest whose mark says that its writes are saved still reconnects as before. A hand-over records a loss, so it also follows a saved guest into a new reservation.
 
-A guest that is moved to a new QEMU *while it is suspended* looks like one that boots there. That is [bug 112](112-suspended-guest-moves.md).
+A guest that is moved to a new QEMU *while it is suspended* looks like one that boots there. That was [bug 112](112-suspended-guest-moves.md), since whose fix not even a new QEMU is vouched for.
 
 ## Cost
 
-After a loss, a reboot is no longer enough: the VM's QEMU must be stopped and started (`virsh destroy`, `virsh start`). No `kelpie` command is needed.
+After a loss, a reboot is no longer enough: the VM's QEMU must be stopped and started (`virsh destroy`, `virsh start`). Since bug 112's fix it also needs a new reservation.
 
 ## Tests
 
-`a_loss_is_forgiven_to_a_new_qemu_but_not_for_a_reset_of_the_device` and `a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation` fail without the fix.
-`a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_its_qemu_is_restarted` has a real guest. In the original case, `fsync` and reads now fail after the guest wakes. Since a node with no keepers now answers no cached write, that case loses its write by a kill under load instead; without the fix, that shows the bug too.
+`a_loss_is_forgiven_neither_for_a_reset_of_the_device_nor_to_a_new_qemu` and `a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation` fail without the fix.
+`a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_boots_in_a_new_reservation` has a real guest. In the original case, `fsync` and reads now fail after the guest wakes. Since a node with no keepers now answers no cached write, that case loses its write by a kill under load instead; without the fix, that shows the bug too.
 
 ## Attack
 

@@ -158,11 +158,6 @@ pub enum Refusal {
     NotHandedOver,
     #[error("the guest has lost cached writes; boot it again in a new QEMU")]
     ArrivedWithLoss,
-    #[error(
-        "cached writes were lost at another node, and this may be the guest that wrote them; \
-         stop it, and give it a new reservation with `kelpie disk attach --force`"
-    )]
-    LostElsewhere,
     #[error("node {node} does not answer, and its VM may still be running; if it is not, add --force")]
     NodeSilent { node: String },
     #[error(

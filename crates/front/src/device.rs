@@ -21,7 +21,7 @@ pub struct DeviceRun {
 /// Where a device whose rings have started has come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// Its QEMU is new, and its rings are unused.
+    /// Its QEMU is new, and its rings are unused. Its guest may still have been restored while it was suspended.
     Boot,
     /// Its rings are unused, but its guest may have run before, and only been suspended.
     Reset,
@@ -79,11 +79,6 @@ impl DeviceState {
     /// The latest that was let in.
     pub fn run(&self) -> Option<DeviceRun> {
         self.served.as_ref().map(|served| served.run)
-    }
-
-    /// Where that one was.
-    pub fn node(&self) -> Option<&str> {
-        self.served.as_ref().map(|served| &*served.node)
     }
 
     /// Whether the record changes anything, unless it is refused.

@@ -106,7 +106,6 @@ pub trait Exports: 'static {
     async fn open(&self, export: &str) -> Result<Self::Volume, Error>;
     /// Like `open`, for a client that is known to be waiting on no unflushed write from an earlier
     /// connection. It can't be deceived by the loss of one, so a reservation that has lost some serves again.
-    /// That isn't believed if the disk's last vhost-user device was at another node.
     async fn open_flushed(&self, export: &str) -> Result<Self::Volume, Error> {
         self.open(export).await
     }

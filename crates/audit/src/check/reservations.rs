@@ -3,7 +3,7 @@
 use super::index::Index;
 use super::report::{Report, Rule, seconds};
 use super::service::SLACK;
-use crate::history::{Admission, Attach, FaultKind, Id, Micros, NEVER, Span, Target, Volume};
+use crate::history::{Admission, Attach, FaultKind, Front, Id, Micros, NEVER, Span, Target, Volume};
 
 /// Whether the attach used a reservation, or may have met one.
 pub fn concern(index: &Index, attach: &Attach) -> bool {
@@ -39,7 +39,15 @@ pub fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     let busy =
         older.any(|other| lately.overlaps(Span { start: other.attach.span.start, end: other.open_until() }));
     let entitled = *node == term.part.node && term.covers(*span) && !busy;
-    if entitled && index.calm(lately) && matches!(admission, Admission::Refused(_) | Admission::Unknown) {
+    // Over NBD such a reservation lets its VM in, and gives it errors. Over vhost-user that is all that a refusal is.
+    let may_be_told_of_loss = attach.front == Front::Vhost
+        && first_chance_of_loss(index, term.part.id, index.volumes[&term.part.volume]) <= span.end;
+    let is_kept_out = match admission {
+        Admission::Refused(_) => !may_be_told_of_loss,
+        Admission::Unknown => true,
+        Admission::Granted | Admission::Unreachable => false,
+    };
+    if entitled && index.calm(lately) && is_kept_out {
         report.breach(Rule::Takeover, || describe("the disk was reserved for it"));
     }
 }

@@ -121,7 +121,7 @@ pub fn describe(reservation: &ReservationInfo) -> String {
         text += "; requests wait out an outage";
     }
     if reservation.writes_lost {
-        text += "; cached writes may have been lost, so it gives only errors until `kelpie disk attach --force`, or over vhost-user until the guest boots in a new QEMU";
+        text += "; cached writes may have been lost, so it gives only errors: stop the VM, discard any saved state of it, and boot it after `kelpie disk attach --force`";
     }
     text
 }

@@ -4,12 +4,14 @@
 //! |-------------------------|-----------|------------------------------|-------------------------------------|
 //! | admitted                | any       | was paused, or lost its node | unless another has been since       |
 //! | blank                   | used      | was migrated or restored     | on a hand-over of exactly its rings |
-//! | blank, in a new QEMU    | unused    | is booting                   | even if writes were lost            |
-//! | blank, in any other     | unused    | has rebooted, or woken       | unless writes were lost             |
+//! | blank, in a new QEMU    | unused    | is booting, or has woken     | unless writes were lost             |
+//! | blank, in any other     | unused    | has rebooted, or woken       | the same, and only at the same node |
 //!
 //! A guest must never carry on without writes that were answered and then lost. A disk that is opened by
 //! name caches none. A reservation remembers a loss itself, even through a migration.
 //! But it has to assume one after every crash of its node, unless the session vouches for the guest.
+//! It does so only in the first row. A guest that was saved while it was suspended is restored with unused rings,
+//! and its QEMU sends just what one that boots a guest does. So only an operator can say that a guest is new.
 
 use kelpie_front::{Exports, Origin, is_reserved};
 use tokio::time::Instant;
@@ -40,7 +42,7 @@ impl History {
 impl<E: Exports> Session<E> {
     /// QEMU brings a blank mark when the guest resets the device, which Linux also does to suspend.
     pub(super) fn keep_mark(&mut self, mark: Mark) {
-        // Its guest has never been served, so it can't have lost anything.
+        // It has never been served, so it isn't a QEMU that another has replaced.
         self.history.is_new_qemu |= matches!(self.mark.standing(), Standing::New | Standing::Booted);
         self.unsaved.keep_in(mark.clone());
         self.mark = mark;
@@ -119,7 +121,6 @@ impl<E: Exports> Session<E> {
         }
         self.history.is_taken_for_unused = true;
         if self.mark.standing() == Standing::New {
-            self.unsaved.publish();
             self.mark.set_standing(Standing::Booted);
             self.apply(Origin::Boot);
         } else {
@@ -133,7 +134,8 @@ impl<E: Exports> Session<E> {
         let earlier = if !is_reserved(&self.target.export) {
             Earlier::Unknown
         } else if self.unsaved.marked() == Writes::Saved {
-            Earlier::Flushed
+            // Any loss is this guest's own only if the log still names its device.
+            if origin == Origin::Resume { Earlier::Flushed } else { Earlier::Unknown }
         } else {
             self.unsaved.doubt();
             Earlier::Unknown

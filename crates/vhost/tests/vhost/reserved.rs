@@ -63,6 +63,12 @@ fn reserve(node: &Node) -> (PathBuf, Rc<RamDisk>) {
     (node.folder.path().join("own"), node.disks.add(EXPORT, SIZE))
 }
 
+/// What `attach --force` comes to, once the VM has been stopped.
+async fn reserve_anew(disk: &RamDisk) {
+    disk.until_clients(0).await;
+    disk.fail(0..0, IoError::WritesLost);
+}
+
 fn listen(node: &Node, outage: OutagePolicy) -> (PathBuf, Rc<RamDisk>) {
     let (socket, disk) = reserve(node);
     Server::start(node, &socket, outage);
@@ -70,7 +76,7 @@ fn listen(node: &Node, outage: OutagePolicy) -> (PathBuf, Rc<RamDisk>) {
 }
 
 #[test]
-fn a_guest_that_may_have_lost_writes_gets_errors_until_it_reboots() {
+fn a_guest_that_may_have_lost_writes_gets_errors_until_it_boots_in_a_new_reservation() {
     run(async |node, _| {
         let (socket, disk) = reserve(&node);
         let mut server = Server::start(&node, &socket, OutagePolicy::Fail);
@@ -86,6 +92,8 @@ fn a_guest_that_may_have_lost_writes_gets_errors_until_it_reboots() {
             assert_eq!([driver.ask(FLUSH, 0, 0).await, driver.ask(IN, 8, 512).await], [IOERR; 2]);
         }
         server.restart(&node, &socket, &disk, true).await;
+        assert_eq!(Driver::boot(&socket).await.ask(IN, 8, 512).await, IOERR);
+        reserve_anew(&disk).await;
         assert_eq!(Driver::boot(&socket).await.ask(IN, 8, 512).await, OK);
     });
 }
@@ -126,7 +134,7 @@ async fn lose_a_write(socket: &Path, disk: &RamDisk) -> Driver {
 }
 
 #[test]
-fn a_loss_is_forgiven_to_a_new_qemu_but_not_for_a_reset_of_the_device() {
+fn a_loss_is_forgiven_neither_for_a_reset_of_the_device_nor_to_a_new_qemu() {
     run(async |node, _| {
         let (socket, disk) = listen(&node, OutagePolicy::Fail);
         let mut driver = lose_a_write(&socket, &disk).await;
@@ -136,6 +144,8 @@ fn a_loss_is_forgiven_to_a_new_qemu_but_not_for_a_reset_of_the_device() {
 
         // It was reset while its node was away.
         assert_eq!(Driver::start(&socket).await.ask(FLUSH, 0, 0).await, IOERR);
+        assert_eq!(Driver::boot(&socket).await.ask(FLUSH, 0, 0).await, IOERR);
+        reserve_anew(&disk).await;
         assert_eq!(Driver::boot(&socket).await.ask(FLUSH, 0, 0).await, OK);
     });
 }
@@ -158,14 +168,22 @@ fn a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation() {
     });
 }
 
+/// The log then lets a new QEMU in, but no guest that has only reset its device.
+async fn end_a_guest_with_a_loss(socket: &Path, disk: &RamDisk) {
+    lose_a_write(socket, disk).await.stop_ring().await;
+    reserve_anew(disk).await;
+}
+
 /// The firmware starts the rings of a disk that it doesn't read, and the kernel then resets the device.
 #[test]
 fn a_qemu_is_still_new_after_a_restart_of_its_node_before_its_first_request() {
     run(async |node, _| {
         let (socket, disk) = reserve(&node);
         let server = Server::start(&node, &socket, OutagePolicy::Fail);
+        end_a_guest_with_a_loss(&socket, &disk).await;
         let mut driver = Driver::boot(&socket).await;
         server.restart(&node, &socket, &disk, false).await;
+        reserve_anew(&disk).await;
         driver.connect(&socket).await;
         driver.start_ring().await;
         driver.reset_device().await;
@@ -177,7 +195,7 @@ fn a_qemu_is_still_new_after_a_restart_of_its_node_before_its_first_request() {
 fn a_qemu_is_still_new_if_its_guest_has_only_had_errors_in_an_outage() {
     run(async |node, _| {
         let (socket, disk) = listen(&node, OutagePolicy::Fail);
-        disk.fail(0..SIZE, IoError::WritesLost);
+        end_a_guest_with_a_loss(&socket, &disk).await;
         let mut driver = Driver::boot(&socket).await;
         disk.refuse_clients(Some(Error::Unavailable));
         tokio::time::pause();
@@ -189,9 +207,7 @@ fn a_qemu_is_still_new_if_its_guest_has_only_had_errors_in_an_outage() {
     });
 }
 
-// Known issue: bug 112.
 #[test]
-#[should_panic(expected = "its flush succeeded over a lost write")]
 fn a_loss_follows_a_guest_that_is_saved_while_it_is_suspended() {
     run(async |node, _| {
         let (socket, disk) = listen(&node, OutagePolicy::Fail);
@@ -204,12 +220,29 @@ fn a_loss_follows_a_guest_that_is_saved_while_it_is_suspended() {
     });
 }
 
+/// It is let in, but its node dies before the disk has told it of the loss.
 #[test]
-fn a_loss_is_forgiven_only_if_none_of_the_guests_rings_has_been_used() {
+fn a_restart_does_not_hide_a_loss_from_a_guest_that_has_just_woken_in_a_new_qemu() {
+    run(async |node, _| {
+        let (socket, disk) = reserve(&node);
+        let server = Server::start(&node, &socket, OutagePolicy::Fail);
+        disk.hold(0..SIZE);
+        let mut woken = Driver::boot(&socket).await;
+        woken.submit(0, IN, 0, 512);
+        disk.until_calls(|calls| !calls.is_empty()).await;
+        server.restart(&node, &socket, &disk, false).await;
+        woken.connect(&socket).await;
+        woken.start_ring().await;
+        assert_eq!([woken.answer().await.1, woken.ask(FLUSH, 0, 0).await], [IOERR; 2]);
+    });
+}
+
+#[test]
+fn a_guest_is_taken_to_boot_only_if_none_of_its_rings_has_been_used() {
     for (answered, status) in [(0, Some(OK)), (5, None)] {
         run(async |node, _| {
             let (socket, disk) = listen(&node, OutagePolicy::Fail);
-            disk.fail(0..SIZE, IoError::WritesLost);
+            end_a_guest_with_a_loss(&socket, &disk).await;
             let mut first = Driver::boot(&socket).await;
             let mut second = first.second_ring_after(answered).await;
             tokio::time::pause();

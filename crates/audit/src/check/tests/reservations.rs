@@ -95,6 +95,24 @@ fn a_vm_is_not_refused_its_own_disk() {
 }
 
 #[test]
+fn a_vhost_guest_that_boots_is_given_errors_only_if_cached_writes_may_have_been_lost() {
+    let cases = [
+        (Front::Vhost, true, FaultKind::Kill, true),
+        (Front::Vhost, true, FaultKind::Stop, false),
+        (Front::Vhost, false, FaultKind::Kill, false),
+        (Front::Nbd, true, FaultKind::Kill, false),
+    ];
+    for (front, writeback, fault, allowed) in cases {
+        let (mut story, part) = reserved(writeback, false);
+        story.fault(fault, "n0", span(2, 3)).events.push(Event::Healthy(30 * SECOND));
+        story.try_export(part, "n0", 200, Admission::Refused("status 1".into()));
+        let Some(Event::Attach(attach)) = story.events.last_mut() else { unreachable!() };
+        attach.front = front;
+        if allowed { story.passes() } else { story.breaks(Rule::Takeover) }
+    }
+}
+
+#[test]
 fn what_an_older_connection_left_never_lands_after_a_newer_is_let_in() {
     let (mut story, part) = reserved(false, false);
     let old = story.open(part, "n0", 1);

@@ -95,18 +95,11 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<Connection, Error> {
         let pass = self.pass_for(export, meta)?;
-        // A guest that is migrated while it is suspended looks like one that boots at the destination.
-        let me = self.peers.view().name_of(self.peers.me());
-        let may_have_moved = meta.device.node().is_some_and(|node| node != me);
-        if is_flushed && may_have_moved && meta.reservation.as_ref().is_some_and(|held| held.writes_lost) {
-            return Err(Refusal::LostElsewhere.into());
-        }
-        let is_flushed = is_flushed && !may_have_moved;
         let disk = self.disk(export.disk);
         // The older connection always wins, or two QEMUs that reconnect would take turns to write.
         let is_free = || disk.connection(|other| other.part == pass.part).is_none().then_some(());
         if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_free)).await.is_err() {
-            return Err(Refusal::InUse { node: me }.into());
+            return Err(Refusal::InUse { node: self.peers.view().name_of(self.peers.me()) }.into());
         }
         let connection = Connection::new(disk, pass, meta, is_flushed);
         let started = self.rt().deadline(deadline, connection.start(meta)).await;

@@ -277,7 +277,8 @@ impl Router {
     }
 
     fn end_for_lost_writes(&self) {
-        let cause = "cached writes may have been lost; restart the VM's QEMU, over NBD after `kelpie disk attach --force`";
+        let cause = "cached writes may have been lost; stop the VM, discard any saved state of it, \
+                     and boot it after `kelpie disk attach --force`";
         self.end_because(IoError::WritesLost, cause);
     }
 }

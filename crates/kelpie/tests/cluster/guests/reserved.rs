@@ -155,23 +155,39 @@ fn a_qemu_that_reconnects_over_nbd_never_gets_a_flush_answered_over_a_lost_write
     assert_eq!(cluster.run("disk show vm")["reservation"]["writes_lost"], true);
 }
 
+const ADVICE: &str = "discard any saved state of it, and boot it after `kelpie disk attach --force`";
+
+/// A new QEMU is refused too, since it may have restored a suspended guest. Returns one that is served.
+fn boot_as_advised(cluster: &Cluster, disk: &str) -> Vm {
+    until("the guest to have left", || cluster.run("disk show vm"), |disk| disk["attached_to"].is_null());
+    Vm::boot(disk).run(ALL_FAIL);
+    assert!(cluster.log(GATEWAY).contains(ADVICE));
+    let api = cluster.flag(GATEWAY, "api");
+    cluster
+        .shell(&format!("KELPIE_API={api} KELPIE_SECRET_FILE=secret $KELPIE disk show vm >&2"))
+        .says(ADVICE);
+    Vm::boot(&Vhost.attach(cluster, GATEWAY, "--force"))
+}
+
 #[test]
-fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_its_qemu_is_restarted() {
+fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_boots_in_a_new_reservation() {
     let (mut cluster, _sockets) = start("writeback");
     let (vm, disk) = outlives_a_restart_but_not_a_loss(&mut cluster, Vhost);
-    let works = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct conv=fsync";
     // To the node, this is no different from suspending and waking.
     vm.reboot();
     vm.run(ALL_FAIL);
     drop(vm);
-    until("the guest to have left", || cluster.run("disk show vm"), |disk| disk["attached_to"].is_null());
-    let vm = Vm::boot(&disk);
-    vm.run(works);
+    let vm = boot_as_advised(&cluster, &disk);
+    // `lose_writes` writes zeros, and only to the first 999 blocks.
+    let sum = "dd if=/dev/vda bs=1M count=16 iflag=direct status=none | md5sum";
+    let saved = vm.run(&format!(
+        "(head -c 4091904 /dev/zero; head -c 8388608 /dev/urandom) | dd of=/dev/vda bs=64k conv=fsync status=none && {sum}"
+    ));
 
     lose_writes(&mut cluster, &vm);
     drop(vm);
     cluster.revive(&[GATEWAY]);
-    Vm::boot(&disk).run(works);
+    assert_eq!(boot_as_advised(&cluster, &disk).run(sum), saved);
 }
 
 #[test]
