@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: a vhost-user guest that is stranded at the end of a migration starts to run if the destination's node then stops or dies. It has no disk, but some of its memory may be stale. Kill a stranded QEMU before restarting its node.
+Known issue: if the nodes at both ends of a vhost-user migration are away at the moment that it ends, the guest runs at the destination. It has no disk, but some of its memory may be stale. Kill that QEMU, and resume the guest at the source.
 
 ## How it showed
 
@@ -17,12 +17,14 @@ On a hang-up QEMU drops the log of written pages unread, and gives the next sess
 - A log that comes after logging has begun gets all of the guest's memory marked (`vhost/memory.rs`).
 - If the node isn't back by the end, there is no hand-over, and the destination serves nothing ([bug 23](23-migration-repeats-a-write.md)). A hand-over waits until QEMU has cleared the log.
 - Serving nothing wasn't enough. With only that, a guest whose source's node was killed at random ran on at the destination, and failed one of its own checks of its files. So the node now offers the status messages, and holds back its answer to the one that QEMU sends before it runs the guest (`vhost/status.rs`).
-  QEMU before 7.2 doesn't send it, and 7.2 runs the guest without its disk if the destination's node dies during the wait.
+  QEMU before 7.2 doesn't send it.
+- QEMU also runs the guest if its back end hangs up. So the first bytes of a held answer carry the node's own end of the connection, which QEMU keeps. The connection then outlives the node, and QEMU waits until it is killed.
 - An idle guest's rings would look the same at a later hand-over. So each start puts a random number in a spare entry of each used ring, which the hand-over covers. A ring whose entries all have different heads has no spare one, and goes without.
 
 ## Cost
 
 After a restart QEMU sends all memory again: 464 MiB in the original case, against 244. Every migration's pause is longer by two commits.
+If the destination's node dies during those, its QEMU waits for ever, and the guest must be resumed at the source. `disk show` can't report that.
 
 ## Tests
 
@@ -33,5 +35,14 @@ In the original case the file is right at the destination if the node is back. I
 
 ## Attack
 
-A review stopped the destination's node while it held a real guest, and QEMU ran the guest. QEMU 7.2 ignores a device that fails to start, so no node can prevent that. `a_stranded_guest_does_not_run_when_the_destinations_node_stops` is expected to fail.
+A review stopped the destination's node while it held a real guest, and QEMU ran the guest. `a_stranded_guest_does_not_run_when_the_destinations_node_stops` showed that, and now passes, as does `..._dies`.
 It also read the log's handling with several devices, a cancelled migration and a resized log, and found nothing.
+
+## What is left
+
+A QEMU that has no connection when its guest arrives asks nobody, and runs it. That guest lacks pages only if the source's node was away too, and it can write nothing to its disk. `a_guest_that_moves_while_both_nodes_are_away_does_not_run` is expected to fail.
+
+By QEMU 7.2's source, the source's node can't leave the guest in a state that won't load. On a hang-up QEMU takes the ring's index from the guest's own used ring and sends that page again, so the two always agree; a bad available index only marks the device as broken.
+
+One fix hasn't been tried. Every new QEMU could be given the node's end of the connection when it makes its device, and so block if that node has died since. But it could then never reconnect:
+one restart of the destination's node would fail any migration, with any QEMU, and would freeze a VM whose guest had yet to start a hot-plugged disk.

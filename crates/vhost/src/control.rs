@@ -56,6 +56,7 @@ pub type Message = (Command, oneshot::Sender<u64>);
 pub struct Control {
     pub messages: mpsc::Receiver<Message>,
     stream: UnixStream,
+    closing: Shutdown,
 }
 
 impl Control {
@@ -80,14 +81,19 @@ impl Control {
                 warn!(error = %end, "refused a vhost-user client");
             }
         })?;
-        Ok(Self { messages, stream })
+        Ok(Self { messages, stream, closing: Shutdown::Both })
+    }
+
+    /// For a node that is stopping: a QEMU whose guest is being kept from running must see no hang-up.
+    pub fn leave_waiting(&mut self) {
+        self.closing = Shutdown::Read;
     }
 }
 
 impl Drop for Control {
     fn drop(&mut self) {
         // It fails only if the client has gone, and then so has the thread.
-        let _ = self.stream.shutdown(Shutdown::Both);
+        let _ = self.stream.shutdown(self.closing);
     }
 }
 

@@ -2,11 +2,18 @@
 //!
 //! They are offered for one reason. QEMU asks for the status once it has started the rings, and runs its guest only
 //! when it has the answer. So a guest that may have arrived without some of its pages can be kept from running.
+//!
+//! QEMU also runs it on a hang-up. So an answer that has to wait is begun at once, and its first bytes carry the node's
+//! own end of the connection. QEMU keeps the descriptors that it was last sent, so the connection then outlives the node.
+//! The rest of the answer carries another descriptor, which takes that one's place.
 
-use std::io::{self, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use vhost::vhost_user::message::{FrontendReq, VhostUserHeaderFlag};
 use vhost::vhost_user::{Error, Result};
 
@@ -29,15 +36,21 @@ impl Status {
         let (code, flags, size) = (word()?, word()?, word()?);
         match (code == u32::from(FrontendReq::GET_STATUS), size) {
             (true, 0) => {
+                let answer = encode_reply(code, self.0);
+                if may_run()? {
+                    return write(stream, &answer);
+                }
+                let (first, rest) = answer.split_at(size_of::<u32>());
+                send_with(stream, first, stream.as_fd())?;
                 while !may_run()? {
                     pause_unless_hung_up(stream)?;
                 }
-                reply(stream, code, self.0)
+                send_with(stream, rest, eventfd(0, EventfdFlags::CLOEXEC).map_err(socket_error)?.as_fd())
             }
             (false, 8) => {
                 self.0 = u64::from_ne_bytes(read(stream)?);
                 let wants_reply = flags & VhostUserHeaderFlag::NEED_REPLY.bits() != 0;
-                if wants_reply { reply(stream, code, 0) } else { Ok(()) }
+                if wants_reply { write(stream, &encode_reply(code, 0)) } else { Ok(()) }
             }
             _ => Err(Error::InvalidMessage),
         }
@@ -49,9 +62,26 @@ fn read<const N: usize>(mut stream: &UnixStream) -> Result<[u8; N]> {
     stream.read_exact(&mut bytes).map(|()| bytes).map_err(Error::SocketBroken)
 }
 
-fn reply(mut stream: &UnixStream, code: u32, value: u64) -> Result<()> {
+fn encode_reply(code: u32, value: u64) -> Vec<u8> {
     let header = [code, PROTOCOL_VERSION | VhostUserHeaderFlag::REPLY.bits(), 8].map(u32::to_ne_bytes);
-    stream.write_all(&[header.as_flattened(), &value.to_ne_bytes()].concat()).map_err(Error::SocketBroken)
+    [header.as_flattened(), &value.to_ne_bytes()].concat()
+}
+
+fn write(mut stream: &UnixStream, bytes: &[u8]) -> Result<()> {
+    stream.write_all(bytes).map_err(Error::SocketBroken)
+}
+
+fn send_with(stream: &UnixStream, bytes: &[u8], file: BorrowedFd) -> Result<()> {
+    let (files, mut space) = ([file], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+    let mut attached = SendAncillaryBuffer::new(&mut space);
+    attached.push(SendAncillaryMessage::ScmRights(&files));
+    let send = || sendmsg(stream, &[IoSlice::new(bytes)], &mut attached, SendFlags::NOSIGNAL);
+    let sent = rustix::io::retry_on_intr(send).map_err(socket_error)?;
+    write(stream, &bytes[sent..])
+}
+
+fn socket_error(errno: rustix::io::Errno) -> Error {
+    Error::SocketError(io::Error::from(errno))
 }
 
 fn pause_unless_hung_up(stream: &UnixStream) -> Result<()> {
@@ -59,6 +89,6 @@ fn pause_unless_hung_up(stream: &UnixStream) -> Result<()> {
     match rustix::io::retry_on_intr(wait) {
         Ok(0) => Ok(()),
         Ok(_) => Err(Error::Disconnected),
-        Err(errno) => Err(Error::SocketError(io::Error::from(errno))),
+        Err(errno) => Err(socket_error(errno)),
     }
 }

@@ -123,6 +123,9 @@ pub async fn run<E: Exports>(
         end = serving => (end, false),
         _ = stop => (Ok(()), true),
     };
+    if is_node_stopping && session.is_awaiting_hand_over() {
+        control.leave_waiting();
+    }
     // Whatever is still unanswered is left to the next session.
     session.running.clear();
     session.saving = Fuse::terminated();

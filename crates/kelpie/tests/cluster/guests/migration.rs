@@ -222,13 +222,46 @@ fn a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carri
     files::finish(&cluster, source);
 }
 
+fn a_stranded_guest_stays_held(end: fn(&mut Cluster, usize)) {
+    let (mut cluster, _sockets) = start("writethrough");
+    let (source, destination) = strand(&mut cluster);
+    end(&mut cluster, 1);
+    assert!(
+        !destination.runs_within(Duration::from_secs(3)),
+        "the stranded guest runs once its node has gone"
+    );
+    cluster.revive(&[0, 1]);
+    assert!(
+        !destination.runs_within(Duration::from_secs(3)),
+        "the stranded guest runs once its node is back"
+    );
+    assert_eq!(cluster.run("disk show vm")["stranded_at"], "n1");
+    drop(destination);
+    cluster.run("disk detach vm --node n1");
+    source.command("cont", json!({}));
+    files::finish(&cluster, source);
+}
+
+#[test]
+fn a_stranded_guest_does_not_run_when_the_destinations_node_stops() {
+    a_stranded_guest_stays_held(Cluster::stop);
+}
+
+#[test]
+fn a_stranded_guest_does_not_run_when_the_destinations_node_dies() {
+    a_stranded_guest_stays_held(|cluster, node| cluster.kill(&[node]));
+}
+
 // Known issue: bug 25.
 #[test]
-#[should_panic(expected = "the stranded guest runs once its node has gone")]
-fn a_stranded_guest_does_not_run_when_the_destinations_node_stops() {
+#[should_panic(expected = "the guest runs, though neither node was there to pass it on")]
+fn a_guest_that_moves_while_both_nodes_are_away_does_not_run() {
     let (mut cluster, _sockets) = start("writethrough");
-    let (_source, destination) = strand(&mut cluster);
-    cluster.stop(1);
-    let is_running = destination.command("query-status", json!({}))["running"] == true;
-    assert!(!is_running, "the stranded guest runs once its node has gone");
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.begin_migration(&destination);
+    cluster.kill(&[0, 1]);
+    source.finish_sending();
+    let is_running = destination.runs_within(GIVE_UP);
+    assert!(!is_running, "the guest runs, though neither node was there to pass it on");
 }
