@@ -153,7 +153,7 @@ pub enum Refusal {
     DeviceReplaced,
     #[error(
         "the node that the guest left has not handed it over, so it may have arrived without pages or answers; \
-         kill this QEMU, and resume the guest at its source, or boot it again if its disk hangs there"
+         kill this QEMU, and resume the guest at its source once the node there is running"
     )]
     NotHandedOver,
     #[error("the guest has lost cached writes; boot it again in a new QEMU")]

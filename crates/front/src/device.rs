@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
 
+/// What [`DeviceState::silent_at`] means, and what helps.
+pub const SILENT_QEMU: &str = "a QEMU has missed its node's restart, so its guest's disk hangs if that guest is running; \
+                               pause the VM and resume it (`virsh suspend`, `virsh resume`)";
+
 /// One turn of a device, from a start of its rings to their stop or a hang-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceRun {
@@ -49,6 +53,8 @@ pub enum DeviceChange {
     HandOver(DeviceRun, Parting),
     /// Tells the operator that this arrival has found no hand-over.
     Strand(DeviceRun),
+    /// Tells the operator whether a QEMU is connected that has neither made a handshake nor started the device.
+    Silence(bool),
 }
 
 /// A change as it goes into the log.
@@ -66,6 +72,8 @@ pub struct DeviceState {
     served: Option<Served>,
     /// The node at which a guest has arrived and isn't served.
     pub stranded_at: Option<String>,
+    /// The node at which a QEMU has connected and said nothing.
+    pub silent_at: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +120,11 @@ impl DeviceState {
             DeviceChange::Strand(run) => {
                 Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
             }
+            // The QEMU may have started its device since.
+            DeviceChange::Silence(true) if record.seen != self.run() => Err(Refusal::Superseded),
+            DeviceChange::Silence(is_silent) => {
+                Ok(is_silent != (self.silent_at.as_ref() == Some(&record.node)))
+            }
         }
     }
 
@@ -122,12 +135,14 @@ impl DeviceState {
             DeviceChange::Start(run, origin) => {
                 // A source whose QEMU only reconnects leaves the guest at the destination as it was.
                 self.stranded_at.take_if(|_| origin != Origin::Resume);
+                self.silent_at.take_if(|silent| *silent == node);
                 self.served = Some(Served { run, node, handed_over: None });
             }
             DeviceChange::HandOver(_, parting) => {
                 self.served.as_mut().expect("a hand-over is vetted").handed_over = Some(parting);
             }
             DeviceChange::Strand(_) => self.stranded_at = Some(node),
+            DeviceChange::Silence(is_silent) => self.silent_at = is_silent.then_some(node),
         }
     }
 }

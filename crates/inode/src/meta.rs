@@ -381,6 +381,7 @@ impl Meta {
                 self.set_reservation(change.apply(self.reservation.clone(), position));
                 let nodes = self.reserved_at();
                 self.device.stranded_at.take_if(|node| !nodes.contains(node));
+                self.device.silent_at.take_if(|node| !nodes.contains(node));
             }
             Action::Device(record) => self.device.apply(record),
             Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}

@@ -154,6 +154,7 @@ impl Control for Node {
                 attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
                 reservation: meta.reservation.as_ref().map(Reservation::info),
                 stranded_at: meta.device.stranded_at.clone(),
+                silent_at: meta.device.silent_at.clone(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
             });

@@ -1,5 +1,6 @@
 //! Decodes QEMU's messages. The `vhost` crate blocks, so this has a thread; no guest request crosses it.
 
+use std::convert::Infallible;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -15,11 +16,14 @@ use vhost::vhost_user::message::*;
 use vhost::vhost_user::{BackendReqHandler, Error, GpuBackend, Result, VhostUserBackendReqHandler};
 
 use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
+use crate::handshake;
 use crate::inflight;
 use crate::shared::{check_eventfd, check_memory, check_unix_socket};
 use crate::status::Status;
 
 pub enum Command {
+    /// The connection has begun with a handshake.
+    Greeting,
     Features(u64),
     MemoryTable(Vec<(VhostUserMemoryRegion, File)>),
     Log(VhostUserLog, File),
@@ -66,17 +70,7 @@ impl Control {
         let relay = Arc::new(Relay { session, read_only });
         let (decoded, peeked) = (stream.try_clone()?, stream.try_clone()?);
         std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
-            let mut handler = BackendReqHandler::from_stream(decoded, relay.clone());
-            let mut status = Status::default();
-            let end = loop {
-                let handled = relay.peek(&peeked).and_then(|code| match Status::is_about(code) {
-                    true => status.handle(&peeked, || Ok(relay.ask(Command::MayRun)? == 1)),
-                    false => handler.handle_request(),
-                });
-                if let Err(error) = handled {
-                    break error;
-                }
-            };
+            let Err(end) = relay.decode(decoded, &peeked);
             if !matches!(end, Error::Disconnected | Error::SocketBroken(_)) && !relay.session.is_closed() {
                 warn!(error = %end, "refused a vhost-user client");
             }
@@ -103,6 +97,26 @@ struct Relay {
 }
 
 impl Relay {
+    /// The two streams are the same connection.
+    fn decode(self: &Arc<Self>, decoded: UnixStream, peeked: &UnixStream) -> Result<Infallible> {
+        let mut code = self.peek(peeked)?;
+        let mut handler = if handshake::begins_with(code) {
+            self.tell(Command::Greeting)?;
+            BackendReqHandler::from_stream(decoded, self.clone())
+        } else {
+            handshake::assume(&decoded, self.clone())?
+        };
+        let mut status = Status::default();
+        loop {
+            if Status::is_about(code) {
+                status.handle(peeked, || Ok(self.ask(Command::MayRun)? == 1))?;
+            } else {
+                handler.handle_request()?;
+            }
+            code = self.peek(peeked)?;
+        }
+    }
+
     fn ask(&self, command: Command) -> Result<u64> {
         let (reply, answer) = oneshot::channel();
         self.session.blocking_send((command, reply)).map_err(|_| Error::Disconnected)?;

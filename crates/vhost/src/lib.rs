@@ -13,6 +13,7 @@ mod chain;
 mod config;
 mod control;
 mod folder;
+mod handshake;
 mod inflight;
 mod interrupt;
 mod mark;

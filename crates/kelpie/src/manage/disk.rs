@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use kelpie_api::Client;
-use kelpie_front::{CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, Refusal, check_size};
+use kelpie_front::{
+    CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, Refusal, SILENT_QEMU, check_size,
+};
 
 use super::snapshot::SnapshotName;
 use super::{export, import, limit, reserve, tree};
@@ -205,7 +207,8 @@ fn show(disk: &DiskDetails) -> String {
     let stranded = disk.stranded_at.as_ref();
     let stranded =
         stranded.map(|node| ("Not served", format!("a guest at {node}: {}", Refusal::NotHandedOver)));
-    table(rows.into_iter().chain(stranded).map(|(label, value)| [label.into(), value]))
+    let silent = disk.silent_at.as_ref().map(|node| ("Not served", format!("at {node}, {SILENT_QEMU}")));
+    table(rows.into_iter().chain(stranded).chain(silent).map(|(label, value)| [label.into(), value]))
 }
 
 fn mode(cache: CacheMode) -> String {

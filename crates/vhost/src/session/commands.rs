@@ -20,6 +20,7 @@ impl<E: Exports> Session<E> {
     /// Returns the answer for those commands that have one, and otherwise zero.
     pub(super) async fn obey(&mut self, command: Command) -> Result<u64, Hangup> {
         match command {
+            Command::Greeting => self.silence = None,
             Command::Features(features) => {
                 self.features = features;
                 self.memory.borrow_mut().logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
@@ -70,6 +71,8 @@ impl<E: Exports> Session<E> {
                 set.ok_or(Hangup::Protocol("a ring's size must be a power of two, up to 1024"))?;
             }
             RingCommand::Base(base) => ring.queue.set_next_avail(base as u16),
+            // QEMU thinks that the ring runs here, and is beginning a migration. It would abort on a hang-up.
+            RingCommand::Addresses { .. } if self.silence.is_some() && self.records.is_none() => {}
             RingCommand::Addresses { descriptors, available, used } => {
                 let memory = self.memory.borrow();
                 let aligned = ring.queue.try_set_desc_table_address(memory.translate(descriptors)?).is_ok()
@@ -96,6 +99,7 @@ impl<E: Exports> Session<E> {
         let record = self.records.as_ref().map(|all| all.of_queue(index, ring.queue.size()));
         ring.start(&self.memory.borrow(), event_index, record.transpose()?)?;
         if is_first {
+            self.silence = None;
             self.begin_run();
         }
         self.note_started(index);
@@ -112,8 +116,11 @@ impl<E: Exports> Session<E> {
         let ring = &mut self.rings[index];
         self.stopped_rings = self.stopped_rings.wrapping_add(ring.digest(&self.memory.borrow(), index));
         let (was_started, used_ring, base) = (ring.is_started(), ring.queue.used_ring(), ring.stop());
-        if was_started && !self.rings.iter().any(Ring::is_started) {
-            self.end_run(used_ring).await;
+        match (self.rings.iter().any(Ring::is_started), was_started) {
+            (true, _) => {}
+            (false, true) => self.end_run(used_ring).await,
+            // QEMU has missed a restart. It frees its log all the same.
+            (false, false) => drop(self.memory.borrow_mut().close_log(used_ring)),
         }
         Ok(base)
     }

@@ -3,6 +3,7 @@
 mod commands;
 mod handover;
 mod history;
+mod silence;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -22,6 +23,7 @@ use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 
 use self::handover::Handover;
 use self::history::History;
+use self::silence::Silence;
 use crate::attachment::Attachment;
 use crate::control::Control;
 use crate::inflight::Records;
@@ -62,6 +64,8 @@ struct Session<E: Exports> {
     records: Option<Records>,
     mark: Mark,
     history: History,
+    /// Until the handshake, or the first start of a ring.
+    silence: Option<Silence>,
     rings: Vec<Ring>,
     /// The sum of the digests of those that have stopped since the first last started.
     stopped_rings: u64,
@@ -91,6 +95,7 @@ pub async fn run<E: Exports>(
     let mut chores = interval(CHORE_PERIOD);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut session = Session {
+        silence: Some(Silence::begin(exports.clone(), target.clone())),
         exports,
         target,
         attachment: Attachment::new(),
@@ -125,6 +130,9 @@ pub async fn run<E: Exports>(
     };
     if is_node_stopping && session.is_awaiting_hand_over() {
         control.leave_waiting();
+    }
+    if let Some(silence) = session.silence.take().filter(|_| !is_node_stopping) {
+        silence.withdraw(session.exports.clone(), session.target.clone());
     }
     // Whatever is still unanswered is left to the next session.
     session.running.clear();
@@ -166,6 +174,7 @@ impl<E: Exports> Session<E> {
             }
         }
         let _ = self.saving.poll_unpin(cx);
+        self.silence.iter_mut().for_each(|silence| silence.poll(cx));
         self.handover.take_if(|handover| handover.poll(cx).is_ready());
         if self.attachment.is_deferred() {
             self.rings.iter_mut().try_for_each(|ring| ring.await_kick(cx))?;

@@ -115,37 +115,60 @@ fn a_busy_guest_migrates_with_never_two_writers() {
 /// QEMU tries to reconnect every second.
 const RECONNECTION: Duration = Duration::from_secs(10);
 
-/// The guest's driver lets go of the device and takes it again, as in a reboot.
-async fn outlives_a_restart(is_stopped_meanwhile: bool, mut node: Node, disk: &RamDisk) {
+const DRIVER: &str = "/sys/bus/virtio/drivers/virtio_blk";
+const USE_DISK: &str = "echo kept | dd of=/dev/vda bs=4k conv=sync,fsync oflag=direct status=none";
+
+/// What has happened to the device, as in a reboot, by the time that its node is back.
+#[derive(PartialEq)]
+enum Reboot {
+    EndedBefore,
+    Begun,
+    EndedMeanwhile,
+}
+
+/// The guest's driver lets go of the device and takes it again.
+async fn outlives_a_restart(reboot: Reboot, mut node: Node, disk: &RamDisk) {
     let socket = node.socket("disk").await;
     let mut vm = Vm::boot(&[&socket]).await;
-    let driver = "/sys/bus/virtio/drivers/virtio_blk";
-    vm.run(&format!("echo virtio0 >{driver}/unbind")).await;
-    let take_again = format!("echo virtio0 >{driver}/bind");
-    if !is_stopped_meanwhile {
+    vm.run(&format!("echo virtio0 >{DRIVER}/unbind")).await;
+    let take_again = format!("echo virtio0 >{DRIVER}/bind");
+    if reboot == Reboot::EndedBefore {
         vm.run(&take_again).await;
     }
     node.stop().await;
+    if reboot == Reboot::EndedMeanwhile {
+        vm.run(&format!("{take_again} &")).await;
+        vm.run("until [ $(($(cat /sys/bus/virtio/devices/virtio0/status) & 4)) = 4 ]; do sleep 0.1; done")
+            .await;
+    }
     vm.run("sleep 1").await;
     node.restart(&socket).await;
-    if is_stopped_meanwhile {
+    if reboot == Reboot::Begun {
+        vm.until_connected().await;
         vm.run(&format!("{take_again} &")).await;
     }
-    // The control must not fail on a slow machine.
-    let limit = if is_stopped_meanwhile { RECONNECTION } else { 30 * RECONNECTION };
-    timeout(limit, disk.until_clients(1)).await.expect("QEMU never reconnected its stopped device");
+    // Those that are to pass must not fail on a slow machine.
+    let limit = if reboot == Reboot::EndedMeanwhile { RECONNECTION } else { 30 * RECONNECTION };
+    timeout(limit, disk.until_clients(1)).await.expect("QEMU never started its device again");
+    vm.run(&format!("wait; {USE_DISK}")).await;
+    assert_eq!(disk.contents(0, 4), b"kept");
 }
 
 #[test]
 fn a_guest_that_has_rebooted_outlives_its_nodes_restart() {
-    run(async |node, disk| outlives_a_restart(false, node, &disk).await);
+    run(async |node, disk| outlives_a_restart(Reboot::EndedBefore, node, &disk).await);
+}
+
+#[test]
+fn a_guest_that_is_rebooting_outlives_its_nodes_restart() {
+    run(async |node, disk| outlives_a_restart(Reboot::Begun, node, &disk).await);
 }
 
 // Known issue: bug 54.
 #[test]
-#[should_panic(expected = "QEMU never reconnected its stopped device")]
-fn a_guest_that_is_rebooting_outlives_its_nodes_restart() {
-    run(async |node, disk| outlives_a_restart(true, node, &disk).await);
+#[should_panic(expected = "QEMU never started its device again")]
+fn a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back() {
+    run(async |node, disk| outlives_a_restart(Reboot::EndedMeanwhile, node, &disk).await);
 }
 
 /// The steps of `virsh save` and `virsh restore`, around a restart of the node in which the guest makes a request.

@@ -43,15 +43,6 @@ pub fn synced(vm: &Vm) -> String {
     vm.run("cat /tmp/synced") + "\n"
 }
 
-/// A guest that has just booted finds all these files.
-#[track_caller]
-pub fn assert_found(vm: &Vm, synced: &str) {
-    for line in synced.lines() {
-        vm.run(&format!("echo '{line}' >>/tmp/earlier"));
-    }
-    vm.run("mount -t ext4 /dev/vda /mnt && (cd /mnt && md5sum -sc /tmp/earlier) && umount /mnt");
-}
-
 /// Has the guest read every file back from the disk, and pulls its plug with the filesystem mounted.
 #[track_caller]
 pub fn finish(cluster: &Cluster, vm: Vm) {

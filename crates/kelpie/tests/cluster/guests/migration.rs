@@ -60,7 +60,7 @@ fn migrate(
         }
         if !destination.resumes_unless(|| is_stranded(cluster)) {
             give_up(cluster, destination, to);
-            return boot_again(cluster, source, from);
+            return resume(source);
         }
         assert!(goes_on(cluster, Step::Resumed, Some(&destination)), "it is too late to go back");
         Some(destination)
@@ -91,15 +91,11 @@ fn give_up(cluster: &Cluster, destination: Vm, node: usize) {
     assert!(cluster.run("disk show vm")["stranded_at"].is_null());
 }
 
-/// The source's device had stopped when its node died, so resuming doesn't bring its disk back (bug 54).
-fn boot_again(cluster: &Cluster, source: Vm, node: usize) -> Vm {
+fn resume(source: Vm) -> Vm {
+    source.await_connection();
     source.command("cont", json!({}));
-    let synced = files::synced(&source);
-    drop(source);
-    let vm = Vm::boot(&Vhost.arguments(cluster, node, "vm"));
-    files::assert_found(&vm, &synced);
-    files::start_load(&vm);
-    vm
+    files::await_progress(&source);
+    source
 }
 
 fn busy_guest(cluster: &Cluster, front_end: FrontEnd) -> Vm {
@@ -197,6 +193,36 @@ fn a_migration_over_vhost_finishes_unless_the_source_crashes_just_before_its_han
     };
     let vm = migrate(&mut cluster, Vhost, (vm, 0), |_| false, crash);
     files::finish(&cluster, vm);
+}
+
+#[test]
+fn a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.begin_migration(&destination);
+    cluster.kill(&[1]);
+    cluster.revive(&[1]);
+    destination.await_connection();
+    source.finish_migration(&destination);
+    drop(source);
+    files::finish(&cluster, destination);
+}
+
+#[test]
+fn a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.begin_migration(&destination);
+    cluster.kill(&[1]);
+    source.finish_migration(&destination);
+    cluster.revive(&[1]);
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
+    drop(source);
+    destination.command("stop", json!({}));
+    destination.command("cont", json!({}));
+    files::finish(&cluster, destination);
 }
 
 /// Returns the source's QEMU and the destination's. The source's node is left dead.

@@ -40,6 +40,31 @@ fn over_its_own_vhost_socket_a_guest_only_pauses_when_its_node_restarts() {
     only_pauses_when_its_node_restarts(Vhost);
 }
 
+/// QEMU 7.2 misses that restart, and every later one.
+#[test]
+fn a_vhost_guest_that_is_paused_while_its_node_restarts_is_served_or_else_reported() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
+    files::start_load(&vm);
+    let await_report = |cluster: &Cluster| {
+        until("it to be reported", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n0");
+        assert!(cluster.log(GATEWAY).contains("pause the VM and resume it"));
+    };
+    vm.command("stop", json!({}));
+    for is_paused in [true, false] {
+        cluster.kill(&[GATEWAY]);
+        cluster.revive(&[GATEWAY]);
+        await_report(&cluster);
+        if !is_paused {
+            vm.command("stop", json!({}));
+        }
+        vm.command("cont", json!({}));
+        files::await_progress(&vm);
+        assert!(cluster.run("disk show vm")["silent_at"].is_null());
+    }
+    files::finish(&cluster, vm);
+}
+
 /// Writes the first block full of one letter, for ever, whatever errors it gets.
 fn scribble(vm: &Vm, letter: char) {
     vm.run(&format!(

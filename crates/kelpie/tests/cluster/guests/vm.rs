@@ -117,6 +117,16 @@ impl Vm {
         true
     }
 
+    /// To its disk's vhost-user socket.
+    #[track_caller]
+    pub fn await_connection(&self) {
+        let is_connected = |device: &Value| {
+            device["label"] == "vm" && !device["filename"].as_str().unwrap().starts_with("disconnected")
+        };
+        let devices = || self.command("query-chardev", json!({}));
+        until("QEMU to connect", devices, |devices| devices.as_array().unwrap().iter().any(is_connected));
+    }
+
     fn migration_address(&self) -> Value {
         json!({"uri": format!("unix:{}/migration", self.folder.path().display())})
     }
