@@ -4,6 +4,7 @@
 //! when its guest runs, and stays attached through pauses and reboots, until it leaves or migrates away.
 //! But each start of its rings must be let in by the disk's log before it is served.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tracing::{error, warn};
 
 use crate::Target;
 use crate::mark::{Mark, Standing};
+use crate::moving::Moving;
 
 /// Ample for a migration's source to let go. Any longer, and a VM started twice by mistake would lie
 /// in wait to snatch the disk.
@@ -110,6 +112,8 @@ pub struct Application<E> {
     pub mark: Mark,
     pub origin: Origin,
     pub earlier: Earlier,
+    /// An arrival's, until it is served or reported as stranded.
+    pub moving: Cell<Option<Moving>>,
 }
 
 impl<E: Exports> Application<E> {
@@ -175,6 +179,9 @@ impl<E: Exports> Application<E> {
                     }
                     is_recorded = is_recorded
                         || self.exports.change_device(export, DeviceChange::Strand(run)).await.is_ok();
+                    if is_recorded {
+                        self.moving.take();
+                    }
                     sleep(STRANDED_RETRY).await;
                 }
                 Err(Error::Refused(refusal @ Refusal::ArrivedWithLoss)) => {

@@ -18,6 +18,7 @@ mod inflight;
 mod interrupt;
 mod mark;
 mod memory;
+mod moving;
 mod note;
 mod queued;
 mod request;
@@ -39,6 +40,7 @@ use tokio::sync::oneshot;
 
 pub use accept::serve_client;
 pub use folder::{Folder, FolderError, socket_path};
+pub use moving::let_migrations_end;
 pub use note::{note_path, noted_socket};
 
 /// What a socket serves.

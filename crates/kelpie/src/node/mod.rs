@@ -155,6 +155,11 @@ async fn serve_guests(
         try_join(nbd, &mut vhost).await.doing("serve disks")?;
         std::future::pending().await
     };
+    let ending = async {
+        let ending = ending.await;
+        kelpie_vhost::let_migrations_end().await;
+        ending
+    };
     let ending = tokio::select! {
         failure = failure => return failure,
         ending = ending => ending?,

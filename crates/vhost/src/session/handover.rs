@@ -17,6 +17,7 @@ use super::Session;
 use crate::attachment::RETRY;
 use crate::mark::Standing;
 use crate::memory::UnreadLog;
+use crate::moving::Moving;
 
 const LOOK_AFTER_MIN: Duration = Duration::from_millis(1);
 /// QEMU reads the log as soon as its last vhost-user device has stopped.
@@ -26,6 +27,7 @@ const LAST_LOOK: Duration = Duration::from_secs(1);
 pub(super) struct Handover {
     log_read: Fuse<LocalBoxFuture<'static, ()>>,
     recorded: Fuse<LocalBoxFuture<'static, ()>>,
+    _moving: Option<Moving>,
 }
 
 impl Handover {
@@ -91,6 +93,7 @@ impl<E: Exports> Session<E> {
         self.handover = Some(Handover {
             log_read: until_read(log).boxed_local().fuse(),
             recorded: record.boxed_local().fuse(),
+            _moving: is_logging.then(Moving::begin),
         });
     }
 

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::Session;
 use crate::attachment::{Application, Earlier};
 use crate::mark::{Mark, Standing, Writes, random};
+use crate::moving::Moving;
 use crate::ring::Ring;
 
 #[derive(Default)]
@@ -103,6 +104,13 @@ impl<E: Exports> Session<E> {
         self.is_undecided() && self.rings.iter().any(|ring| ring.has_been_used(&self.memory.borrow()))
     }
 
+    /// From the end of this, the hand-over or the arrival's application puts off the node's stop.
+    pub(super) fn may_be_migrating(&self) -> bool {
+        let is_leaving = self.memory.borrow().logging && self.rings.iter().any(Ring::is_started);
+        let may_await_guest = self.history.is_new_qemu && !self.history.has_started_rings;
+        is_leaving || may_await_guest
+    }
+
     /// A QEMU that asks for the status does so before it starts the first ring, and again after the last.
     pub(super) fn note_question_of_status(&mut self) {
         self.history.is_starting = !self.rings.iter().any(Ring::is_started);
@@ -141,6 +149,7 @@ impl<E: Exports> Session<E> {
             Earlier::Unknown
         };
         let (exports, target, mark) = (self.exports.clone(), self.target.clone(), self.mark.clone());
-        self.attachment.open(Application { exports, target, mark, origin, earlier });
+        let moving = matches!(origin, Origin::Arrival { .. }).then(Moving::begin).into();
+        self.attachment.open(Application { exports, target, mark, origin, earlier, moving });
     }
 }

@@ -29,6 +29,7 @@ use crate::control::Control;
 use crate::inflight::Records;
 use crate::mark::Mark;
 use crate::memory::Memory;
+use crate::moving::Moving;
 use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::resize::DiskSize;
 use crate::ring::{Ring, Taken};
@@ -70,6 +71,8 @@ struct Session<E: Exports> {
     /// The sum of the digests of those that have stopped since the first last started.
     stopped_rings: u64,
     handover: Option<Handover>,
+    /// While QEMU copies the guest's memory, or may be waiting for a guest.
+    moving: Option<Moving>,
     /// Rings take turns, so that a busy one can't use up the allowance.
     next_ring: usize,
     running: FuturesUnordered<LocalBoxFuture<'static, Finished>>,
@@ -107,6 +110,7 @@ pub async fn run<E: Exports>(
         rings: Vec::new(),
         stopped_rings: 0,
         handover: None,
+        moving: None,
         next_ring: 0,
         running: FuturesUnordered::new(),
         cost: Account::new(BUDGET.with(Rc::clone)),
@@ -119,8 +123,10 @@ pub async fn run<E: Exports>(
     let serving = async {
         while let Some((command, reply)) = session.serve_until(|_, cx| control.messages.poll_recv(cx)).await?
         {
+            let answer = session.obey(command).await?;
+            session.moving = session.may_be_migrating().then(Moving::begin);
             // If the thread has gone, the next message says so.
-            let _ = reply.send(session.obey(command).await?);
+            let _ = reply.send(answer);
         }
         Ok(())
     };

@@ -225,6 +225,46 @@ fn a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_serv
     files::finish(&cluster, destination);
 }
 
+fn a_node_sees_a_migration_through_before_it_stops(node: usize) {
+    let (mut cluster, _sockets) = start("writeback");
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.begin_migration(&destination);
+    cluster.ask_to_stop(node);
+    let has_heard = |log: &String| log.contains("putting off the stop") || log.contains("stopping, once");
+    until("the node to hear", || cluster.log(node), has_heard);
+    source.finish_migration(&destination);
+    assert_eq!(cluster.await_exit(node).code(), Some(0));
+    drop(source);
+    cluster.revive(&[node]);
+    files::finish(&cluster, destination);
+}
+
+#[test]
+fn the_sources_node_sees_a_migration_over_vhost_through_before_it_stops() {
+    a_node_sees_a_migration_through_before_it_stops(0);
+}
+
+#[test]
+fn the_destinations_node_sees_a_migration_over_vhost_through_before_it_stops() {
+    a_node_sees_a_migration_through_before_it_stops(1);
+}
+
+#[test]
+fn a_migration_that_never_ends_does_not_keep_its_node_from_stopping() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.begin_migration(&destination);
+    cluster.stop(0);
+    assert!(cluster.log(0).contains("stopping in mid-migration"));
+    cluster.revive(&[0]);
+    files::await_progress(&source);
+    source.finish_migration(&destination);
+    drop(source);
+    files::finish(&cluster, destination);
+}
+
 /// Returns the source's QEMU and the destination's. The source's node is left dead.
 fn strand(cluster: &mut Cluster) -> (Vm, Vm) {
     let source = busy_guest(cluster, Vhost);
