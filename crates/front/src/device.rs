@@ -4,10 +4,17 @@
 //! order, and pages that the node wrote are left behind. Nothing in the guest shows that. So a guest whose rings
 //! are in use is served by another QEMU only on a hand-over in the disk's log. The source's node commits one after a
 //! clean stop of the rings, and any later start voids it. After an arrival, the old QEMU's starts are refused.
+//!
+//! A snapshot has any number of guests, and none can harm another. So its disk's log keeps only their latest hand-overs.
+
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
+
+/// Older ones are forgotten. A migration needs its own for a moment, and a saved VM until it is restored.
+const SNAPSHOT_HAND_OVERS_MAX: usize = 256;
 
 /// What [`DeviceState::silent_at`] means, and what helps.
 pub const SILENT_QEMU: &str = "a QEMU has missed its node's restart, so its guest's disk hangs if that guest is running; \
@@ -55,6 +62,10 @@ pub enum DeviceChange {
     Strand(DeviceRun),
     /// Tells the operator whether a QEMU is connected that has neither made a handshake nor started the device.
     Silence(bool),
+    /// As `HandOver`, for a guest of one of the disk's snapshots. The digest covers a random number, so it names one stop.
+    SnapshotHandOver { rings: u64 },
+    /// Changes nothing, but is refused without such a hand-over.
+    SnapshotArrival { rings: u64 },
 }
 
 /// A change as it goes into the log.
@@ -70,6 +81,8 @@ pub struct DeviceRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceState {
     served: Option<Served>,
+    /// Their rings' digests, oldest first.
+    snapshot_hand_overs: VecDeque<u64>,
     /// The node at which a guest has arrived and isn't served.
     pub stranded_at: Option<String>,
     /// The node at which a QEMU has connected and said nothing.
@@ -120,6 +133,9 @@ impl DeviceState {
             DeviceChange::Strand(run) => {
                 Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
             }
+            DeviceChange::SnapshotHandOver { rings } => Ok(!self.snapshot_hand_overs.contains(&rings)),
+            DeviceChange::SnapshotArrival { rings } if self.snapshot_hand_overs.contains(&rings) => Ok(false),
+            DeviceChange::SnapshotArrival { .. } => Err(Refusal::NotHandedOver),
             // The QEMU may have started its device since.
             DeviceChange::Silence(true) if record.seen != self.run() => Err(Refusal::Superseded),
             DeviceChange::Silence(is_silent) => {
@@ -143,6 +159,13 @@ impl DeviceState {
             }
             DeviceChange::Strand(_) => self.stranded_at = Some(node),
             DeviceChange::Silence(is_silent) => self.silent_at = is_silent.then_some(node),
+            DeviceChange::SnapshotHandOver { rings } => {
+                if self.snapshot_hand_overs.len() >= SNAPSHOT_HAND_OVERS_MAX {
+                    self.snapshot_hand_overs.pop_front();
+                }
+                self.snapshot_hand_overs.push_back(rings);
+            }
+            DeviceChange::SnapshotArrival { .. } => unreachable!("it is vetted as changing nothing"),
         }
     }
 }
@@ -181,6 +204,16 @@ mod tests {
         change(&mut state, "a", Start(run(1, 1), Origin::Boot)).unwrap();
         change(&mut state, "a", Strand(run(1, 1))).unwrap();
         assert_eq!(state, before);
+    }
+
+    #[test]
+    fn only_the_latest_hand_overs_of_snapshots_are_kept() {
+        let (mut state, last) = (booted(), SNAPSHOT_HAND_OVERS_MAX as u64);
+        (0..=last).for_each(|rings| change(&mut state, "a", SnapshotHandOver { rings }).unwrap());
+        let arrivals =
+            [0, 1, last, last + 1].map(|rings| change(&mut state, "b", SnapshotArrival { rings }).is_ok());
+        assert_eq!(arrivals, [false, true, true, false]);
+        assert_eq!(state.run(), Some(run(1, 1)));
     }
 
     #[test]

@@ -263,7 +263,8 @@ impl Exports for Node {
             let export = parse_reserved(export)?;
             return self.gateway.change_device(export.disk, Some(export), change, deadline).await;
         }
-        let disk = DiskId(self.find(export, deadline).await?.id);
+        let name = export.split_once('@').map_or(export, |(disk, _snapshot)| disk);
+        let disk = DiskId(self.find(name, deadline).await?.id);
         self.gateway.change_device(disk, None, change, deadline).await
     }
 }

@@ -161,17 +161,19 @@ impl<E: Exports> Application<E> {
     /// Has the log let this run in.
     async fn start(&self) -> Result<(), Refusal> {
         let (run, export, began) = (self.mark.run(), &*self.target.export, Instant::now());
-        if is_snapshot(export) {
-            // It has no log to take a hand-over, and for that reason QEMU isn't offered migration.
-            if matches!(self.origin, Origin::Arrival { .. }) {
-                return Err(Refusal::NotHandedOver);
+        let change = match (is_snapshot(export), self.origin) {
+            (false, origin) => DeviceChange::Start(run, origin),
+            (true, Origin::Arrival { rings }) => DeviceChange::SnapshotArrival { rings },
+            // It displaces nobody.
+            (true, _) => {
+                self.mark.set_standing(Standing::Admitted);
+                return Ok(());
             }
-            self.mark.set_standing(Standing::Admitted);
-            return Ok(());
-        }
-        let (mut is_logged, mut is_recorded) = (false, false);
+        };
+        // What `disk show` says is of the disk's own guest.
+        let (mut is_logged, mut is_recorded) = (false, is_snapshot(export));
         loop {
-            match self.exports.change_device(export, DeviceChange::Start(run, self.origin)).await {
+            match self.exports.change_device(export, change).await {
                 Ok(()) => break,
                 Err(Error::Refused(cause @ Refusal::NotHandedOver)) if began.elapsed() >= HAND_OVER_WAIT => {
                     if !std::mem::replace(&mut is_logged, true) {

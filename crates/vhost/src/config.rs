@@ -36,9 +36,7 @@ pub fn features(read_only: bool) -> u64 {
     ];
     let access: &[u32] =
         if read_only { &[VIRTIO_BLK_F_RO] } else { &[VIRTIO_BLK_F_DISCARD, VIRTIO_BLK_F_WRITE_ZEROES] };
-    // A snapshot has no log for a hand-over. Without logging, QEMU refuses to migrate.
-    let logging = if read_only { Vhost::empty() } else { Vhost::LOG_ALL };
-    let vhost = (Vhost::PROTOCOL_FEATURES | logging).bits();
+    let vhost = (Vhost::PROTOCOL_FEATURES | Vhost::LOG_ALL).bits();
     always.iter().chain(access).fold(vhost, |features, bit| features | 1 << bit)
 }
 

@@ -87,17 +87,15 @@ impl Ring {
         words.flat_map(u32::to_le_bytes).fold(0xcbf2_9ce4_8422_2325, step)
     }
 
-    /// Puts `nonce` where the next answer will go, unless the guest may have yet to read what is there.
-    pub fn stamp(&self, memory: &Memory, nonce: u32) {
+    /// Puts `nonce` where the next answer will go, unless the guest may have yet to read what is there. Says whether it did.
+    pub fn stamp(&self, memory: &Memory, nonce: u32) -> bool {
         let (next, size) = (self.queue.next_used(), self.queue.size());
         let [head, length] = self.used_entry(memory, next);
         // A guest reads answers in order, and doesn't use a head again until it has read that one's.
         let is_head_reused = || (1..size).any(|on| self.used_entry(memory, next.wrapping_add(on))[0] == head);
-        if !self.broken && (length == 0 || head >= size.into() || is_head_reused()) {
-            let entry = [u32::MAX, nonce].map(u32::to_le_bytes);
-            // The ring was found to be within the guest's memory when it started.
-            let _ = memory.write(self.used_entry_address(next), entry.as_flattened());
-        }
+        let is_spare = !self.broken && (length == 0 || head >= size.into() || is_head_reused());
+        let entry = [u32::MAX, nonce].map(u32::to_le_bytes);
+        is_spare && memory.write(self.used_entry_address(next), entry.as_flattened()).is_ok()
     }
 
     /// A head and a length.

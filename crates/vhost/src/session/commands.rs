@@ -4,7 +4,7 @@ use std::fs::File;
 use std::pin::pin;
 use std::task::Poll;
 
-use kelpie_front::Exports;
+use kelpie_front::{Exports, is_snapshot};
 use vhost::vhost_user::message::VhostUserVirtioFeatures;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::QueueT;
@@ -14,6 +14,7 @@ use crate::Hangup;
 use crate::config::QUEUES_MAX;
 use crate::control::{Command, RingCommand};
 use crate::inflight::Records;
+use crate::mark::random;
 use crate::ring::Ring;
 
 impl<E: Exports> Session<E> {
@@ -113,7 +114,11 @@ impl<E: Exports> Session<E> {
         self.rings[index].enabled = false;
         self.serve_until(|this, _| if this.rings[index].is_idle() { Poll::Ready(()) } else { Poll::Pending })
             .await?;
+        let needs_stamp = is_snapshot(&self.target.export) && !self.is_undecided();
         let ring = &mut self.rings[index];
+        if needs_stamp && ring.has_been_used(&self.memory.borrow()) {
+            self.are_stopped_rings_unique |= ring.stamp(&self.memory.borrow(), random() as u32);
+        }
         self.stopped_rings = self.stopped_rings.wrapping_add(ring.digest(&self.memory.borrow(), index));
         let (was_started, used_ring, base) = (ring.is_started(), ring.queue.used_ring(), ring.stop());
         match (self.rings.iter().any(Ring::is_started), was_started) {

@@ -58,7 +58,8 @@ impl<E: Exports> Session<E> {
         if is_logging {
             self.save_and_let_go().await;
         }
-        if !is_whole || is_snapshot(&self.target.export) {
+        let is_of_snapshot = is_snapshot(&self.target.export);
+        if !is_whole || (is_of_snapshot && !self.are_stopped_rings_unique) {
             return;
         }
 
@@ -79,7 +80,11 @@ impl<E: Exports> Session<E> {
                 }
             }
             drop(volume);
-            let change = DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() });
+            let change = if is_of_snapshot {
+                DeviceChange::SnapshotHandOver { rings }
+            } else {
+                DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() })
+            };
             loop {
                 match exports.change_device(&target.export, change).await {
                     Err(Error::Unavailable | Error::Unknown) => sleep(RETRY).await,

@@ -56,7 +56,7 @@ impl<E: Exports> Session<E> {
     /// Comes before [`Self::note_started`] for the first ring.
     pub(super) fn begin_run(&mut self) {
         self.handover = None;
-        self.stopped_rings = 0;
+        (self.stopped_rings, self.are_stopped_rings_unique) = (0, false);
         (self.history.has_started_rings, self.history.is_taken_for_unused) = (true, false);
         self.mark.begin_run();
         match self.mark.standing() {

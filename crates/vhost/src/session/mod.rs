@@ -70,6 +70,8 @@ struct Session<E: Exports> {
     rings: Vec<Ring>,
     /// The sum of the digests of those that have stopped since the first last started.
     stopped_rings: u64,
+    /// One of those was stamped as it stopped, so no other guest's have that sum. Only a snapshot's need to be.
+    are_stopped_rings_unique: bool,
     handover: Option<Handover>,
     /// While QEMU copies the guest's memory, or may be waiting for a guest.
     moving: Option<Moving>,
@@ -109,6 +111,7 @@ pub async fn run<E: Exports>(
         history: History::default(),
         rings: Vec::new(),
         stopped_rings: 0,
+        are_stopped_rings_unique: false,
         handover: None,
         moving: None,
         next_ring: 0,

@@ -272,6 +272,32 @@ fn a_busy_guest_migrates_between_gateways() {
 }
 
 #[test]
+fn a_guest_migrates_with_a_snapshot_of_a_disk_that_another_has_reserved() {
+    let (cluster, _sockets) = start("writethrough");
+    cluster.run("snapshot create vm@image");
+    cluster.run("disk attach vm --node n2");
+    let snapshot = |node| {
+        let path = socket_path(&cluster, node).with_file_name("vm@image.sock");
+        std::fs::write(&path, "").unwrap();
+        until("a socket", || path.metadata().unwrap().file_type(), FileTypeExt::is_socket);
+        format!(
+            "-chardev socket,id=vm,path={},reconnect=1 -device vhost-user-blk-pci,chardev=vm",
+            path.display()
+        )
+    };
+    let read = "dd if=/dev/vda bs=64k count=64 iflag=direct status=none | md5sum";
+    let expected = cluster.shell("head -c 4194304 blank | md5sum").stdout;
+    let source = Vm::boot(&snapshot(0));
+    source.run(&format!("(while [ ! -e /tmp/stop ]; do {read} >>/tmp/sums; done) &"));
+    let destination = Vm::await_migration(&snapshot(1));
+    source.migrate_to(&destination);
+    assert_eq!(
+        destination.run(&format!("touch /tmp/stop; wait; {read} >>/tmp/sums; sort -u /tmp/sums")),
+        expected.trim()
+    );
+}
+
+#[test]
 fn the_documented_xml_fits_libvirts_schema() {
     let page = include_str!("../../../../../docs/guests.md");
     let examples: Vec<_> =
