@@ -38,4 +38,4 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - The swarm's operator removes a dead node after any harm, where bug 1 needs that only for a lost seat.
 - The hand-over of a vhost-user guest has no model.
 - `delete_stopped` has no test of a nameless clone, and a second salvage that missed the first has only unit tests.
-- Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, floods on the peer port, a real systemd, or a QEMU newer than 7.2.
+- Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, floods on the peer port, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.

@@ -24,16 +24,16 @@ The guest doesn't run meanwhile: see [bug 25](25-migration-forgets-reads.md).
 
 ## Cost
 
-- Availability: if the source's node is away when the guest stops, or dies in the moment before the hand-over is committed, the guest must be resumed at the source or booted again ([bug 111](111-restart-strands-a-migration.md)). Until then the destination's QEMU is blocked, as it is in an outage before its guest has been let in.
+- Availability: if the source's node is away when the guest stops, or dies in the moment before the hand-over is committed, the guest must be resumed at the source ([bug 111](111-restart-strands-a-migration.md)). Until then the destination's QEMU is blocked, as it is in an outage before its guest has been let in.
 - A saved VM can be restored only once, and not if it was paused while its node was away.
-- A snapshot has no log, so QEMU refuses to migrate or save a VM that has one over vhost-user ([bug 113](113-snapshot-blocks-migration.md)).
+- A snapshot has no log, so QEMU refused to migrate or save a VM that had one over vhost-user, until [bug 113](113-snapshot-blocks-migration.md) was fixed.
 - Each start and stop of the rings commits a record. A booting guest attaches a bare name at its first request, and no longer when its rings start.
 - Formats: a new record, a new field in checkpoints, and 24 more bytes in the memory that QEMU keeps.
 
 ## Tests
 
 In `vhost/tests/vhost/migration.rs`, whose driver now reconnects and migrates as QEMU 7.2 does: `a_migration_that_ends_while_the_sources_node_is_away_runs_no_request_again`, `a_saved_guest_is_restored_unless_it_has_been_served_since` and
-`a_guest_with_a_snapshot_is_not_offered_migration_nor_served_if_it_moves_all_the_same`. Each fails without the fix. With real QEMU and nodes: `a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source`.
+`a_guest_with_a_snapshot_is_not_served_without_a_hand_over_of_its_own`. Each fails without the fix. With real QEMU and nodes: `a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source`.
 
 In the original case, with the node stopped or dead, the destination never runs the guest, `disk show` names it, and the block keeps its saved data. With the node back in time the migration finishes, and each request is answered once.
 

@@ -1,31 +1,44 @@
 # Bug 54: a node's restart while a guest reboots hangs that guest for ever
 
-Status: open.
+Status: partly fixed.
 
-Known issue: with QEMU 7.2, a vhost-user guest whose node restarts while its device is stopped (it is paused, rebooting, or waiting to migrate there) never gets its disk back until its QEMU is restarted.
+Known issue: QEMU 7.2 stops noticing its node's restarts once one has found its vhost-user device stopped. If it then starts the device while the node is away, or the node restarts again, the guest's disk hangs until the VM is paused and resumed, as `disk show` advises. QEMU 10.0 has no such fault.
 
 ## How it showed
 
 A guest rebooted as its node was restarted, and hung in its firmware or kernel. QEMU said `running`, and a reset didn't help.
-A migration whose destination's node restarts meets the same fault: it completes, the guest runs there without its disk, and Kelpie reports nothing.
+A migration whose destination's node restarted met the same fault, 13 times in 70: it completed, the guest ran there without its disk, and Kelpie reported nothing.
 
 ## Cause
 
 On a hang-up QEMU 7.2 removes its socket's handlers, and puts them back only if the device was running (`vhost_user_async_close`). It still connects, but never repeats the handshake.
+When it next started the device, the node hung up, since no features had been agreed.
 
-## What was tried
+## Fix
 
-Nothing in the node. Waiting on SIGTERM for stopped devices to start would narrow the window for a clean restart, and do nothing for a crash or a paused VM. No newer QEMU has been tried.
+- A connection that doesn't begin with a handshake is taken to have had one (`vhost/handshake.rs`). Nothing has to be remembered: the protocol's features only say which messages may come. Each start is judged by the disk's log, as ever.
+- A QEMU that has been connected for 3 s with no handshake and no ring started is reported in the log and in `disk show` (`silent_at`; `vhost/session/silence.rs`). The advice is to pause and resume the VM, which makes QEMU start the device.
+- Such a QEMU may send a log of pages for rings that the node never started. That log is forgotten when they are stopped, or [bug 26](26-reads-before-the-dirty-log.md) would be back.
+
+## What is left
+
+Nothing can give QEMU its handlers back, and it reads nothing from the node meanwhile. So a start that it makes with no node there is never repeated, and it misses every later restart.
+By reading, such a QEMU also isn't told that its disk has grown, and aborts if a migration begins while its node is away. If it had never started the device, it no longer counts as new, and gets errors if the disk's last guest was at another node.
+
+Debian's QEMU 7.2.22 and 10.0.2 (from bookworm-backports) were each run with Kelpie, and with their own `qemu-storage-daemon`:
+
+| The back end restarts while the device is stopped, and | 7.2, its daemon | 7.2, Kelpie | 10.0, its daemon | 10.0, Kelpie |
+|---|---|---|---|---|
+| is back before the guest starts it | hangs | served | served | served |
+| is back only afterwards | hangs | hangs until paused and resumed | served | served |
+| restarts again after a paused guest has been resumed | hung at the first | hangs until paused and resumed | served | not run |
 
 ## Cost
 
-None.
+Format: a new record, and a new field in checkpoints and in `disk show`.
 
 ## Tests
 
-`a_guest_that_is_rebooting_outlives_its_nodes_restart` is expected to fail. It stops the device by unbinding the guest's driver. Its control, `a_guest_that_has_rebooted_outlives_its_nodes_restart`, passes.
-
-## Attack
-
-A review resumed a guest whose node had been killed while its device was stopped. QEMU did try to start the device on the new connection, and the node hung up. By reading, that is because no features had been agreed there.
-So a node that assumed them might serve such a guest. That hasn't been tried, and QEMU would no longer notice a hang-up.
+`a_guest_that_is_rebooting_outlives_its_nodes_restart`, `a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits` and `a_log_that_qemu_sent_for_rings_that_never_started_is_forgotten_when_they_stop` fail without the fix.
+`a_vhost_guest_that_is_paused_while_its_node_restarts_is_served_or_else_reported` and `a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised` check the report, follow its advice, and check every file.
+`a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back` is expected to fail.

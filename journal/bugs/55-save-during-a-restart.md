@@ -2,7 +2,7 @@
 
 Status: open.
 
-Known issue: with QEMU 7.2, a vhost-user VM that is paused while its node is away and then saved can't be restored, and has to be booted again; its disk is unharmed. Resume it before saving it.
+Known issue: with QEMU 7.2 or 10.0, a vhost-user VM that is paused while its node is away and then saved can't be restored, and has to be booted again; its disk is unharmed. Resume it before saving it.
 
 ## How it showed
 
@@ -14,7 +14,12 @@ QEMU starts a paused VM's rings when it reconnects, and doesn't stop them to sav
 
 ## What was tried
 
-Nothing that cures it. Since [bug 23](23-migration-repeats-a-write.md)'s fix such a VM has no hand-over, so even with no request waiting it is kept from running after a restore, and `disk show` says why. No newer QEMU has been tried.
+Nothing that cures it. Since [bug 23](23-migration-repeats-a-write.md)'s fix such a VM has no hand-over, so even with no request waiting it is kept from running after a restore, and `disk show` says why.
+
+Debian's QEMU 7.2.22 and 10.0.2 (from bookworm-backports) were each run with Kelpie, and with their own `qemu-storage-daemon`. All four restores failed; with the daemon, on `VQ 0 size 0x80 < last_avail_idx 0x1 - used_idx 0x2`.
+
+By QEMU's source, a paused VM's reconnection is message for message a running one's, and its save begins and ends logging just as a cancelled migration does. Holding back waiting requests until the guest shows a sign of life
+would hang a running guest that is waiting for them. So the node has nothing to go by.
 
 ## Cost
 
