@@ -18,6 +18,8 @@ QEMU fails that request instead of sending it again.
 No fix. The guide and the runbook now say what happens. The node has no way to wake an idle client. It would have to hand its connections on to its next process, or the guide
 would have to give QEMU the disk behind libvirt's back, with `<qemu:commandline>`.
 
+QEMU 10.0.2's driver, from bookworm-backports, fails the same test. By 7.2's source, a request is sent again only in the state that a non-zero `reconnect-delay` gives (`nbd_client_will_reconnect`), so nothing that the node could send before it exits would help.
+
 ## Cost
 
 None.
