@@ -1,8 +1,6 @@
 # Bug 131: `accept-loss --yes` without names gives up a node that fell silent after the preview
 
-Status: open.
-
-Known issue: `kelpie cluster accept-loss --yes` without names removes every node that is silent at that moment, even one that is only restarting and has the last copy of a saved write. Name the nodes, as the preview prints them.
+Status: fixed.
 
 ## How it showed
 
@@ -10,16 +8,21 @@ In a review of [bug 14](14-accept-loss-gives-up-unnamed-keeper.md)'s fix. The pr
 
 ## Cause
 
-Without names, the command works the list out again, and nothing ties it to the one that the operator saw.
+Without names, the command worked the list out again, and nothing tied it to the one that the operator saw.
 
-## What was tried
+## Fix
 
-No fix yet. Requiring names would end it, and would break every script that uses the bare form. Otherwise the node could remember its last preview, and refuse a bare command whose list has grown since.
+A preview leaves its list and its epoch with the node that was asked. Without names, `--yes` gives up the silent nodes only if they are exactly that list, in that epoch. Otherwise it shows the stakes, prints the command with names, and exits 1.
+
+- With no preview it can't be safe: silence doesn't tell a lost node from one that is restarting, and no wait would. It goes ahead only if no node is silent, and so none is given up. That is also the repeat after an unknown outcome.
+- A refusal is no preview, or a script that retries would confirm a list that nobody has read.
+- The node can't tell operators apart, so it keeps only the names that were in every preview since it started.
 
 ## Cost
 
-None.
+A script that runs the bare form with no preview is refused, and must name the nodes. So must an operator whose second preview lists more nodes than the first. The API has one more path, `/v1/cluster/loss-preview`.
 
 ## Tests
 
-`accept_loss_without_names_gives_up_no_node_that_fell_silent_after_the_preview` in `manage.rs` is expected to fail. Its control, with names, passes.
+In `manage.rs`: `accept_loss_without_names_gives_up_no_node_that_fell_silent_after_the_preview`, which failed without the fix, and `accept_loss_without_names_needs_a_preview_of_those_very_nodes_in_this_epoch`.
+`loss_is_accepted_only_with_yes_and_includes_silent_nodes` is the control, in which the bare form follows a preview.

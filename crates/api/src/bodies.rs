@@ -1,5 +1,7 @@
 //! The JSON bodies that only the API has. The rest are `kelpie-front`'s own types.
 
+use std::collections::BTreeSet;
+
 use kelpie_front::{DiskCommand, ReservationCommand, Ticket};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -25,4 +27,11 @@ pub struct About {
     pub version: String,
     /// Until it has joined, a node answers only this call and `status`.
     pub joined: bool,
+}
+
+/// The nodes that `accept-loss` has shown to an operator as lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LossPreview {
+    pub epoch: u64,
+    pub lost: BTreeSet<String>,
 }

@@ -10,7 +10,7 @@ mod server;
 mod signing;
 mod transfer;
 
-pub use bodies::About;
+pub use bodies::{About, LossPreview};
 pub use client::{Client, ClientError, Session};
 pub use fault::Fault;
 pub use server::{Calls, Server, openapi};

@@ -313,13 +313,40 @@ fn accept_loss_with_names_gives_up_no_node_that_fell_silent_after_the_preview() 
     assert_eq!(asked, [ClusterCommand::AcceptLoss { lost: vec!["b".into()] }]);
 }
 
-// Known issue: bug 131.
 #[test]
-#[should_panic(expected = "a node that the operator never saw was given up")]
 fn accept_loss_without_names_gives_up_no_node_that_fell_silent_after_the_preview() {
     let asked = accept_loss_beside_a_restart("cluster accept-loss --yes");
+    assert_eq!(asked, [], "a node that the operator never saw was given up");
+}
+
+#[test]
+fn accept_loss_without_names_needs_a_preview_of_those_very_nodes_in_this_epoch() {
+    let rig = Rig::new();
+    let silence = |silent: &[&str]| {
+        let nodes = ["a", "b", "c"].map(|name| node(name, NodeState::Up, !silent.contains(&name)));
+        rig.node.state().status.nodes = nodes.into();
+    };
+    let expect_refusal = |names: &str| {
+        assert!(rig.run(1, "cluster accept-loss --yes").contains(&format!("accept-loss {names} --yes")));
+        assert_eq!(rig.node.state().administered, []);
+    };
+    silence(&["b"]);
+    // Twice, since the first refusal must not count as a preview.
+    expect_refusal("b");
+    expect_refusal("b");
+
+    rig.run(1, "cluster accept-loss");
+    rig.node.state().status.epoch += 1;
+    expect_refusal("b");
+
+    // Somebody else may have made the second preview.
+    silence(&["b", "c"]);
+    rig.run(1, "cluster accept-loss");
+    expect_refusal("b c");
+
+    rig.run(0, "cluster accept-loss b c --yes");
     let both = ClusterCommand::AcceptLoss { lost: vec!["b".into(), "c".into()] };
-    assert!(!asked.contains(&both), "a node that the operator never saw was given up");
+    assert_eq!(rig.node.state().administered, [both]);
 }
 
 #[test]

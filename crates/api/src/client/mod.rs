@@ -21,7 +21,7 @@ pub use session::Session;
 
 use self::exchange::{Call, Connection, Patience, Purpose};
 use crate::bodies::{Execute, Reserve};
-use crate::{About, Fault, Key};
+use crate::{About, Fault, Key, LossPreview};
 
 /// How often [`Client::change`] starts again when other commands keep getting in first.
 const ATTEMPTS_MAX: u32 = 64;
@@ -131,6 +131,15 @@ impl Client {
         let body = Bytes::from(serde_json::to_vec(nodes).expect("names are strings"));
         let call = Call::new(Method::POST, "/v1/cluster/stakes".into());
         self.query(Call { body, patience: Patience::WhileAlive, ..call }).await
+    }
+
+    pub async fn loss_preview(&self) -> Result<Option<LossPreview>, ClientError> {
+        self.get("/v1/cluster/loss-preview".into()).await
+    }
+
+    pub async fn note_loss_preview(&self, preview: &LossPreview) -> Result<(), ClientError> {
+        let body = Bytes::from(serde_json::to_vec(preview).expect("names are strings"));
+        self.query(Call { body, ..Call::new(Method::POST, "/v1/cluster/loss-preview".into()) }).await
     }
 
     pub async fn ticket(&self, disk: &str) -> Result<Ticket, ClientError> {

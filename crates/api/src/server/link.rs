@@ -1,15 +1,15 @@
 //! The queue from the server's thread to the node's, whose futures can't leave it.
 
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use crate::{About, Fault};
+use crate::{About, Fault, LossPreview};
 
 const QUEUED_MAX: usize = 256;
 const RUNNING_MAX: usize = 256;
@@ -26,6 +26,7 @@ pub(super) struct Link<N> {
     /// Scrapes need no secret, so they reach the node one at a time.
     pub scrapes: Semaphore,
     pub sessions: Arc<Semaphore>,
+    pub loss_preview: Mutex<Option<LossPreview>>,
 }
 
 /// The node's end: the calls that the server has accepted.
@@ -43,6 +44,7 @@ pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
         joined: joined.clone(),
         scrapes: Semaphore::new(1),
         sessions: Arc::new(Semaphore::new(super::session::SESSIONS_MAX)),
+        loss_preview: Mutex::default(),
     };
     (Arc::new(link), Calls { jobs: receiver, joined })
 }

@@ -21,7 +21,7 @@ use super::link::Link;
 use super::{dashboard, metrics, session};
 use crate::bodies::{Execute, Reserve};
 use crate::fault::Failure;
-use crate::{About, Fault, Key};
+use crate::{About, Fault, Key, LossPreview};
 
 pub(super) type Node<N> = State<Arc<Link<N>>>;
 type Answer<T> = Result<Json<T>, Fault>;
@@ -31,7 +31,8 @@ type Answer<T> = Result<Json<T>, Fault>;
     info(title = "Kelpie"),
     security(("signature" = [])),
     paths(
-        nonce, about, counters, status, administer, stakes, drives, change_drive, check_leaks, disks, disk, snapshots, locate,
+        nonce, about, counters, status, administer, stakes, loss_preview, note_loss_preview,
+        drives, change_drive, check_leaks, disks, disk, snapshots, locate,
         ticket, execute, reserve, check_disk, session::open, metrics::scrape
     )
 )]
@@ -61,6 +62,7 @@ pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Rout
         .route("/v1/status", get(status::<N>))
         .route("/v1/cluster/commands", post(administer::<N>))
         .route("/v1/cluster/stakes", post(stakes::<N>))
+        .route("/v1/cluster/loss-preview", get(loss_preview::<N>).post(note_loss_preview::<N>))
         .route("/v1/cluster/check", post(check_leaks::<N>))
         .route("/v1/nodes/{name}/drives", get(drives::<N>).post(change_drive::<N>))
         .route("/v1/disks", get(disks::<N>))
@@ -157,6 +159,28 @@ async fn administer<N: Control>(
     responses((status = 200, body = Stakes), (status = "default", body = Failure)))]
 async fn stakes<N: Control>(State(link): Node<N>, Json(nodes): Json<Vec<String>>) -> Answer<Stakes> {
     Ok(Json(link.await_long(move |node| async move { node.stakes(&nodes).await }).await??))
+}
+
+/// The nodes that were in every preview since this node started, and the epoch of the last. Null before the first.
+#[utoipa::path(get, path = "/v1/cluster/loss-preview", responses((status = 200, body = Option<LossPreview>)))]
+async fn loss_preview<N: Control>(State(link): Node<N>) -> Json<Option<LossPreview>> {
+    Json(link.loss_preview.lock().expect("a panic aborts").clone())
+}
+
+/// Notes which nodes an operator has been shown as lost. It changes nothing in the cluster.
+#[utoipa::path(post, path = "/v1/cluster/loss-preview", request_body = LossPreview,
+    responses((status = 200, description = "Noted")))]
+async fn note_loss_preview<N: Control>(
+    State(link): Node<N>,
+    Json(mut preview): Json<LossPreview>,
+) -> Json<()> {
+    let mut noted = link.loss_preview.lock().expect("a panic aborts");
+    // Operators can't be told apart, so what one is shown must not widen what another is about to confirm.
+    if let Some(earlier) = noted.as_ref() {
+        preview.lost.retain(|name| earlier.lost.contains(name));
+    }
+    *noted = Some(preview);
+    Json(())
 }
 
 /// Looks on every node for copies that no disk or snapshot names. It has no time limit.

@@ -1,6 +1,6 @@
 //! `kelpie cluster`: the last resorts, for when nodes or data are gone for good.
 
-use kelpie_api::Client;
+use kelpie_api::{Client, LossPreview};
 use kelpie_front::{ClusterCommand, Health, Stakes, Status};
 use serde_json::json;
 
@@ -12,7 +12,7 @@ use crate::output::Output;
 pub enum Command {
     /// Remove the nodes that don't answer and carry on, although saved writes may be lost
     AcceptLoss {
-        /// The nodes that are gone for good; it is refused if any other is silent [default: all that are silent]
+        /// The nodes that are gone for good; it is refused if any other is silent [default: those just previewed]
         nodes: Vec<String>,
         /// Really do it; otherwise only show what is at stake
         #[arg(long)]
@@ -57,9 +57,16 @@ async fn silent_nodes(client: &Client, status: &Status) -> Result<(Vec<String>, 
     Ok((lost, stakes))
 }
 
+/// Silence can't tell a lost node from one that is restarting, so only the operator can say which these are.
+async fn was_previewed(client: &Client, silent: &LossPreview) -> Result<bool> {
+    let preview = client.loss_preview().await?.filter(|preview| preview.epoch == silent.epoch);
+    Ok(preview.map(|preview| preview.lost).unwrap_or_default() == silent.lost)
+}
+
 async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Output) -> Result {
     let status = client.status().await?;
-    let (lost, stakes) = if named.is_empty() {
+    let is_bare = named.is_empty();
+    let (lost, stakes) = if is_bare {
         silent_nodes(client, &status).await?
     } else {
         let stakes = client.stakes(&named).await?;
@@ -81,14 +88,24 @@ async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Out
     } else if !stakes.risks_data() {
         lines.push("No disk is known to lose anything.".into());
     }
-    let report = stakes::report(&stakes, json!({"done": yes, "lost": lost, "stranded": status.stranded}));
-    if !yes {
+    let shown = LossPreview { epoch: status.epoch, lost: lost.iter().cloned().collect() };
+    let is_confirmed = yes && (!is_bare || was_previewed(client, &shown).await?);
+    let report =
+        stakes::report(&stakes, json!({"done": is_confirmed, "lost": lost, "stranded": status.stranded}));
+    if !is_confirmed {
         output.show(&report, |_| lines.join("\n"))?;
+        // A refusal is no preview, or a script that repeats the command would confirm what nobody has read.
+        let why = if yes {
+            ", since without names `--yes` takes only what this node has just previewed"
+        } else {
+            client.note_loss_preview(&shown).await?;
+            ""
+        };
         let names: String = lost.iter().map(|name| format!("{name} ")).collect();
         let advice = format!(
             "If any of those nodes can be started, do that instead; if not, run `kelpie cluster accept-loss {names}--yes`"
         );
-        return Err(Error::failed(format!("nothing was done. {advice}")));
+        return Err(Error::failed(format!("nothing was done{why}. {advice}")));
     }
     client.administer(ClusterCommand::AcceptLoss { lost }).await?;
     lines.push("Done. Run `kelpie check`, and have the guests check their filesystems.".into());
