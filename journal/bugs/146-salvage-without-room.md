@@ -1,8 +1,6 @@
 # Bug 146: a disk that is salvaged with no room for its latest writes can't be read
 
-Status: open.
-
-Known issue: if fewer than three hosts have room for a disk's latest writes, `accept-loss` doesn't return, and the disk can't even be read until room is made. Nothing more is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -11,17 +9,20 @@ In a review of [bug 99](99-two-histories-on-surviving-holder.md)'s fix. Three ho
 
 ## Cause
 
-`Session::try_to_leap` repeats its checkpoint until that succeeds, before anybody gets the session. It gives up for what can't be read, but not for want of room.
-By reading, that loop is older than bug 99's fix, and keeps the disk from being deleted too. Since that fix the checkpoint also frees nothing early, and sends staged writes again.
+`Session::try_to_leap` repeated its checkpoint until that succeeded, before anybody got the session. It gave up for what can't be read, but not for want of room.
 
-## What was tried
+## Fix
 
-No fix yet. The session could be handed out read-only, as when its inode is lost. But it would end at once, since `write_back` ends such a session whenever the tail can be folded. It must wait for room as well.
+If the checkpoint finds no room, the session is handed out without leaping, as when its inode is lost. The disk can be read and commanded, and its writes wait. So `accept-loss` returns, and `status` names the full hosts.
+
+The session's write-back keeps trying to store the tail, and commits nothing. Once that succeeds the session ends, and the next makes the checkpoint and leaps. It is not handed out if an earlier writer has committed that checkpoint already,
+since no command may come between it and the leap.
 
 ## Cost
 
-None.
+Speed: after a shortage, the tail is stored once more.
 
 ## Tests
 
-`salvage::full::a_disk_that_is_salvaged_with_no_room_for_its_tail_can_be_read` is expected to fail. Its control passes, and so does `a_salvage_with_no_room_for_its_tail_finishes_once_there_is_some`.
+In `salvage::full`, `a_disk_that_is_salvaged_with_no_room_for_its_tail_can_be_read` and `..._can_be_resized_or_deleted` failed without the fix. They also check that `accept-loss` returns, and that `status` names the host.
+`a_salvage_with_no_room_for_its_tail_finishes_once_there_is_some` checks every block afterwards.

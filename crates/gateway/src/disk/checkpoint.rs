@@ -104,12 +104,23 @@ impl Session {
                 // may come between those two.
                 Some(_) if self.must_leap() => match self.can_fold(gateway).await {
                     Ok(false) => self.rt.sleep(RETRY).await,
+                    Ok(true) if self.still_lacks_room(gateway).await => {}
                     Ok(true) | Err(Deposed) => return,
                 },
                 Some(_) if self.checkpoint(gateway).await.is_err() => return,
                 Some(_) => {}
             }
         }
+    }
+
+    /// Tries again to store the committed tail, if that last found no room. It commits no checkpoint.
+    async fn still_lacks_room(&self, gateway: &Gateway) -> bool {
+        if !self.out_of_space.get() {
+            return false;
+        }
+        let through = self.writer.committed();
+        let steps = self.steps_to_fold(through).await;
+        self.store(gateway, &steps, through, Duration::ZERO, false).await.is_none()
     }
 
     fn checkpoint_time(&self, gateway: &Gateway) -> Option<Instant> {

@@ -36,12 +36,16 @@ impl Session {
     ///
     /// Makes a checkpoint and leaps, unless the checkpoint needs something that can't be read. That
     /// may be gone for good, and the operator must still be able to copy the rest out and delete the disk.
+    /// The same goes for a checkpoint that finds no room.
     pub async fn try_to_leap(&self, gateway: &Gateway) -> Result<(), Deposed> {
         if !self.can_fold(gateway).await? {
             return Ok(());
         }
         while !self.writer.is_trimmed() {
             self.while_writer(self.checkpoint(gateway)).await??;
+            if self.out_of_space.get() && self.has_unfolded_salvage() {
+                return Ok(());
+            }
         }
         let distance = self.head.borrow().salvaged.as_ref().expect("only a salvaged log leaps").leap;
         self.writer.leap(distance).await?;
@@ -50,6 +54,11 @@ impl Session {
         self.head.replace(meta.clone());
         self.base.replace(Rc::new(Base { meta, through: self.writer.last() }));
         Ok(())
+    }
+
+    /// If not, a checkpoint has moved the tail past the leap already, and no command may come before the leap.
+    fn has_unfolded_salvage(&self) -> bool {
+        self.tail.borrow().iter().any(|step| matches!(step.op.action(), Some(Action::Salvaged { .. })))
     }
 
     /// Whether all that a checkpoint needs can be read.

@@ -8,8 +8,8 @@ use crate::rig::*;
 
 const WIDE: u64 = 512;
 
-/// Gives what the tail's first block reads as, before any room is made.
-fn salvage(is_full: bool) -> Option<Vec<u8>> {
+/// Gives what the tail's first block reads as, before any room is made. The command comes before that too.
+fn salvage(is_full: bool, meanwhile: Option<DiskCommand>) -> Option<Vec<u8>> {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         write_block(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 0, 1).await;
         cluster.sleep(4 * QUIET).await;
@@ -31,9 +31,20 @@ fn salvage(is_full: bool) -> Option<Vec<u8>> {
             drive.set_capacity(drive.used_space());
         }
         let server = cluster.server(spared[1]);
-        // With no room it doesn't return.
-        let _ = cluster.rt().timeout(RECOVERY, server.administer(accept_loss(&cluster, &lost))).await;
+        let outcome = cluster.rt().timeout(RECOVERY, server.administer(accept_loss(&cluster, &lost))).await;
+        assert_eq!(outcome.ok(), Some(Some(Ok(()))), "accept-loss waited for room");
+        cluster.sleep(secs(10)).await;
+        let problems = server.status().await.unwrap().problems.join("\n");
+        assert_eq!(problems.contains(&format!("out of space: n{}", spared[0])), is_full, "{problems}");
         let early = async { server.open("disk").await.ok()?.read(BLOCK as u64, BLOCK).await.ok() }.await;
+        if let Some(command) = meanwhile.clone() {
+            execute(&cluster, "disk", command).await;
+        }
+        if matches!(meanwhile, Some(DiskCommand::Delete { .. })) {
+            drive.set_capacity(1 << 40);
+            cluster.until_empty(2 * RECOVERY).await;
+            return early;
+        }
 
         drive.set_capacity(1 << 40);
         cluster.until_healthy(RECOVERY).await;
@@ -53,17 +64,22 @@ fn salvage(is_full: bool) -> Option<Vec<u8>> {
 
 #[test]
 fn a_disk_that_is_salvaged_with_room_for_its_tail_can_be_read() {
-    assert!(salvage(false) == Some(block(2)));
+    assert!(salvage(false, None) == Some(block(2)));
 }
 
 #[test]
 fn a_salvage_with_no_room_for_its_tail_finishes_once_there_is_some() {
-    assert!(salvage(true).is_none_or(|early| early == block(2)));
+    assert!(salvage(true, None).is_none_or(|early| early == block(2)));
 }
 
-// Known issue: bug 146.
 #[test]
-#[should_panic(expected = "a salvaged disk is out of service for want of room")]
 fn a_disk_that_is_salvaged_with_no_room_for_its_tail_can_be_read() {
-    assert!(salvage(true).is_some(), "a salvaged disk is out of service for want of room");
+    assert!(salvage(true, None).is_some(), "a salvaged disk is out of service for want of room");
+}
+
+#[test]
+fn a_disk_that_is_salvaged_with_no_room_for_its_tail_can_be_resized_or_deleted() {
+    for command in [DiskCommand::Resize { size: 2 * SIZE }, DiskCommand::Delete { with_snapshots: false }] {
+        assert!(salvage(true, Some(command)) == Some(block(2)));
+    }
 }
