@@ -112,8 +112,11 @@ impl Node {
         // One node at a time, or they would fight over the logs that they share.
         for _ in 0..SALVAGE_ROUNDS {
             let (view, mut left) = (self.peers.view(), 0);
-            // One that is down may be the last keeper of some log, so the work isn't done without it.
-            for member in view.members.iter().filter(|member| member.sickness.is_none()) {
+            // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
+            // The sick come last, and so are left only what nobody else could do.
+            let mut members = Vec::from_iter(&view.members);
+            members.sort_by_key(|member| member.sickness.is_some());
+            for member in members {
                 let salvage = Salvage { epoch: view.number };
                 let reply = self.peers.call_while_alive(member.id, salvage, SALVAGE_PATIENCE, SILENCE).await;
                 left += reply.unwrap_or(1);

@@ -330,6 +330,13 @@ fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_delete
 /// Makes a disk and writes to it, and loses the only three keepers that had the records of its name.
 /// Gives the name that it has once health is ok.
 async fn make_and_lose_name(cluster: &Cluster, command: DiskCommand) -> String {
+    let doomed = make_with_name_on_three(cluster, command).await;
+    lose(cluster, &doomed).await;
+    recovered_name(cluster).await
+}
+
+/// Gives those three.
+async fn make_with_name_on_three(cluster: &Cluster, command: DiskCommand) -> [usize; 3] {
     // Every object has a copy in the spared rack. The founder owns the catalog's shards.
     let (doomed, spared) = ([0, 2, 3], [1, 4]);
     spared.iter().for_each(|&node| cluster.world.cut(&cluster.machine(0), &cluster.machine(node)));
@@ -342,8 +349,10 @@ async fn make_and_lose_name(cluster: &Cluster, command: DiskCommand) -> String {
     cluster.world.heal();
     // With the founder gone, each of these is on a spared keeper.
     write_slots(&guest, SLOTS / 2, 2).await;
-    lose(cluster, &doomed).await;
+    doomed
+}
 
+async fn recovered_name(cluster: &Cluster) -> String {
     cluster.until_healthy(RECOVERY).await;
     let mut disks = cluster.any_server().await.call(async |node| node.disks().await).await.unwrap().unwrap();
     disks.retain(|disk| disk.name != "image");
@@ -381,6 +390,34 @@ fn a_clone_whose_name_went_still_reads_from_its_parent_and_lets_go_of_it() {
         assert_eq!(read_number(&open(&cluster, &name).await, (SLOTS - 1) * SLOT).await, 1);
         execute(&cluster, &name, DiskCommand::Delete { with_snapshots: false }).await;
         cluster.until_empty(RECOVERY).await;
+    });
+}
+
+/// The image's holds can't be read, and the catalog doesn't know of the clone.
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_stopped_image_is_not_deleted_from_under_a_clone_whose_name_went() {
+    use kelpie_env::sabotage::{self, Rule};
+
+    Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
+        write_slots(&create(&cluster, "image", CacheMode::Writethrough, 1).await, SLOTS, 1).await;
+        snapshot(&cluster, "image", "old").await;
+        cluster.sleep(4 * QUIET).await;
+        let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
+        let doomed = make_with_name_on_three(&cluster, command).await;
+        sabotage::set(&[Rule::MisreadDiskLogs]);
+        lose(&cluster, &doomed).await;
+        let server = cluster.any_server().await;
+        let resize = server.execute("image", DiskCommand::Resize { size: 2 * SIZE }).await;
+        assert!(matches!(resize, Err(Error::Refused(Refusal::Stopped { .. }))), "{resize:?}");
+        assert_ne!(server.execute("image", DiskCommand::Delete { with_snapshots: true }).await, Ok(()));
+
+        sabotage::set(&[]);
+        let running = cluster.nodes().filter(|&node| cluster.try_server(node).is_some());
+        running.for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+        let name = recovered_name(&cluster).await;
+        assert_eq!(read_number(&open(&cluster, &name).await, (SLOTS - 1) * SLOT).await, 1);
     });
 }
 

@@ -1,5 +1,6 @@
 //! Exactly the nodes that the operator named are given up, and for good.
 
+use kelpie_fake::Filter;
 use kelpie_front::{CacheMode, Error, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
@@ -155,4 +156,41 @@ fn writes_saved_after_accept_loss_outlast_the_return_of_the_hosts_that_were_give
 #[test]
 fn writes_saved_after_accept_loss_stay_while_the_hosts_that_were_given_up_stay_away() {
     save_after_giving_up(0, false);
+}
+
+/// Four of a disk's keepers are lost, and no data gets to the fifth. Says whether the seed allowed for this.
+fn accept_loss_beside_a_sick_last_keeper(seed: u64) -> bool {
+    Cluster::simulate(seed, Layout::of(12), async |cluster| {
+        create(&cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+        cluster.sleep(4 * QUIET).await;
+        let (keepers, holders) = locate(&cluster, "disk").await;
+        let (sick, lost) = (keepers[0], &keepers[1..]);
+        let voters = cluster.server(0).status().await.unwrap().voters;
+        // It takes an epoch to mark a node as sick.
+        let voting_keepers = keepers.iter().filter(|&&it| voters.contains(&cluster.member(it).name));
+        if voting_keepers.count() > 2 || holders.iter().all(|holder| keepers.contains(holder)) {
+            return false;
+        }
+        lost.iter().for_each(|&index| cluster.destroy(index));
+        cluster.machine(sick).set_filter(Some(Filter::IncomingLarge));
+        cluster.sleep(secs(60)).await;
+        let server = cluster.server(cluster.nodes().find(|node| !keepers.contains(node)).unwrap());
+        let outcome = server.administer(accept_loss(&cluster, lost)).await;
+        let problems = server.status().await.unwrap().problems.join("\n");
+        assert!(problems.contains(&format!("n{sick} is down: data doesn't get through")), "{problems}");
+
+        cluster.machine(sick).set_filter(None);
+        cluster.sleep(RECOVERY).await;
+        if outcome != Some(Ok(())) {
+            assert_eq!(server.administer(accept_loss(&cluster, lost)).await, Some(Ok(())));
+        }
+        let guest = server.open("disk").await.expect("accept-loss succeeded, and left the disk stopped");
+        assert_eq!(read_number(&guest, 0).await, 1);
+        true
+    })
+}
+
+#[test]
+fn accept_loss_is_not_done_while_a_log_is_left_on_a_sick_node() {
+    assert!((0..10).any(accept_loss_beside_a_sick_last_keeper));
 }
