@@ -222,6 +222,11 @@ impl Node {
         reason.into()
     }
 
+    /// Whether it has any object or log, as a node that has been drained hasn't.
+    pub async fn has_contents(&self) -> bool {
+        self.keeper.report(&[]).logs > 0 || self.holder.read(HolderThread::state).await.report.objects > 0
+    }
+
     /// Returns if this node's cluster was founded by mistake, and holds nothing. The process must then be
     /// started again, and will join the real cluster.
     pub async fn until_abandoned(&self) {

@@ -107,7 +107,9 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         rt.spawn(calls.serve(node.clone()));
         tracing::info!(api = %settings.api, "serving");
         tokio::select! {
-            reason = node.until_former() => match reason.calls_for_restart(false) {
+            // It may only now hear of a removal from before its start, if the first to answer it knew no better.
+            // A node that answers is removed only once it is empty, and that one is meant to stop.
+            reason = node.until_former() => match reason.calls_for_restart(settings.rejoin && node.has_contents().await) {
                 true => start_again(),
                 false => Ok(Ending::Stop),
             },

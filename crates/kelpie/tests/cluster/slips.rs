@@ -53,6 +53,29 @@ fn removing_the_last_copies_needs_yes_and_their_folders_can_bring_them_back() {
 }
 
 #[test]
+fn a_node_that_hears_of_its_removal_only_once_it_serves_still_rejoins() {
+    let mut cluster = Cluster::start(5);
+    let image = cluster.fill("vm", MIB);
+    let node = cluster.holders("vm", 0)[0];
+    cluster.kill(&[node]);
+    cluster.await_state(node, "down");
+    cluster.run(&format!("member remove n{node}"));
+    cluster.await_ok();
+
+    let others = cluster.awake();
+    cluster.freeze(&others);
+    cluster.rejoin(node);
+    cluster.thaw(&others);
+    cluster.await_status("it to rejoin", |status| status["nodes"].as_array().is_some_and(|it| it.len() == 5));
+    cluster.assert_heals(&[("vm", &image)]);
+
+    // The flag is still on, and mustn't bring back a node that is retired.
+    cluster.run(&format!("member drain n{node}"));
+    cluster.run(&format!("member remove n{node}"));
+    assert_eq!(cluster.await_exit(node).code(), Some(0));
+}
+
+#[test]
 fn a_folder_whose_identity_is_damaged_rejoins_with_its_objects() {
     let mut cluster = Cluster::start(5);
     let image = cluster.fill("vm", MIB);
