@@ -9,22 +9,18 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - A gateway that gets an epoch during one `status` call could let health say `ok` just before the holders compare.
 - A plain `check` has damaged copies remembered, but not missing ones.
 - `create` adopts a log that has its id already, should an id ever be used twice. Refusing alone would be worse, since the abandoned id's tombstone frees the other disk.
-- `accept-loss` skips sick members, and with two hosts left can't finish, so it may report success with logs unsalvaged.
 - A foreign drive's store is opened, and may be tidied, before it is refused.
-- A rejoin takes a copy for verified if its drive stalls in mid-read and a second drive has another (bug 144; `holder/serve.rs` ignores the failure).
 - A full file system might tear the note of who has used a VM's socket (bug 27).
 
 ## Stops and needless errors
 
 - One block map that was unreadable on all three homes stalled all three nodes, and so a cluster of five. It was seen once, in a test that wasn't kept.
 - A whole copy that can't be read, on a far node, may keep far pieces from being joined (bug 70).
-- A salvage keeps its roster's old epoch, so a second weak takeover before the log moves may wait, or need another salvage (bugs 127 and 128).
 - After a change of `--host`, a removed node may count as a host of its own (bug 62).
 - Bug 60 can recur if the voter, too, can't reach the node whose name is being taken.
 - A merge that is answered `Interrupted`, and lands after its drive returns, may strand a patch as bug 63 did.
 - Writes that wait for memory aren't let in strictly in order (bug 139).
 - One VM with many vhost-user disks could use up the node's address space, since the limit is for each memory table.
-- Twice in one run at 6fbfada, a node exited on `--rejoin` after `accept-loss`.
 - A flattened clone keeps asking its deleted parent to lift a hold, and its commands wait behind that.
 - A node and a copy of its folder that take turns leave a log's move stuck.
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
@@ -37,5 +33,5 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - The real-guest tests' `lose_writes` can miss its loss for a few milliseconds of each second, which would fail them.
 - The swarm's operator removes a dead node after any harm, where bug 1 needs that only for a lost seat.
 - The hand-over of a vhost-user guest has no model.
-- `delete_stopped` has no test of a nameless clone, and a second salvage that missed the first has only unit tests.
+- A second salvage that missed the first has only unit tests.
 - Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, floods on the peer port, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.

@@ -13,8 +13,10 @@ Screening took a copy for good unless its node already knew of damage. The rejoi
 
 ## Fix
 
-It has the other copies read from their drives first (`Holder::is_any_verified`). Unless one that covers all of its own part reads back well, they mend from it before it drops its copy.
-A mending that fails is [bug 145](145-rejoin-drops-a-copy-before-it-is-used.md), and so is an object in which they also have holes to fill: that is neither verified nor mended by name.
+It has the other copies read from their drives first, and they mend from it before it drops its copy. [Bug 145](145-rejoin-drops-a-copy-before-it-is-used.md) has the present rule.
+
+That reading's failure used to be ignored, so if its drive stalled halfway, the node described an unread copy on a second drive instead. Now one call to one store both reads and describes a copy (`Drives::find_damage`),
+and there is no answer unless it ends. The same call decides whether a copy with an unreadable map may be dropped. That case has no test of its own: the path that ignored the failure is gone.
 
 ## Cost
 

@@ -1,8 +1,6 @@
 # Bug 145: hosts that rejoin drop the last good copies of a block that the survivor could not mend
 
-Status: open.
-
-Known issue: if hosts rejoin after `accept-loss`, and every surviving copy of a block is damaged and can't be mended just then, as on a full drive, they drop their good copies and the block stays an error. Make room on every node, and copy those hosts' folders, before `--rejoin`.
+Status: fixed.
 
 ## How it showed
 
@@ -11,18 +9,28 @@ Room was made afterwards, but the block was an error for good.
 
 ## Cause
 
-`Holder::screen` drops its copy once each fetch has been answered, even if the answer is that the copy is still damaged.
-By reading, the same happens if the call for the blocks is lost. And where there are holes to fill, nothing verifies the other copies or asks for their damaged blocks by name.
+`Holder::screen` dropped its copy once each fetch had been answered, even if the answer was that the copy was still damaged.
+The same happened if the blocks were lost on their way, or if a full drive had no room to mark the rot that a reading had found. And where there were holes to fill, nothing verified the other copies.
 
-## What was tried
+## Fix
 
-No fix yet. Waiting for an undamaged copy would stall the rejoin for good whenever the damaged block is one that the rejoining node lacks too.
-The other nodes must say which blocks they still need, and it must keep its copy for as long as it has one of those. `status` must then say what it waits for.
+A rejoining node drops a copy only when the others' copies, read back from their drives, show that they need nothing of it (`Holder::hand_over`). Each of them lists its damaged blocks, marked or not (`FindDamage`).
+Together they must cover all of its part, and no block that is damaged in all of them may be one that it has intact. So it doesn't wait for a block that it lacks too. No answer to a fetch counts for anything.
+
+Otherwise it keeps the copy, tries again each second, and `status` names the nodes that it waits for.
 
 ## Cost
 
-None.
+Availability: a rejoin now waits for room on a full survivor, or for a drive that can't be read to be replaced, and the node serves no objects meanwhile. Speed: copies with holes are read back too, and mended ones twice.
+Protocol: one new call, which replaces `Inspect`'s `verify`, and one more field in a node's report.
 
 ## Tests
 
-`salvage::last_copy::hosts_that_rejoin_keep_a_block_that_a_full_survivor_cannot_mend_yet` is expected to fail. Its control, `hosts_that_rejoin_mend_a_block_that_is_known_to_have_rotted`, passes.
+In `salvage::last_copy`, these failed without the fix. The first three also check what `status` says.
+
+- `hosts_that_rejoin_keep_a_block_that_a_full_survivor_cannot_mend_yet`
+- `hosts_that_rejoin_keep_a_block_that_has_rotted_unread_on_a_full_survivor`
+- `hosts_that_rejoin_keep_a_block_that_does_not_reach_the_survivor`
+- `hosts_that_rejoin_mend_a_rotted_block_of_a_copy_whose_holes_they_fill`
+
+The controls are `hosts_that_rejoin_mend_a_block_that_is_known_to_have_rotted` and `hosts_that_rejoin_do_not_wait_for_a_block_that_they_lack_too`.

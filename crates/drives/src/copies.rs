@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::DriveState;
-use kelpie_store::{CopyInfo, Export, OnDamage, ReadError, Store, Usage, Verified, VerifyCursor};
+use kelpie_store::{CopyDamage, CopyInfo, Export, OnDamage, ReadError, Store, Usage, Verified, VerifyCursor};
 use kelpie_types::{Block, BlockData, BlockMask, Coverage, ObjectId, Partition, Pin, Position};
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,17 @@ impl Drives {
 
     pub async fn damaged_blocks(&self, object: ObjectId) -> Vec<(u16, Position)> {
         self.on_best(object, async |store| store.damaged_blocks(object).await).await.unwrap_or_default()
+    }
+
+    /// It also fails for a copy in which a check has seen damage, and left it unmarked.
+    pub async fn known_damage(&self, object: ObjectId) -> Result<CopyDamage, ReadError> {
+        let damage = self.read_best(object, async |store| store.known_damage(object).await).await?;
+        if self.has_seen_damage(object) { Err(ReadError::Damaged) } else { Ok(damage) }
+    }
+
+    /// What it describes is the very copy that was read, whatever other drives have.
+    pub async fn find_damage(&self, object: ObjectId) -> Result<CopyDamage, ReadError> {
+        self.read_best(object, async |store| store.find_damage(object).await).await
     }
 
     pub async fn export_blocks(

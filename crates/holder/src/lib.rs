@@ -5,6 +5,7 @@
 
 mod client;
 mod collect;
+mod damage;
 mod messages;
 mod recovery;
 mod rejoining;
@@ -19,8 +20,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use client::{
-    Fault, Inspection, Inspections, Objects, ReadError, Remains, Staging, Stagings, StoreError, Terms,
-    Urgency,
+    Fault, Inspection, Inspections, Needs, Objects, ReadError, Remains, StagedWrite, Staging, Stagings,
+    StoreError, Terms, Urgency,
 };
 use kelpie_drives::Drives;
 use kelpie_env::{Folder, Instant, Pacer, Signal};
@@ -98,6 +99,8 @@ pub struct HolderReport {
     pub checked_bytes: u64,
     /// It serves nothing until it has screened the copies that it brought back.
     pub is_rejoining: bool,
+    /// The nodes that have yet to store or read back blocks of which it may have the last copies.
+    pub rejoin_awaits: BTreeSet<NodeId>,
 }
 
 impl HolderReport {
@@ -153,6 +156,8 @@ impl Holder {
         self.serve_once_screened(Self::free);
         self.serve_once_screened(Self::take_doubts);
         self.serve_once_screened(Self::inspect);
+        self.serve_once_screened(Self::find_damage);
+        self.serve_once_screened(Self::list_slot);
         self.serve_once_screened(Self::verify);
         self.serve_once_screened(Self::outrun);
         self.serve_once_screened(Self::missed);
@@ -240,6 +245,7 @@ impl Holder {
             bytes_copied: self.intake.bytes_copied(),
             scrub: self.scrubber.report(self.peers.rt().unix_time()),
             is_rejoining: self.rejoining.is_under_way.get(),
+            rejoin_awaits: self.rejoining.awaited.borrow().values().flatten().copied().collect(),
             checked_bytes: self.verifier.bytes_read.get(),
         }
     }

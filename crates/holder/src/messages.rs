@@ -7,9 +7,9 @@ use kelpie_drives::Presence;
 use kelpie_env::Lane;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_store::{CopyInfo, ReadError, Space};
+use kelpie_store::{CopyDamage, CopyInfo, ReadError, Space};
 use kelpie_types::{
-    Block, BlockData, BlockMask, Change, Coverage, DiskId, NodeId, ObjectId, Partition, Pin, Position,
+    Block, BlockData, BlockMask, Change, Coverage, DiskId, NodeId, ObjectId, Partition, Pin, Position, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,11 +122,10 @@ call!(Doubt -> (), Lane::Control);
 
 pub(crate) const INSPECTIONS_PER_MESSAGE: usize = 1024;
 
-/// Asks about copies. With `verify`, they are read from the drive first.
+/// Asks about copies.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inspect {
     pub objects: Vec<ObjectId>,
-    pub verify: bool,
 }
 
 impl Call for Inspect {
@@ -144,11 +143,7 @@ impl Call for Inspect {
 
 impl Inspect {
     pub fn look_up(object: ObjectId) -> Self {
-        Self { objects: vec![object], verify: false }
-    }
-
-    pub fn verify(object: ObjectId) -> Self {
-        Self { objects: vec![object], verify: true }
+        Self { objects: vec![object] }
     }
 }
 
@@ -169,6 +164,16 @@ impl Inspected {
         self.copies == [Presence::Absent]
     }
 }
+
+/// Has a copy read from its drive. There is no answer unless it was read to its end.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindDamage(pub ObjectId);
+call!(FindDamage -> Option<CopyDamage>, Lane::Repair);
+
+/// Asks for the copies of a slot's objects, less those whose damage can't be pinned down. No data is read.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListSlot(pub DiskId, pub Slot);
+call!(ListSlot -> Vec<CopyDamage>, Lane::Repair);
 
 pub(crate) const VERIFICATIONS_PER_MESSAGE: usize = 256;
 

@@ -10,9 +10,11 @@
 //! | no copy | It keeps its own, which has nothing to disagree with. |
 //! | all that it has from before the lost records | It drops its own. |
 //! | less than that, or damaged blocks | They fetch that part from it, and then it drops its own. |
+//!
+//! That they have all of it is shown only by reading their copies back. Until then it keeps its own, and waits.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,10 +23,11 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_drives::Presence;
 use kelpie_env::{FileError, Folder, small_file};
-use kelpie_store::{CopyInfo, Export};
+use kelpie_store::{CopyDamage, CopyInfo, Export};
 use kelpie_types::{Block, Content, Coverage, NodeId, ObjectId, Position};
 
-use crate::messages::{Fetch, Inspect, Inspected, Screen};
+use crate::damage::{joint_coverage, joint_damage};
+use crate::messages::{Fetch, FindDamage, RESEND_BLOCKS, Screen};
 use crate::{Auditor, Holder};
 
 /// In the data directory for as long as its copies are yet to be screened.
@@ -50,6 +53,8 @@ pub(crate) struct Rejoining {
     pub is_under_way: Cell<bool>,
     /// The copies that other nodes are fetching a part of.
     parts: RefCell<BTreeMap<ObjectId, Part>>,
+    /// For each copy that it can't drop yet, the nodes that are in the way. It may be among them itself.
+    pub awaited: RefCell<BTreeMap<ObjectId, Vec<NodeId>>>,
 }
 
 /// What is safe to take of a copy.
@@ -63,7 +68,12 @@ pub(crate) struct Part {
 
 impl Rejoining {
     pub fn new(folder: Rc<dyn Folder>, is_under_way: bool) -> Self {
-        Self { folder, is_under_way: is_under_way.into(), parts: RefCell::default() }
+        Self {
+            folder,
+            is_under_way: is_under_way.into(),
+            parts: RefCell::default(),
+            awaited: RefCell::default(),
+        }
     }
 
     pub fn part_of(&self, object: ObjectId) -> Option<Part> {
@@ -100,8 +110,10 @@ impl Holder {
     pub(crate) async fn screen_copies(&self, auditor: &dyn Auditor) {
         let rt = self.peers.rt();
         while self.peers.view().losses_accepted > 0 && !self.screen_all(auditor).await {
+            self.rejoining.awaited.borrow_mut().retain(|&object, _| self.store.info(object).is_some());
             rt.sleep(RETRY).await;
         }
+        self.rejoining.awaited.take();
         while self.store.has_unsaved_removals() {
             rt.sleep(REMOVAL_POLL).await;
         }
@@ -144,41 +156,91 @@ impl Holder {
 
     async fn screen(&self, object: ObjectId, intact_through: Position) -> Option<()> {
         let (mine, theirs) = (self.store.info(object)?, self.copies_elsewhere(object).await?);
-        if theirs.is_empty() {
-            return Some(());
-        }
-        let intact = mine.coverage.without(&Coverage::span(intact_through, Position(u64::MAX)));
-        let holes = theirs.iter().fold(intact.clone(), |holes, (_, copy)| holes.without(&copy.coverage));
-        let has_holes = !holes.spans().is_empty();
-        if has_holes || !self.is_any_verified(object, &theirs, &intact).await {
+        if !theirs.is_empty() {
+            let intact = mine.coverage.without(&Coverage::span(intact_through, Position(u64::MAX)));
+            let holes = theirs.iter().fold(intact.clone(), |holes, (_, copy)| holes.without(&copy.coverage));
+            let nodes: Vec<_> = theirs.iter().map(|&(node, _)| node).collect();
             self.rejoining.parts.borrow_mut().insert(object, Part { intact_through, holes: holes.clone() });
-            let fetch =
-                || Fetch { object, coverage: holes.clone(), source: self.peers.me(), urgent: has_holes };
-            let fetches =
-                theirs.iter().map(|&(node, _)| self.peers.call_while_alive(node, fetch(), PATIENCE, SILENCE));
-            let have_answered = join_all(fetches).await.iter().all(Result::is_ok);
+            let outcome = self.hand_over(object, &nodes, &intact, &holes).await;
             self.rejoining.parts.borrow_mut().remove(&object);
-            let now = self.copies_elsewhere(object).await?;
-            (have_answered && now.iter().any(|(_, copy)| copy.coverage.includes(&holes))).then_some(())?;
+            if let Err(awaited) = outcome {
+                if self.rejoining.awaited.borrow_mut().insert(object, awaited).is_none() {
+                    tracing::warn!(%object, "the rejoin waits until other nodes are shown to need nothing of this copy");
+                }
+                return None;
+            }
+            self.store.remove(object);
         }
-        self.store.remove(object);
+        self.rejoining.awaited.borrow_mut().remove(&object);
         Some(())
     }
 
-    /// Whether one of `copies` covers `wanted`, and reads back well now. Rot that nothing has read doesn't show otherwise.
-    async fn is_any_verified(
+    /// Succeeds once `nodes` have been shown to need nothing of the copy's `intact` part. Otherwise it gives the
+    /// nodes that are in the way. No answer to a fetch is taken on trust: only what they read back counts.
+    async fn hand_over(
         &self,
         object: ObjectId,
-        copies: &[(NodeId, CopyInfo)],
-        wanted: &Coverage,
-    ) -> bool {
-        let verify = |node| self.peers.call_while_alive(node, Inspect::verify(object), PATIENCE, SILENCE);
-        let replies = join_all(copies.iter().map(|&(node, _)| verify(node))).await;
-        replies
-            .into_iter()
-            .flatten()
-            .flat_map(Inspected::held)
-            .any(|it| !it.damaged && it.coverage.includes(wanted))
+        nodes: &[NodeId],
+        intact: &Coverage,
+        holes: &Coverage,
+    ) -> Result<(), Vec<NodeId>> {
+        if !holes.spans().is_empty() {
+            self.offer_part(object, nodes, holes).await;
+        }
+        let mut copies = self.read_back(object, nodes).await;
+        let damaged = copies.iter().filter(|(_, copy)| !copy.blocks.is_empty());
+        let damaged: Vec<_> = damaged.map(|(&node, _)| node).collect();
+        if !damaged.is_empty() {
+            self.offer_part(object, &damaged, &Coverage::default()).await;
+            copies = self.read_back(object, nodes).await;
+        }
+        let copies = Vec::from_iter(copies.values());
+        let me = self.peers.me();
+        if !joint_coverage(&copies).includes(intact) {
+            // What they lack can't be fetched from a map that can't be read.
+            let is_unreadable = self.store.known_damage(object).await.is_err();
+            return Err(nodes.iter().copied().chain(is_unreadable.then_some(me)).collect());
+        }
+        match self.can_supply_any(object, joint_damage(&copies)).await {
+            Some(false) => Ok(()),
+            Some(true) => Err(nodes.to_vec()),
+            None => Err(vec![me]),
+        }
+    }
+
+    /// Has `nodes` fetch `holes` from this node or, if there are none, their damaged blocks.
+    async fn offer_part(&self, object: ObjectId, nodes: &[NodeId], holes: &Coverage) {
+        let urgent = !holes.spans().is_empty();
+        let fetch = || Fetch { object, coverage: holes.clone(), source: self.peers.me(), urgent };
+        join_all(nodes.iter().map(|&node| self.peers.call_while_alive(node, fetch(), PATIENCE, SILENCE)))
+            .await;
+    }
+
+    /// The copies that have just been read from their drives. Rot that nothing has read doesn't show otherwise.
+    async fn read_back(&self, object: ObjectId, nodes: &[NodeId]) -> BTreeMap<NodeId, CopyDamage> {
+        let read = async |&node| {
+            Some((
+                node,
+                self.peers.call_while_alive(node, FindDamage(object), PATIENCE, SILENCE).await.ok()??,
+            ))
+        };
+        join_all(nodes.iter().map(read)).await.into_iter().flatten().collect()
+    }
+
+    /// Whether it has a good copy of any of these blocks. Waiting for one that it lacks too would never end.
+    async fn can_supply_any(&self, object: ObjectId, mut wanted: BTreeSet<(u16, Position)>) -> Option<bool> {
+        let part = self.rejoining.part_of(object).expect("it is being handed over");
+        wanted.retain(|&(_, position)| position <= part.intact_through);
+        for some in Vec::from_iter(wanted.iter().copied()).chunks(RESEND_BLOCKS) {
+            let blocks = self.store.export_blocks(object, some).await.ok()?;
+            let is_of_use = |block: &Block| {
+                matches!(block.content, Content::Data(_)) && wanted.contains(&(block.index, block.position))
+            };
+            if blocks.iter().any(is_of_use) {
+                return Some(true);
+            }
+        }
+        Some(false)
     }
 
     /// `None` unless every member knows. The only copy may be on a former home, even one that is out.

@@ -1,15 +1,17 @@
 //! How a holder answers gateways.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, yield_now};
 use kelpie_peers::Call;
-use kelpie_store::{Space, WriteError};
+use kelpie_store::{CopyDamage, Space, WriteError};
 use kelpie_types::{BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
-    Doubt, Free, Garbage, Inspect, Inspected, Merge, Missed, NotStored, Outrun, ProbeStore, Read, Stage,
+    Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListSlot, Merge, Missed, NotStored, Outrun,
+    ProbeStore, Read, Stage,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};
@@ -144,11 +146,31 @@ impl Holder {
     }
 
     pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> Inspected {
-        for &object in inspect.objects.iter().filter(|_| inspect.verify) {
-            // What it finds shows in the copy's description.
-            self.store.verify(object).await.ok();
-        }
         let copies = inspect.objects.into_iter().map(|object| self.store.look_up(object)).collect();
         Inspected { copies }
+    }
+
+    pub(crate) async fn find_damage(self: Rc<Self>, _: NodeId, request: FindDamage) -> Option<CopyDamage> {
+        self.store.find_damage(request.0).await.ok()
+    }
+
+    pub(crate) async fn list_slot(
+        self: Rc<Self>,
+        _: NodeId,
+        ListSlot(disk, slot): ListSlot,
+    ) -> Vec<CopyDamage> {
+        let mut copies = Vec::new();
+        for info in self.store.list(ObjectId { disk, slot, birth: Position::ZERO }.partition()) {
+            let object = info.object;
+            if (object.disk, object.slot) != (disk, slot) {
+                continue;
+            }
+            if info.damaged || self.store.has_seen_damage(object) {
+                copies.extend(self.store.known_damage(object).await.ok());
+            } else {
+                copies.push(CopyDamage { info, blocks: BTreeSet::new() });
+            }
+        }
+        copies
     }
 }

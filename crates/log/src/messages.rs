@@ -273,6 +273,22 @@ impl Call for ReadMark {
     type Reply = Option<Mark>;
 }
 
+/// Asks what records a keeper has, without fencing it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListRecords(pub LogId);
+
+impl Call for ListRecords {
+    const KIND: Kind = Kind::ListRecords;
+    type Reply = ListedRecords;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ListedRecords {
+    pub records: Vec<Held>,
+    /// Which of those are checkpoints.
+    pub checkpoints: Vec<Position>,
+}
+
 /// Tells one of a log's homes where the log is. The roster stands, and leaves that node out.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Point {

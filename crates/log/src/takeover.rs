@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::Either;
+use futures::future::{Either, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::race;
@@ -13,8 +13,8 @@ use kelpie_epoch::{Nodes, Sickness};
 use kelpie_types::{LogId, NodeId, Position};
 
 use crate::answers::{Answers, Obstacle, Trust, Verdict};
-use crate::messages::{Dismiss, Held, ReadMark, Recall, is_storable_mark, is_storable_record};
-use crate::record::{Generation, Mark, Payload, Record};
+use crate::messages::{Dismiss, Held, ListRecords, ReadMark, Recall, is_storable_mark, is_storable_record};
+use crate::record::{Generation, Mark, Payload, Record, RecordKind};
 use crate::roster::{Roster, Seat, Stamp};
 use crate::salvage::Salvage;
 use crate::writer::{Inheritance, Writer};
@@ -102,6 +102,30 @@ impl Logs {
         self.attempt(log, Mode::Salvage, async || true).await
     }
 
+    /// The checkpoint that a takeover from these keepers would start from: how far it goes, and its state. Nobody
+    /// is fenced. It may be newer than every mark, since a checkpoint is a record first, and counts from then on.
+    pub async fn newest_checkpoint(
+        &self,
+        log: LogId,
+        mark: Mark,
+        keepers: &[NodeId],
+    ) -> Option<(Position, Bytes)> {
+        let list = async |&node| {
+            let reply =
+                self.peers().call_while_alive(node, ListRecords(log), RECALL_PATIENCE, PATIENCE).await;
+            reply.map(|listed| (node, listed))
+        };
+        let lists: BTreeMap<_, _> = try_join_all(keepers.iter().map(list)).await.ok()?.into_iter().collect();
+        let prefix = prefix(lists.iter().map(|(&node, listed)| (node, &listed.records[..])), &mark);
+        let is_checkpoint = |it: &Wanted| lists[&it.sources[0]].checkpoints.contains(&it.held.position);
+        let Some(newest) = prefix.into_iter().rfind(is_checkpoint) else {
+            return Some((mark.through(), mark.state));
+        };
+        let record = self.fetch_chunk(log, &[newest], &[]).await.ok()?.pop()?;
+        let RecordKind::Checkpoint { through, .. } = record.kind else { return None };
+        Some((through, record.payload.body))
+    }
+
     async fn attempt(
         &self,
         log: LogId,
@@ -165,7 +189,8 @@ impl Logs {
         // The writer exists from here on, so that rivals leave the log alone while the tail is fetched.
         let writer = Writer::new(self, log, generation, roster);
         let mark = self.fetch_mark(log, answers).await?;
-        let mut prefix = prefix(answers, &mark);
+        let holdings = answers.by_node.iter().filter_map(|(&node, it)| Some((node, it.holdings.as_ref()?)));
+        let mut prefix = prefix(holdings.map(|(node, holdings)| (node, &holdings.records[..])), &mark);
         if let Some(abandonment) = self.0.abandoned.take(log) {
             abandonment.apply(answers, &mut prefix);
         }
@@ -262,10 +287,10 @@ impl Logs {
 }
 
 /// Step 4: the records that may have been committed.
-fn prefix(answers: &Answers, mark: &Mark) -> Vec<Wanted> {
+fn prefix<'a>(kept: impl Iterator<Item = (NodeId, &'a [Held])>, mark: &Mark) -> Vec<Wanted> {
     let mut best: BTreeMap<Position, Wanted> = BTreeMap::new();
-    for (&node, standing) in &answers.by_node {
-        for &held in standing.holdings.iter().flat_map(|holdings| &holdings.records) {
+    for (node, records) in kept {
+        for &held in records {
             let wanted = best.entry(held.position).or_insert(Wanted { held, sources: Nodes::new() });
             if held.accepted > wanted.held.accepted {
                 if held.author != wanted.held.author {
@@ -289,7 +314,11 @@ fn prefix(answers: &Answers, mark: &Mark) -> Vec<Wanted> {
 }
 
 /// Step 5: the roster under the new generation, and the seats that must store it besides a quorum.
-fn restamp(answers: &Answers, generation: Generation, verdict: Verdict) -> Option<(Roster, Vec<Seat>)> {
+fn restamp(
+    answers: &Answers,
+    generation: Generation,
+    verdict: Verdict,
+) -> Option<(Roster, Vec<Seat>)> {
     let heard = answers.roster.clone().filter(|roster| roster.stamp.generation < generation)?;
     if answers.by_node.values().any(|standing| standing.promised > generation) {
         return None;

@@ -27,6 +27,7 @@ pub enum Kind {
     ReadMark = 17,
     Point = 18,
     IsWriting = 19,
+    ListRecords = 28,
 
     Read = 30,
     Merge = 31,
@@ -42,6 +43,8 @@ pub enum Kind {
     ProbeStore = 44,
     Outrun = 45,
     Missed = 46,
+    FindDamage = 47,
+    ListSlot = 48,
     Screen = 49,
     Verify = 43,
 

@@ -58,7 +58,7 @@ use serde::{Deserialize, Serialize};
 pub use head::{exists_in, peek_cluster};
 pub use options::Options;
 pub use store::{Store, Transfer};
-pub use verify::{OnDamage, Verified, VerifyCursor};
+pub use verify::{CopyDamage, OnDamage, Verified, VerifyCursor};
 
 /// What is known of a copy without reading the drive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

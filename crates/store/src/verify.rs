@@ -2,15 +2,17 @@
 //!
 //! It goes in short steps, so that a caller can pause between them without keeping any page from being reused.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kelpie_types::{BLOCK_SIZE, ObjectId, Position};
+use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, Kind};
 use crate::fetch::Prefetched;
 use crate::load::Loader;
 use crate::pages::{MIB, Via};
-use crate::{ReadError, Store};
+use crate::{CopyInfo, ReadError, Store, map};
 
 const BLOCKS_PER_STEP: usize = MIB as usize;
 /// A guest's read may have to wait behind this many.
@@ -38,7 +40,35 @@ pub struct Verified {
     pub next: Option<VerifyCursor>,
 }
 
+/// A copy, and the index and position of each of its damaged blocks. The others can be counted on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyDamage {
+    pub info: CopyInfo,
+    pub blocks: BTreeSet<(u16, Position)>,
+}
+
 impl Store {
+    /// The damage that has been marked. It fails if that can't be pinned down to blocks.
+    pub async fn known_damage(&self, object: ObjectId) -> Result<CopyDamage, ReadError> {
+        let (info, map) = self.copy(object, &map::whole).await?;
+        let blocks: BTreeSet<_> = map.entries().filter(|it| it.kind.needs_repair()).map(Entry::key).collect();
+        if info.damaged && blocks.is_empty() {
+            return Err(ReadError::Damaged);
+        }
+        Ok(CopyDamage { info, blocks })
+    }
+
+    /// The same after reading the whole copy. It includes damage that there is no room to mark.
+    pub async fn find_damage(&self, object: ObjectId) -> Result<CopyDamage, ReadError> {
+        let (mut failed, mut next) = (BTreeSet::new(), Some(VerifyCursor::default()));
+        while let Some(from) = next {
+            next = self.read_step(object, from, OnDamage::Mark, &mut failed).await?.next;
+        }
+        let mut damage = self.known_damage(object).await?;
+        damage.blocks.append(&mut failed);
+        Ok(damage)
+    }
+
     /// Reads a whole copy, marks any damage, and returns how many bytes that was.
     pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
         let (mut bytes, mut next) = (0, Some(VerifyCursor::default()));
@@ -58,6 +88,17 @@ impl Store {
         object: ObjectId,
         from: VerifyCursor,
         on_damage: OnDamage,
+    ) -> Result<Verified, ReadError> {
+        self.read_step(object, from, on_damage, &mut BTreeSet::new()).await
+    }
+
+    /// Adds to `failed` the blocks that it is the first to find damaged.
+    async fn read_step(
+        &self,
+        object: ObjectId,
+        from: VerifyCursor,
+        on_damage: OnDamage,
+        failed: &mut BTreeSet<(u16, Position)>,
     ) -> Result<Verified, ReadError> {
         self.info(object).ok_or(ReadError::Unknown)?;
         let takes_in_log = on_damage == OnDamage::Mark && from == VerifyCursor::default();
@@ -79,6 +120,7 @@ impl Store {
             news.extend(self.read_pages(object, chunk, Prefetched::new(), Via::Drive).await.1);
         }
         self.drop_outdated(object, &mut news).await;
+        failed.extend(news.iter().filter(|entry| entry.kind == Kind::Suspect).map(Entry::key));
         if on_damage == OnDamage::Mark {
             self.record(object, std::mem::take(&mut news)).await;
         }

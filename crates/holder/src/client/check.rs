@@ -166,7 +166,7 @@ impl Objects {
     ) -> Result<Verified, CallError> {
         let first = |count: usize| objects[..count.min(objects.len())].to_vec();
         let Some(reading) = reading else {
-            let inspect = Inspect { objects: first(INSPECTIONS_PER_MESSAGE), verify: false };
+            let inspect = Inspect { objects: first(INSPECTIONS_PER_MESSAGE) };
             let reply = self.peers.call_by_any_way(home, inspect, CALL_TIMEOUT, SILENCE_TIMEOUT).await?;
             return Ok(Verified { copies: reply.copies, bytes_read: 0 });
         };

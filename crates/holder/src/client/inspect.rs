@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_types::{BlockMask, COPIES, Coverage, NodeId, ObjectId, Pin, Position};
+use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
 use crate::messages::{Doubt, INSPECTIONS_PER_MESSAGE, Inspect, Missed, Outrun};
 
-const CALLS_AT_ONCE: usize = 16;
+pub(super) const CALLS_AT_ONCE: usize = 16;
 
 /// Objects, and the version that is needed of each.
 pub(super) type Versions = BTreeMap<ObjectId, Position>;
@@ -45,7 +45,7 @@ impl Objects {
                 objects.chunks(INSPECTIONS_PER_MESSAGE).map(move |objects| (home, objects.to_vec()))
             });
             let calls = stream::iter(messages).map(|(home, objects)| {
-                self.peers.call_while_alive(home, Inspect { objects, verify: false }, PATIENCE, SILENCE)
+                self.peers.call_while_alive(home, Inspect { objects }, PATIENCE, SILENCE)
             });
             let mut replies = calls.buffer_unordered(CALLS_AT_ONCE);
             while let Some(reply) = replies.next().await {
@@ -57,32 +57,6 @@ impl Objects {
             }
         }
         objects
-    }
-
-    /// Some of the objects that all nodes but the `absent` ones together lack a part of. None if there are none.
-    pub async fn lost_without(&self, objects: Versions, absent: &[NodeId]) -> Vec<ObjectId> {
-        let (view, missing) = (self.peers.view(), Vec::from_iter(self.missing(objects, absent).await));
-        // Stand-ins and former homes can be anywhere.
-        for batch in missing.chunks(INSPECTIONS_PER_MESSAGE) {
-            let inspect =
-                Inspect { objects: batch.iter().map(|&(object, _)| object).collect(), verify: false };
-            let others = view.members.iter().filter(|member| !absent.contains(&member.id));
-            let ask = |node| self.peers.call_while_alive(node, inspect.clone(), PATIENCE, SILENCE);
-            let mut replies =
-                stream::iter(others).map(|member| ask(member.id)).buffer_unordered(CALLS_AT_ONCE);
-            let mut found = BTreeMap::<ObjectId, Coverage>::new();
-            while let Some(reply) = replies.next().await {
-                let copies = reply.unwrap_or_default().held().filter(|copy| !copy.damaged);
-                copies.for_each(|copy| found.entry(copy.object).or_default().merge(&copy.coverage));
-            }
-            let is_lost =
-                |(object, version): &&(_, _)| found.get(object).is_none_or(|it| it.version() < *version);
-            let lost: Vec<_> = batch.iter().filter(is_lost).map(|&(object, _)| object).collect();
-            if !lost.is_empty() {
-                return lost;
-            }
-        }
-        Vec::new()
     }
 
     /// Asks the homes about each block that the live disk or a snapshot needs.

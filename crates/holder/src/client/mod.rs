@@ -3,6 +3,7 @@
 mod check;
 mod inherited;
 mod inspect;
+mod last_copies;
 mod lateness;
 mod ranking;
 mod read;
@@ -22,6 +23,7 @@ pub use inspect::Remains;
 use kelpie_epoch::State;
 use kelpie_peers::Peers;
 use kelpie_types::{NodeId, ObjectId, Position, codec};
+pub use last_copies::{Needs, StagedWrite};
 use lateness::Lateness;
 pub use read::ReadError;
 use reader::Reader;

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Partition};
 
 use super::pace::data_bytes;
-use crate::messages::{Doubt, Inspect, Inspected, RESEND_BLOCKS, Resend};
+use crate::messages::{Doubt, FindDamage, Inspect, Inspected, RESEND_BLOCKS, Resend};
 use crate::{Auditor, Holder, NEAR_NODES};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -90,7 +90,7 @@ impl Holder {
                 .filter(|&home| view.is_up(home))
                 .for_each(|home| by_home.entry(home).or_default().push(object));
         }
-        let ask = |(home, objects)| self.peers.call(home, Inspect { objects, verify: false }, PATIENCE);
+        let ask = |(home, objects)| self.peers.call(home, Inspect { objects }, PATIENCE);
         let replies = join_all(by_home.into_iter().map(ask)).await;
         let mut alike = BTreeMap::<ObjectId, usize>::new();
         for theirs in replies.into_iter().flatten().flat_map(Inspected::held) {
@@ -145,12 +145,9 @@ impl Holder {
             if !self.store.is_map_on_bad_sectors(object) {
                 break;
             }
-            let Ok(reply) = self.peers.call(holder, Inspect::verify(object), PATIENCE).await else {
-                continue;
-            };
-            if let Some(theirs) = reply.held().next()
-                && !theirs.damaged
-                && self.store.remove_unreadable(object, &theirs.coverage)
+            if let Ok(Some(theirs)) = self.peers.call(holder, FindDamage(object), PATIENCE).await
+                && theirs.blocks.is_empty()
+                && self.store.remove_unreadable(object, &theirs.info.coverage)
             {
                 tracing::warn!(%object, "dropping a copy whose block map is on bad sectors, to fetch it anew");
                 return true;

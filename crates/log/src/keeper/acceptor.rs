@@ -12,7 +12,7 @@ use kelpie_wal::Room;
 use super::Keeper;
 use super::kept::Kept;
 use crate::messages::{
-    Append, Ask, Authority, Brief, Confirm, Dismiss, Held, Holdings, Install, LogRecords, Refusal, Standing,
+    Append, Ask, Authority, Brief, Confirm, Dismiss, Holdings, Install, LogRecords, Refusal, Standing,
 };
 use crate::record::{Generation, Record};
 use crate::roster::{Roster, Seat};
@@ -43,13 +43,7 @@ impl Keeper {
         let holdings = fence.map(|generation| {
             kept.promise(&self.wal, generation, from);
             kept.heard_at = self.peers.rt().now();
-            let records = kept.records.iter().map(|(&position, stub)| Held {
-                position,
-                author: stub.author,
-                accepted: stub.accepted,
-                weight: stub.weight,
-            });
-            Holdings { mark: kept.mark.map(|mark| mark.through), records: records.collect() }
+            Holdings { mark: kept.mark.map(|mark| mark.through), records: kept.held() }
         });
         Standing {
             promised: kept.duty.promised,

@@ -1,6 +1,7 @@
 //! What a keeper has, for working out what a loss would cost while the logs can't be taken over.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_epoch::View;
@@ -8,6 +9,7 @@ use kelpie_types::{LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
+use crate::messages::{ListRecords, ListedRecords};
 use crate::record::RecordKind;
 use crate::roster::{Roster, Seat};
 
@@ -75,9 +77,22 @@ impl Keeper {
     }
 
     /// The heads of the user's records that are kept here, committed or not.
-    pub fn record_heads(&self, log: LogId) -> Vec<Bytes> {
+    pub fn record_heads(&self, log: LogId) -> Vec<(Position, Bytes)> {
         let logs = self.logs.borrow();
-        let stubs = logs.get(&log).into_iter().flat_map(|kept| kept.records.values());
-        stubs.filter(|stub| stub.kind == RecordKind::Data).map(|stub| stub.head.clone()).collect()
+        let stubs = logs.get(&log).into_iter().flat_map(|kept| &kept.records);
+        let data = stubs.filter(|(_, stub)| stub.kind == RecordKind::Data);
+        data.map(|(&position, stub)| (position, stub.head.clone())).collect()
+    }
+
+    pub(super) async fn list_records(
+        self: Rc<Self>,
+        _: NodeId,
+        ListRecords(log): ListRecords,
+    ) -> ListedRecords {
+        let logs = self.logs.borrow();
+        let Some(kept) = logs.get(&log) else { return ListedRecords::default() };
+        let checkpoints =
+            kept.records.iter().filter(|(_, it)| matches!(it.kind, RecordKind::Checkpoint { .. }));
+        ListedRecords { records: kept.held(), checkpoints: checkpoints.map(|(&at, _)| at).collect() }
     }
 }

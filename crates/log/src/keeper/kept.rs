@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pointers::FormerPeers;
 use super::stranded::Finding;
-use crate::messages::{OptionalMove, Refusal};
+use crate::messages::{Held, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp};
 
@@ -98,6 +98,16 @@ impl Kept {
 
     fn key(&self, position: Position) -> Key {
         Key { log: self.log, position }
+    }
+
+    pub fn held(&self) -> Vec<Held> {
+        let describe = |(&position, stub): (&Position, &Stub)| Held {
+            position,
+            author: stub.author,
+            accepted: stub.accepted,
+            weight: stub.weight,
+        };
+        self.records.iter().map(describe).collect()
     }
 
     /// For a message that has just been heard.

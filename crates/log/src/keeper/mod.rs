@@ -69,6 +69,7 @@ impl Keeper {
         peers.serve(&keeper, Self::confirm);
         peers.serve(&keeper, Self::recall);
         peers.serve(&keeper, Self::read_mark);
+        peers.serve(&keeper, Self::list_records);
         peers.serve(&keeper, Self::point);
         peers.serve(&keeper, Self::dismiss);
         keeper

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::DiskRef;
+use kelpie_holder::{Needs, StagedWrite};
 use kelpie_inode::{Census, Checkpoint, Op, Region, Unreadable};
 use kelpie_log::{KeptLog, KnownRoster};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Position, Slot, codec};
+use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Slot, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -33,7 +34,7 @@ pub(super) struct Holdings {
     pub logs: Vec<KeptLog>,
     pub pointers: Vec<(LogId, KnownRoster)>,
     /// The objects that those logs' records point to, which no inode names yet.
-    pub staged: Vec<ObjectId>,
+    pub staged: Vec<StagedWrite>,
     /// The records that it keeps of the catalog's shards, which their checkpoints may not cover yet.
     pub catalog_records: Vec<(LogId, Vec<Bytes>)>,
     pub in_use: Vec<DiskRef>,
@@ -47,11 +48,13 @@ impl Holdings {
     }
 }
 
-/// Has a keeper find out whether the nodes that aren't `absent` have all that its checkpoint of a disk names.
+/// Has a keeper find out whether the nodes that aren't `absent` have all that a takeover of a disk would need.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Examine {
     pub disk: DiskId,
-    pub staged: Vec<ObjectId>,
+    /// Those that stay. None has a newer mark than the one that is asked.
+    pub keepers: Vec<NodeId>,
+    pub staged: Vec<StagedWrite>,
     pub absent: Vec<NodeId>,
 }
 
@@ -84,7 +87,9 @@ impl Node {
             catalog_records: logs
                 .iter()
                 .filter(|kept| kept.log.disk().is_none())
-                .map(|kept| (kept.log, self.keeper.record_heads(kept.log)))
+                .map(|kept| {
+                    (kept.log, self.keeper.record_heads(kept.log).into_iter().map(|(_, head)| head).collect())
+                })
                 .collect(),
             logs,
             pointers: self.keeper.pointers(),
@@ -96,46 +101,53 @@ impl Node {
         }
     }
 
-    fn staged_in_log(&self, disk: DiskId) -> impl Iterator<Item = ObjectId> + use<> {
-        self.keeper.record_heads(disk.into()).into_iter().filter_map(move |head| {
+    fn staged_in_log(&self, disk: DiskId) -> impl Iterator<Item = StagedWrite> + use<> {
+        self.keeper.record_heads(disk.into()).into_iter().filter_map(move |(position, head)| {
             let Op::Staged { block, birth, .. } = codec::decode(&head).ok()? else { return None };
-            Some(ObjectId { disk, slot: Slot::of_block(block), birth })
+            Some(StagedWrite { object: ObjectId { disk, slot: Slot::of_block(block), birth }, position })
         })
     }
 
     pub(super) async fn examine(self: Rc<Self>, _: NodeId, request: Examine) -> Verdict {
         let mut lost_before = Vec::new();
         for _ in 0..LOOKS_MAX {
-            let Some(lost) = self.look_for_copies(&request).await else { break };
-            if lost.is_empty() {
-                return Verdict::Safe;
+            if let Some(lost) = self.look_for_copies(&request).await {
+                if lost.is_empty() {
+                    return Verdict::Safe;
+                }
+                if let Some(object) = lost.iter().find(|object| lost_before.contains(*object)) {
+                    tracing::warn!(disk = %request.disk, %object, "the nodes that would stay lack a part of an object");
+                    return Verdict::LosesData;
+                }
+                lost_before = lost;
             }
-            if lost.iter().any(|object| lost_before.contains(object)) {
-                return Verdict::LosesData;
-            }
-            lost_before = lost;
             self.rt().sleep(BETWEEN_LOOKS).await;
         }
         Verdict::Unknown
     }
 
-    /// Some of the objects that would have no copy. `None` if this node can't read its checkpoint.
+    /// Some of the objects that would have no copy. `None` if the checkpoint can't be read just now.
     async fn look_for_copies(&self, request: &Examine) -> Option<Vec<ObjectId>> {
-        let mark = self.logs.read_mark_from(self.peers.me(), request.disk.into()).await?;
-        let meta = match codec::decode::<Checkpoint>(&mark.state).ok()?.load(&*self.gateway).await {
+        let disk = request.disk;
+        let mark = self.logs.read_mark_from(self.peers.me(), disk.into()).await?;
+        let (through, state) = self.logs.newest_checkpoint(disk.into(), mark, &request.keepers).await?;
+        let meta = match codec::decode::<Checkpoint>(&state).ok()?.load(&*self.gateway).await {
             Ok(meta) => meta,
             Err(Unreadable(list)) => return Some(vec![list]),
         };
-        let mut named = match (Census { meta: &meta, as_of: mark.through(), pages: &*self.gateway })
-            .named(&Region::ALL)
-            .await
-        {
+        let census = Census { meta: &meta, as_of: through, pages: &*self.gateway };
+        let named = match census.named(&Region::ALL).await {
             Ok(named) => named,
             Err(Unreadable(page)) => return Some(vec![page]),
         };
-        let is_unspent = |birth: Position| birth >= meta.staging_horizon;
-        let staged = request.staged.iter().filter(|object| is_unspent(object.birth));
-        named.extend(staged.map(|&object| (object, object.birth)));
-        Some(self.gateway.objects().lost_without(named, &request.absent).await)
+        let is_unspent =
+            |write: &StagedWrite| write.position > through && write.object.birth >= meta.staging_horizon;
+        let staged = request.staged.iter().copied().filter(is_unspent).collect();
+        Some(
+            self.gateway
+                .objects()
+                .lost_without(Needs { disk, through, named, staged }, &request.absent)
+                .await,
+        )
     }
 }

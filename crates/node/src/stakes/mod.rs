@@ -17,8 +17,9 @@ use holdings::{Examine, Holdings, ListHoldings, Verdict};
 use kelpie_catalog::{Catalog, Recalled, SHARDS};
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{DiskRef, Stakes};
+use kelpie_holder::StagedWrite;
 use kelpie_log::{KnownRoster, Tenure};
-use kelpie_types::{COPIES, DiskId, LogId, NodeId, ObjectId, Position};
+use kelpie_types::{COPIES, DiskId, LogId, NodeId, Position};
 
 use crate::Node;
 
@@ -38,7 +39,7 @@ struct Remainder {
     tenures: BTreeSet<Tenure>,
     /// The newest that any of them knows. A takeover goes by no other.
     roster: Option<KnownRoster>,
-    staged: BTreeSet<ObjectId>,
+    staged: BTreeSet<StagedWrite>,
     /// Of a catalog shard, in no order.
     records: BTreeSet<Bytes>,
 }
@@ -103,8 +104,8 @@ impl Answers<'_> {
             for (shard, records) in &holdings.catalog_records {
                 logs.entry(*shard).or_default().records.extend(records.iter().cloned());
             }
-            for &object in &holdings.staged {
-                logs.entry(object.disk.into()).or_default().staged.insert(object);
+            for &write in &holdings.staged {
+                logs.entry(write.object.disk.into()).or_default().staged.insert(write);
             }
         }
         // A pointer alone makes no entry, since those of deleted disks linger.
@@ -228,8 +229,9 @@ impl Node {
             if left.is_zero() {
                 return (disk, Verdict::Unknown);
             }
-            let staged = logs[&disk.into()].staged.iter().copied().collect();
-            let request = Examine { disk, staged, absent: absent.to_vec() };
+            let Remainder { keepers, staged, .. } = &logs[&disk.into()];
+            let (keepers, staged) = (keepers.keys().copied().collect(), staged.iter().copied().collect());
+            let request = Examine { disk, keepers, staged, absent: absent.to_vec() };
             (
                 disk,
                 self.peers.call_while_alive(keeper, request, left, SILENCE).await.unwrap_or(Verdict::Unknown),

@@ -181,6 +181,13 @@ impl RollCall<'_> {
                  for nodes that are down or out, and for drives that are out of use, to return or be removed"
             )
         }),
+        name_some(view.members.iter().filter(|it| self.answers().any(|r| r.holder.rejoin_awaits.contains(&it.id))))
+            .map(|names| {
+                format!(
+                    "a rejoin keeps what may be the last copies of some blocks, and waits for {names} to store or \
+                     read them; make room there, or replace a drive that is failing"
+                )
+            }),
         total(|r| r.holder.doubted_partitions).map(|count| {
             format!(
                 "recovery has {count} partitions to compare, and up to {objects_left} objects to copy{paused}"

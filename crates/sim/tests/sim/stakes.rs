@@ -326,17 +326,13 @@ fn first_false_alarm(blocks: usize) -> Option<(u64, Duration)> {
     cuts.find(|&(seed, delay)| is_alarmed_after_power_cut(seed, blocks, delay))
 }
 
-// Known issue: bug 143.
 #[test]
-#[should_panic(expected = "a staged write that is in its object already was taken for lost")]
 fn a_removal_within_two_losses_is_harmless_although_a_power_cut_followed_a_promotion() {
     let alarm = first_false_alarm(256);
     assert_eq!(alarm, None, "a staged write that is in its object already was taken for lost");
 }
 
-// Known issue: bug 143.
 #[test]
-#[should_panic(expected = "a torn block that the log still has was taken for lost")]
 fn a_removal_within_two_losses_is_harmless_although_a_power_cut_tore_an_overwrite() {
     assert_eq!(first_false_alarm(4), None, "a torn block that the log still has was taken for lost");
 }
@@ -347,5 +343,140 @@ fn a_removal_within_two_losses_is_harmless_after_a_power_cut_between_write_backs
         for delay in [Duration::ZERO, 2 * QUIET] {
             assert!(!is_alarmed_after_power_cut(1, blocks, delay), "false alarm: {blocks} blocks, {delay:?}");
         }
+    }
+}
+
+/// Cuts the power of all hosts `delay` into the write-back that deleting the snapshot `old` prompts, and starts all but `gone`.
+async fn cut_power_in_write_back(cluster: &Cluster, delay: Duration, gone: &[usize]) {
+    cluster.nodes().for_each(|node| cluster.machine(node).drive().set_latency(SLOW_DRIVE..=SLOW_DRIVE));
+    let prompt = async {
+        execute(cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
+        std::future::pending::<()>().await;
+    };
+    select(pin!(prompt), pin!(cluster.sleep(delay))).await;
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+    cluster.nodes().filter(|node| !gone.contains(node)).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10)).await;
+}
+
+fn cuts_through_a_write_back() -> impl Iterator<Item = Duration> {
+    (0..12).map(|step| step * SLOW_DRIVE)
+}
+
+/// The home that stays has the object from before the write.
+#[test]
+fn a_staged_write_that_was_promoted_only_on_the_hosts_that_leave_is_at_stake() {
+    for delay in cuts_through_a_write_back() {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            snapshot(&cluster, "disk", "old").await;
+            fill_mebibytes(&cluster, &guest, 1, 1).await;
+            drop(guest);
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            cluster.machine(locate(&cluster, "disk").await.1[0]).kill();
+            cluster.sleep(secs(20)).await;
+            let guest = open(&cluster, "disk").await;
+            guest.write(0, block(2).repeat(256)).await.unwrap();
+            // A hedge may have made a fourth copy.
+            cluster.sleep(secs(1) / 10).await;
+            let has_it = |&node: &usize| {
+                let bytes = cluster.machine(node).drive().read_file("store-data-0").unwrap_or_default();
+                bytes.chunks(BLOCK).any(|page| page == block(2))
+            };
+            let holders: Vec<_> = cluster.nodes().filter(has_it).collect();
+            assert!((3..=4).contains(&holders.len()), "it wasn't staged: {holders:?}");
+            cut_power_in_write_back(&cluster, delay, &holders).await;
+            assert!(has(&stakes(&cluster, &holders).await.last_copies, "disk"), "no warning after {delay:?}");
+        });
+    }
+}
+
+/// The home that stays may also have a torn block, which the log does have.
+#[test]
+fn a_block_that_has_rotted_on_the_home_that_stays_is_at_stake_unless_the_log_has_it() {
+    for delay in cuts_through_a_write_back().step_by(2) {
+        Cluster::simulate(1, Layout { scrub_period: secs(30), ..Layout::of(7) }, async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            snapshot(&cluster, "disk", "old").await;
+            guest.write(0, [block(1), block(7)].concat()).await.unwrap();
+            cluster.sleep(2 * QUIET).await;
+            let (_, homes) = locate(&cluster, "disk").await;
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            write_block(&guest, 0, 2).await;
+            cut_power_in_write_back(&cluster, delay, &homes[1..]).await;
+            rot_block(&cluster, homes[0], 7);
+            // Until the scrubber has found it.
+            cluster.sleep(secs(70)).await;
+            let stakes = stakes(&cluster, &homes[1..]).await;
+            assert!(has(&stakes.last_copies, "disk"), "no warning after {delay:?}: {stakes:?}");
+        });
+    }
+}
+
+/// Between a checkpoint's commit and its marks, only a record says that the log no longer answers for a write.
+#[test]
+fn a_write_is_at_stake_from_the_moment_that_its_checkpoint_commits() {
+    let is_readable = |delay| {
+        Cluster::simulate(1, Layout::of(9), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            snapshot(&cluster, "disk", "old").await;
+            let (keepers, mut slot) = (locate(&cluster, "disk").await.0, 0);
+            let homes = loop {
+                let found =
+                    cluster.server(0).call(async move |node| node.locate("disk", slot * SLOT).await).await;
+                let homes = found.unwrap().unwrap().holders;
+                let homes: Vec<_> = homes.iter().map(|name| cluster.index_of(name)).collect();
+                // The log waits for that one, so no takeover turns the record into marks.
+                if homes.iter().filter(|home| keepers.contains(home)).count() == 1 {
+                    break homes;
+                }
+                slot += 1;
+            };
+            write_block(&guest, slot * SLOT, 2).await;
+            cut_power_in_write_back(&cluster, delay, &homes).await;
+            let is_alarmed = has(&stakes(&cluster, &homes).await.last_copies, "disk");
+            administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes) }).await;
+            let is_readable = open(&cluster, "disk").await.read(slot * SLOT, BLOCK).await == Ok(block(2));
+            assert_eq!(is_alarmed, !is_readable, "the warning was wrong after {delay:?}");
+            is_readable
+        })
+    };
+    // The search closes in on that moment.
+    let (mut before, mut after) = (Duration::ZERO, 32 * SLOW_DRIVE);
+    assert!(is_readable(before) && !is_readable(after), "the cuts missed the commit");
+    while after - before > SLOW_DRIVE / 8 {
+        let between = (before + after) / 2;
+        *(if is_readable(between) { &mut before } else { &mut after }) = between;
+    }
+    is_readable(after + SLOW_DRIVE / 2);
+}
+
+/// One host stays away, and no other is harmed. Says whether that was said to cost anything.
+fn is_alarmed_by_one_loss(seed: u64, blocks: usize, delay: Duration) -> bool {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        guest.write(0, block(1).repeat(blocks)).await.unwrap();
+        snapshot(&cluster, "disk", "old").await;
+        guest.write(0, block(2).repeat(blocks)).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let gone = locate(&cluster, "disk").await.1[0];
+        guest.write(0, block(3).repeat(blocks)).await.unwrap();
+        cut_power_in_write_back(&cluster, delay, &[gone]).await;
+        let is_alarmed = !stakes(&cluster, &[gone]).await.is_harmless();
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[gone]), yes: is_alarmed })
+            .await;
+        let bytes = open(&cluster, "disk").await.read(0, blocks * BLOCK).await.unwrap();
+        assert!(bytes == block(3).repeat(blocks), "wrong answer");
+        is_alarmed
+    })
+}
+
+#[test]
+fn removing_one_host_is_harmless_wherever_a_power_cut_stopped_a_write_back() {
+    for blocks in [4, 256] {
+        let cuts = (1..=2).flat_map(|seed| cuts_through_a_write_back().map(move |delay| (seed, delay)));
+        let alarms: Vec<_> =
+            cuts.filter(|&(seed, delay)| is_alarmed_by_one_loss(seed, blocks, delay)).collect();
+        assert_eq!(alarms, [], "false alarms with {blocks} blocks");
     }
 }

@@ -1,0 +1,124 @@
+//! Whether the nodes that stay have all that the next writer of a disk will need.
+//!
+//! A write-back changes objects before its checkpoint commits, and a power cut may leave it half done. The next
+//! writer copes with that, so neither of these is a loss:
+//!
+//! | What is found | Why nothing is lost |
+//! |---|---|
+//! | A block from after the checkpoint is damaged | It reached an object, so it is committed, and the log still has it. |
+//! | A staged object is missing, and its write is intact in the slot's object | It was promoted. |
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use kelpie_store::CopyDamage;
+use kelpie_types::{Coverage, DiskId, NodeId, ObjectId, Position};
+use serde::{Deserialize, Serialize};
+
+use super::inspect::{CALLS_AT_ONCE, Versions};
+use super::{Objects, PATIENCE, SILENCE};
+use crate::damage::{joint_coverage, joint_damage};
+use crate::messages::{INSPECTIONS_PER_MESSAGE, Inspect, ListSlot};
+
+const SLOTS_AT_ONCE: usize = 8;
+
+/// A record that points to a staged object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StagedWrite {
+    pub object: ObjectId,
+    pub position: Position,
+}
+
+/// What a checkpoint and the records after it need of the holders.
+pub struct Needs {
+    pub disk: DiskId,
+    /// How far the checkpoint goes. It must be the newest, since a writer replays only what comes after that.
+    pub through: Position,
+    pub named: Versions,
+    pub staged: Vec<StagedWrite>,
+}
+
+impl Needs {
+    /// `copies` are those of all its slot's objects.
+    fn is_met(&self, object: ObjectId, version: Position, copies: &[CopyDamage]) -> bool {
+        let own: Vec<_> = copies.iter().filter(|copy| copy.info.object == object).collect();
+        // Positions in an ancestor's object are of another log, and nothing after the version is needed.
+        let settled = if object.disk == self.disk { self.through.max(version) } else { version };
+        let is_there = joint_coverage(&own).version() >= version
+            && joint_damage(&own).iter().all(|&(_, position)| position > settled);
+        let mut writes = self.staged.iter().filter(|write| write.object == object).peekable();
+        is_there || (writes.peek().is_some() && writes.all(|write| is_promoted(write.position, copies)))
+    }
+}
+
+/// Whether the write at `position` is intact in the object that it was made to, or replaced there.
+fn is_promoted(position: Position, copies: &[CopyDamage]) -> bool {
+    // An object covers the positions from before its birth too, and has none of their blocks.
+    let has_it =
+        |copy: &&CopyDamage| copy.info.object.birth <= position && copy.info.coverage.contains(position);
+    let copies: Vec<_> = copies.iter().filter(has_it).collect();
+    !copies.is_empty() && joint_damage(&copies).iter().all(|&(_, damaged)| damaged != position)
+}
+
+impl Objects {
+    /// Some of the objects that all nodes but the `absent` ones together lack a needed part of. None if there are none.
+    pub async fn lost_without(&self, mut needs: Needs, absent: &[NodeId]) -> Vec<ObjectId> {
+        let members = self.peers.view().members.iter().map(|member| member.id).collect::<Vec<_>>();
+        let staying: Vec<_> = members.into_iter().filter(|node| !absent.contains(node)).collect();
+        let mut objects = std::mem::take(&mut needs.named);
+        objects.extend(needs.staged.iter().map(|write| (write.object, write.object.birth)));
+        let missing = Vec::from_iter(self.missing(objects, absent).await);
+        for batch in missing.chunks(INSPECTIONS_PER_MESSAGE) {
+            let doubtful = self.without_undamaged_pieces(batch, &staying).await;
+            let slots =
+                doubtful.chunk_by(|(one, _), (next, _)| (one.disk, one.slot) == (next.disk, next.slot));
+            for some in Vec::from_iter(slots).chunks(SLOTS_AT_ONCE) {
+                let looks = some.iter().map(|objects| self.lost_in_slot(&needs, objects, &staying));
+                let lost = join_all(looks).await.concat();
+                if !lost.is_empty() {
+                    return lost;
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    /// Those of `objects` that undamaged copies don't add up to. Stand-ins and former homes can be anywhere.
+    async fn without_undamaged_pieces(
+        &self,
+        objects: &[(ObjectId, Position)],
+        nodes: &[NodeId],
+    ) -> Vec<(ObjectId, Position)> {
+        let inspect = Inspect { objects: objects.iter().map(|&(object, _)| object).collect() };
+        let ask = |&node| self.peers.call_while_alive(node, inspect.clone(), PATIENCE, SILENCE);
+        let mut replies = stream::iter(nodes).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        let mut found = BTreeMap::<ObjectId, Coverage>::new();
+        while let Some(reply) = replies.next().await {
+            let copies = reply.unwrap_or_default().held().filter(|copy| !copy.damaged);
+            copies.for_each(|copy| found.entry(copy.object).or_default().merge(&copy.coverage));
+        }
+        let is_short =
+            |(object, version): &(_, _)| found.get(object).is_none_or(|it| it.version() < *version);
+        objects.iter().copied().filter(is_short).collect()
+    }
+
+    /// Judges some objects of one slot block by block.
+    async fn lost_in_slot(
+        &self,
+        needs: &Needs,
+        objects: &[(ObjectId, Position)],
+        nodes: &[NodeId],
+    ) -> Vec<ObjectId> {
+        let ObjectId { disk, slot, .. } = objects[0].0;
+        let ask = |&node| self.peers.call_while_alive(node, ListSlot(disk, slot), PATIENCE, SILENCE);
+        let replies = stream::iter(nodes).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        let copies = replies.map(Result::unwrap_or_default).concat().await;
+        let lost = objects.iter().filter(|&&(object, version)| !needs.is_met(object, version, &copies));
+        let lost: Vec<_> = lost.map(|&(object, _)| object).collect();
+        if let Some(first) = lost.first() {
+            tracing::debug!(%first, version = ?objects, through = %needs.through, ?copies, "all that stays of a slot");
+        }
+        lost
+    }
+}
