@@ -200,7 +200,9 @@ mod tests {
     use super::Verdict::{Strong, TooFew, Weak};
     use super::*;
     use crate::messages::Holdings;
+    use crate::record::Generation;
     use crate::roster::Stamp;
+    use crate::takeover::restamp;
     use crate::tests::member;
 
     /// A fence of one set, whose seats are the epoch's first nodes and answer so as to earn this trust.
@@ -250,6 +252,17 @@ mod tests {
             answers.roster.as_mut().unwrap().provisional = true;
             assert_eq!([ordinary, answers.verdict()], verdicts, "{trusts:?}");
         }
+    }
+
+    #[test]
+    fn a_salvaged_roster_is_not_taken_for_an_old_one() {
+        let mut epoch = Epoch { number: 9, ..epoch_of(3) };
+        epoch.losses.returned.insert(NodeId(0), 5);
+        let mut answers = fence(&[Unproven; 3], epoch);
+        assert_eq!(answers.verdict(), TooFew);
+        let generation = Generation { round: 1, ..Generation::default() };
+        answers.roster = restamp(&answers, generation, TooFew).map(|(roster, _)| roster);
+        assert_eq!(answers.verdict(), Weak, "it would take a second salvage");
     }
 
     #[test]

@@ -314,7 +314,7 @@ fn prefix<'a>(kept: impl Iterator<Item = (NodeId, &'a [Held])>, mark: &Mark) -> 
 }
 
 /// Step 5: the roster under the new generation, and the seats that must store it besides a quorum.
-fn restamp(
+pub(crate) fn restamp(
     answers: &Answers,
     generation: Generation,
     verdict: Verdict,
@@ -344,7 +344,7 @@ fn restamp(
             let survivors = standings.filter(|it| it.holdings.is_some()).filter_map(|it| it.seat);
             must_store.extend(survivors.filter(|seat| !seat.is_given_up(&answers.view)));
             must_store.sort();
-            (roster.seats, roster.next) = (must_store.clone(), None);
+            (roster.seats, roster.next, roster.epoch) = (must_store.clone(), None, answers.view.number);
             roster.salvages.push(Salvage::of(answers));
             roster.is_salvage_unrecorded = true;
         }
