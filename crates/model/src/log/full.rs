@@ -1,7 +1,11 @@
-//! What full keepers call for: accepting a record again without storing it again, and abandoning records.
+//! What full keepers call for: accepting a record again without storing it again, abandoning records, leaving out
+//! those that were never committed, and evacuating a log.
 
 use super::scenarios::Task;
-use super::state::{Folder, Generation, Phase, Record, Records, Stamp, State, Writer};
+use super::state::{
+    Briefed, Folder, Generation, NODES, Phase, Record, Records, SIDES, Seat, Stamp, State, Writer,
+};
+use super::takeover::{Answers, Case, Hearing};
 use super::{Action, Log, Rule, Step};
 
 impl Folder {
@@ -26,6 +30,17 @@ impl Folder {
 }
 
 impl State {
+    pub fn evacuate(&mut self, generation: Generation) {
+        let joint = self.writer(generation).roster;
+        let roster = self.next_roster(generation, Briefed::Earlier);
+        self.nodes.iter_mut().for_each(|node| node.set_seats(roster, node.seats_in(joint)));
+        if self.is_provisional(joint) {
+            self.provisional |= roster.bit();
+        }
+        self.evacuating |= roster.bit();
+        self.writer_mut(generation).quorum = roster;
+    }
+
     pub fn abandon(&mut self, generation: Generation) {
         self.abandoned = Some((generation, self.writer(generation).committed));
         *self.writer_mut(generation) = Writer::default();
@@ -44,6 +59,47 @@ impl Log {
             *notes -= 1;
             folder.note(position, held.accepted_under(record.accepted()));
         }
+    }
+
+    /// Whether the new set commits by itself. The final roster is sent only after both have stored the joint one.
+    pub fn has_evacuated(&self, state: &State, generation: Generation) -> bool {
+        let writer = state.writer(generation);
+        let is_stored =
+            || SIDES.iter().all(|&side| self.is_briefed(state, generation, side, Briefed::SameSets));
+        state.is_evacuating(writer.quorum)
+            && (writer.ending || is_stored() || !self.keeps(Rule::EvacuationStoredFirst))
+    }
+
+    /// Where the prefix ends without the first record that no set can have had on a quorum, if there is one.
+    pub fn possibly_committed_end(
+        &self,
+        state: &State,
+        heard: &Writer,
+        answers: &Answers,
+        listed: impl Fn(usize) -> Records,
+    ) -> Option<u8> {
+        let roster = heard.roster;
+        if self.case(state, Hearing { roster, answers })? == Case::Weak
+            && self.keeps(Rule::OnlyStrongLeavesOut)
+        {
+            return None;
+        }
+        let is_ruled_out = |side, position: usize| {
+            let lacks = |&node: &usize| {
+                let seat = state.nodes[node].seat_in(roster, side);
+                let is_believed = answers[node] == Some(seat)
+                    || answers[node].is_some() && !self.keeps(Rule::OnlyTrustedSeatsLack);
+                seat != Seat::NONE
+                    && is_believed
+                    && listed(node)[position].author() != heard.log[position].author()
+            };
+            state.size(roster, side) - (0..NODES).filter(lacks).count() < self.quorum(state, roster, side)
+        };
+        let is_uncommitted = |&position: &u8| {
+            let sets = SIDES.map(|side| is_ruled_out(side, position.into()));
+            if self.keeps(Rule::EverySetLacks) { !sets.contains(&false) } else { sets.contains(&true) }
+        };
+        (heard.mark + 1..=self.prefix_end(heard, &state.history)).find(is_uncommitted).map(|first| first - 1)
     }
 
     /// Such a writer may be slow to hear its answers, so that what it abandons can be on a quorum already.

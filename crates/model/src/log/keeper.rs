@@ -55,7 +55,7 @@ impl State {
     }
 
     /// Returns nothing if the keeper refuses. One without the log still tells of its forwarding pointer.
-    pub fn fence(&mut self, generation: Generation, node: usize) -> Option<()> {
+    pub fn fence(&mut self, generation: Generation, node: usize, keeps_list: bool) -> Option<()> {
         let node = &mut self.nodes[node];
         if node.folder.promise > generation {
             return None;
@@ -65,6 +65,9 @@ impl State {
         }
         node.view_mut(generation).answer = Some(node.seat());
         let folder = node.folder;
+        if keeps_list {
+            node.view_mut(generation).listed = folder.records.map(|record| record.accepted_under(0));
+        }
         self.writer_mut(generation).merge(&folder);
         Some(())
     }

@@ -73,6 +73,8 @@ enum Step {
     StopFencing,
     /// The same, for the successor of a writer that abandoned records.
     LeaveOutAbandoned,
+    /// The same, leaving out what can't have been committed.
+    LeaveOutUncommitted,
     /// Only for a writer that may abandon records. The others commit as soon as they can.
     Commit,
     Abandon,
@@ -83,6 +85,8 @@ enum Step {
     },
     /// Makes the old set the destination.
     TurnBack,
+    /// Makes the destination final, so that it can commit by itself.
+    Evacuate,
     SendFinal,
 }
 
@@ -127,6 +131,13 @@ impl Log {
                 let end = self.shortened_end(state, generation, state.writer(generation))?;
                 self.stop_fencing(state, generation, end)?
             }
+            Step::LeaveOutUncommitted => {
+                let answers = state.nodes.each_ref().map(|node| node.view(generation).answer);
+                let listed = |node: usize| state.nodes[node].view(generation).listed;
+                let end = self.possibly_committed_end(state, state.writer(generation), &answers, listed)?;
+                self.stop_fencing(state, generation, end)?
+            }
+            Step::Evacuate => state.evacuate(generation),
             Step::Commit => state.commit_next(generation),
             Step::Abandon => state.abandon(generation),
             Step::ConfirmRoster => state.confirm_roster(generation),
@@ -192,7 +203,7 @@ impl Model for Log {
                     state.suffer(node, fault);
                 }
                 match request {
-                    Request::Fence => state.fence(generation, node)?,
+                    Request::Fence => state.fence(generation, node, self.scenario.lacks_room)?,
                     Request::Install => self.install(&mut state, generation, node)?,
                 }
             }

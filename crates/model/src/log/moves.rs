@@ -48,11 +48,19 @@ impl Log {
         if writer.phase < Phase::CommittingPrefix || writer.ending {
             return;
         }
+        let is_evacuating = state.is_evacuating(writer.roster);
+        let may_redirect = !is_evacuating || !self.keeps(Rule::EvacuationIsFinal);
         if state.is_joint(writer.roster) {
-            actions.push(Action::Write(generation, Step::TurnBack));
+            actions.extend(may_redirect.then_some(Action::Write(generation, Step::TurnBack)));
+            if self.scenario.lacks_room && !is_evacuating && writer.phase < Phase::Serving {
+                actions.push(Action::Write(generation, Step::Evacuate));
+            }
             if self.may_end(state, generation) {
                 actions.push(Action::Write(generation, Step::SendFinal));
             }
+        }
+        if !may_redirect {
+            return;
         }
         if let Some(Task::Move { strangers, reseated, leavers }) = self.task(state, generation) {
             let installed = state.newcomers(generation);

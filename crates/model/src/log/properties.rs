@@ -30,7 +30,11 @@ impl Log {
     fn audit(&self, state: &State, node: usize, answers: &mut Answers, heard: &Writer) -> bool {
         let Some(keeper) = state.nodes.get(node) else {
             let end = self.prefix_end(heard, &state.history);
-            let mut ends = self.shortened_end(state, Generation::MAX, heard).into_iter().chain([end]);
+            let listed = |node: usize| state.nodes[node].folder.records;
+            let shortest =
+                self.scenario.lacks_room.then(|| self.possibly_committed_end(state, heard, answers, listed));
+            let shorter = [self.shortened_end(state, Generation::MAX, heard), shortest.flatten()];
+            let mut ends = shorter.into_iter().flatten().chain([end]);
             let hearing = Hearing { roster: heard.roster, answers };
             return ends.all(|end| recovers_history(state, heard, end))
                 || self.case(state, hearing).is_none();
@@ -151,6 +155,13 @@ fn sometimes(sight: Sight) -> Property<Log> {
             Property::sometimes("another writer commits an abandoned record", |_, state: &State| {
                 state.abandoned.is_some_and(|(abandoner, committed)| {
                     state.history[usize::from(committed) + 1].author() == abandoner
+                })
+            })
+        }
+        Sight::Evacuated => {
+            Property::sometimes("a log serves from the new set of an evacuation", |_, state| {
+                any_writer(state, |writer| {
+                    writer.phase == Phase::Serving && state.is_evacuating(writer.quorum)
                 })
             })
         }

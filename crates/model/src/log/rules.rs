@@ -68,4 +68,16 @@ pub enum Rule {
     UntouchedRoster,
     /// Only the roster is.
     UntouchedRecords,
+    /// A record is left out on the word of keepers that may have forgotten it.
+    OnlyTrustedSeatsLack,
+    /// A weak takeover leaves records out too, though its roster may seat keepers that have forgotten them.
+    OnlyStrongLeavesOut,
+    /// A record is left out if either set of a joint roster lacks it.
+    EverySetLacks,
+    /// The new set commits by itself before both have stored the roster that says so.
+    EvacuationStoredFirst,
+    /// The destination of an evacuation may be changed.
+    EvacuationIsFinal,
+    /// A takeover takes an evacuation for an ordinary move.
+    EvacuationIsInherited,
 }

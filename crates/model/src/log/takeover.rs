@@ -59,6 +59,8 @@ impl Log {
             }
         }
         actions.push(Action::Write(generation, Step::StopFencing));
+        actions
+            .extend(self.scenario.lacks_room.then_some(Action::Write(generation, Step::LeaveOutUncommitted)));
         actions.extend(state.abandoned.map(|_| Action::Write(generation, Step::LeaveOutAbandoned)));
     }
 
@@ -127,6 +129,7 @@ impl Log {
         let roster = if restamp { Stamp::first(generation) } else { heard.roster };
         for node in &mut state.nodes {
             let answer = node.view_mut(generation).answer.take();
+            node.view_mut(generation).listed = Records::default();
             let mut seats = node.seats_in(heard.roster);
             for seat in seats.iter_mut().filter(|seat| relabel && **seat != Seat::NONE) {
                 match standing(*seat, answer) {
@@ -143,6 +146,9 @@ impl Log {
         }
         if case == Case::Weak && self.keeps(Rule::ProvisionalRoster) {
             state.provisional |= roster.bit();
+        }
+        if state.is_evacuating(heard.roster) && self.keeps(Rule::EvacuationIsInherited) {
+            state.evacuating |= roster.bit();
         }
 
         let log = std::array::from_fn(|position| match heard.log[position] {

@@ -23,6 +23,9 @@ impl State {
         let provisional = self.writer(generation).roster;
         let confirmed = self.next_roster(generation, Briefed::SameSets);
         self.nodes.iter_mut().for_each(|node| node.set_seats(confirmed, node.seats_in(provisional)));
+        if self.is_evacuating(provisional) {
+            self.evacuating |= confirmed.bit();
+        }
         self.writer_mut(generation).quorum = confirmed;
     }
 
@@ -114,7 +117,9 @@ impl Log {
 
     pub fn can_commit_next(&self, state: &State, generation: Generation) -> bool {
         let writer = state.writer(generation);
+        let has_evacuated = self.has_evacuated(state, generation);
         let sides: &[Side] = match writer.ending {
+            _ if has_evacuated => &[Side::New],
             true if !self.keeps(Rule::BothSetsUntilFinalStored) => &[Side::New],
             false if !self.keeps(Rule::CommitInNewSet) => &[Side::Old],
             false if !self.keeps(Rule::CommitInOldSet) => &[Side::New],
@@ -122,7 +127,7 @@ impl Log {
         };
         let slack = usize::from(!self.keeps(Rule::CommitOnThree));
         let has_record = |acks: &Acks| acks.records >> writer.committed >> 1 & 1 == 1;
-        let hosts = if writer.ending {
+        let hosts = if writer.ending || has_evacuated {
             state.count(generation, Side::New, has_record)
         } else {
             state.nodes.iter().filter(|node| node.view(generation).acks.iter().any(has_record)).count()

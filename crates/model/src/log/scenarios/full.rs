@@ -2,7 +2,7 @@
 
 use super::Sight::*;
 use super::Task::{Abandon, Append, Mark};
-use super::{REPLACE_ONE, Scenario};
+use super::{REPLACE_ONE, REPLACE_TWO, Scenario};
 
 /// Two takeovers in a row, with nothing but notes to tell which record was accepted last.
 pub const REACCEPT: Scenario = Scenario::new("reaccept", 5, &[&[&[Append]], &[&[]], &[&[]]])
@@ -59,3 +59,39 @@ pub const FOUR_ABANDON_RIVALS: Scenario =
         .harms(1)
         .with_notes()
         .reaching(&[RivalTakeovers, QuorumOverruled, AbandonedCommitted]);
+
+/// A takeover leaves out a record that too few have, while its writer lives and keepers forget.
+pub const LEAVE_OUT: Scenario = Scenario::new("leave_out", 5, &[&[&[Append], &[]]])
+    .reboots(2)
+    .harms(2)
+    .lacking_room()
+    .reaching(&[StaleWriterServes, WeakTakeoverServes]);
+
+/// A takeover commits what it inherits on a new set alone.
+pub const THREE_EVACUATION: Scenario =
+    Scenario::new("three_evacuation", 3, &[&[&[Append]], &[&[REPLACE_ONE]]])
+        .spares(1)
+        .harms(1)
+        .lacking_room()
+        .reaching(&[Evacuated, MoveEnds]);
+
+/// The same with five keepers, so that a quorum of the old set can know nothing of it.
+pub const EVACUATION: Scenario = Scenario::new("evacuation", 5, &[&[&[]], &[&[REPLACE_TWO]]])
+    .spares(2)
+    .lacking_room()
+    .reaching(&[Evacuated]);
+
+/// Another takeover finds the evacuation unfinished.
+pub const THREE_EVACUATION_INHERITED: Scenario =
+    Scenario::new("three_evacuation_inherited", 3, &[&[&[]], &[&[REPLACE_ONE, Append]], &[&[]]])
+        .spares(1)
+        .harms(1)
+        .lacking_room()
+        .reaching(&[Evacuated, JointInherited, WeakJointTakeover]);
+
+/// It does so while the first is still at work.
+pub const THREE_EVACUATION_RACE: Scenario =
+    Scenario::new("three_evacuation_race", 3, &[&[&[]], &[&[REPLACE_TWO], &[]]])
+        .spares(2)
+        .lacking_room()
+        .reaching(&[Evacuated, StaleWriterServes]);

@@ -69,6 +69,7 @@ pub enum Sight {
     NoteInherited,
     QuorumOverruled,
     AbandonedCommitted,
+    Evacuated,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +82,8 @@ pub struct Scenario {
     /// Nodes besides those.
     pub spares: usize,
     pub budget: Budget,
+    /// Takeovers may leave out what was never committed, and turn a move into an evacuation.
+    pub lacks_room: bool,
     pub reaches: &'static [Sight],
 }
 
@@ -89,7 +92,7 @@ impl Scenario {
     const fn new(name: &'static str, keepers: usize, acts: &'static [&'static [&'static [Task]]]) -> Self {
         let budget =
             Budget { reboots: 0, harms: 0, harms_are_evident: false, backups: 0, retirements: 0, notes: 0 };
-        Self { name, acts, keepers, spares: 0, budget, reaches: &[] }
+        Self { name, acts, keepers, spares: 0, budget, lacks_room: false, reaches: &[] }
     }
 
     const fn named(self, name: &'static str) -> Self {
@@ -129,6 +132,10 @@ impl Scenario {
     const fn with_notes(mut self) -> Self {
         self.budget.notes = 32;
         self
+    }
+
+    const fn lacking_room(self) -> Self {
+        Self { lacks_room: true, ..self }
     }
 
     const fn reaching(self, reaches: &'static [Sight]) -> Self {
@@ -187,6 +194,8 @@ pub const QUICK: &[Scenario] = &[
     ABANDON_RACE,
     THREE_ABANDON_INHERITED,
     THREE_ABANDON_MOVE,
+    LEAVE_OUT,
+    THREE_EVACUATION,
 ];
 
 /// Checked by the `deep` example.
@@ -213,6 +222,9 @@ pub const DEEP: &[Scenario] = &[
     REACCEPT,
     ABANDON_TWO,
     FOUR_ABANDON_RIVALS,
+    EVACUATION,
+    THREE_EVACUATION_INHERITED,
+    THREE_EVACUATION_RACE,
 ];
 
 /// Each rule, with a scenario that is safe with it and unsafe without.
@@ -244,6 +256,12 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::ReacceptSameAuthor, ABANDON),
     (Rule::AbandonAfterStart, THREE_ABANDON_INHERITED),
     (Rule::AbandonedUntouched, ABANDON),
+    (Rule::OnlyTrustedSeatsLack, LEAVE_OUT),
+    (Rule::OnlyStrongLeavesOut, LEAVE_OUT),
+    (Rule::EverySetLacks, THREE_EVACUATION),
+    (Rule::EvacuationStoredFirst, EVACUATION),
+    (Rule::EvacuationIsFinal, THREE_EVACUATION),
+    (Rule::EvacuationIsInherited, THREE_EVACUATION_INHERITED),
 ];
 
 /// Rules whose removal has done no harm, with a scenario that gives it the chance.

@@ -50,6 +50,8 @@ pub struct State {
     pub budget: Budget,
     /// A bit for each provisional roster.
     pub provisional: u32,
+    /// A bit for each joint roster whose destination is final.
+    pub evacuating: u32,
     /// A bit for each single-set roster that a majority has stored, which may make others retire.
     pub settled: u32,
     /// The last writer to abandon its records, and how far it had committed.
@@ -73,6 +75,7 @@ impl State {
             act: 0,
             budget,
             provisional: 0,
+            evacuating: 0,
             settled: 0,
             abandoned: None,
             history,
@@ -122,6 +125,10 @@ impl State {
         self.provisional & roster.bit() != 0
     }
 
+    pub fn is_evacuating(&self, roster: Stamp) -> bool {
+        self.evacuating & roster.bit() != 0
+    }
+
     /// Promises go too, since every writer still to come is above them all.
     pub fn end_act(&mut self) {
         self.act += 1;
@@ -159,6 +166,7 @@ impl State {
             named |= node.folder.roster.bit() | node.backup.roster.bit();
         }
         self.provisional &= named;
+        self.evacuating &= named;
         for roster in Stamp::all().filter(|roster| named & roster.bit() == 0) {
             self.nodes.iter_mut().for_each(|node| node.set_seats(roster, [Seat::NONE; 2]));
         }

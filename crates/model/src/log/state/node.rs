@@ -56,6 +56,8 @@ pub struct View {
     pub acks: [Acks; 2],
     /// The seat that it answered a fence as. It is [`Seat::NONE`] if it lacks the log, or was removed.
     pub answer: Option<Seat>,
+    /// The records in that answer, where the scenario has a use for them.
+    pub listed: Records,
     pub newcomer: Seat,
     /// A weak takeover is waiting for it to store the roster.
     pub awaited: bool,
@@ -64,6 +66,9 @@ pub struct View {
 impl Hash for View {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let [old, new] = self.acks;
+        if self.answer.is_some() {
+            Hash::hash_slice(&self.listed, hasher);
+        }
         let flags = [old.mark, new.mark, self.awaited, self.answer.is_some()];
         let flags = flags.iter().fold(0, |bits, &flag| bits << 1 | u8::from(flag));
         hasher.write_u64(u64::from_le_bytes([
