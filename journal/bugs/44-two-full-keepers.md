@@ -1,8 +1,6 @@
 # Bug 44: two full keepers and a dead gateway stop a disk, however much room the cluster has
 
-Status: open.
-
-Known issue: If the drives of two of a disk's five keepers are full and its gateway then dies, the disk can't be opened or deleted until space is freed on one of those two.
+Status: fixed.
 
 ## How it showed
 
@@ -10,17 +8,27 @@ Among twelve hosts, something else filled two drives. A disk whose log they kept
 
 ## Cause
 
-A takeover must commit the tail on three seats of the old set, even during a move. The full keepers refuse it beyond their reserve of 1 MiB, and only a finished takeover could trim it. Placement ignores fullness.
+A takeover had to commit the tail on three seats of the old set, even during a move. The full keepers refused it beyond their reserve of 1 MiB, and only a finished takeover could trim it.
 
-## What was tried
+The same stopped a disk with every keeper alive: writes that only one keeper had room for were inherited when the gateway restarted, and the others refused them for good.
 
-No fix yet. The old set's quorum must stay, so there are two ways: a writer moves its log off a keeper that has no room, or keepers reserve room for a whole tail. The first makes placement depend on
-something that the epoch doesn't have, and with it `Roster::fits` and health. The second costs a tail's worth of space for every log.
+## Fix
+
+A takeover needs no room on any particular keeper. [`docs/log.md`](../../docs/log.md#full-keepers) has the rules.
+
+- It leaves out a record that too many trusted seats lack for it ever to have been committed (`Answers::rules_out_commit_of`).
+- If it is stalled all the same, it **evacuates** the log (`crates/log/src/writer/room.rs`): a joint roster whose new set has room, can't be exchanged, and commits by itself once both sets have stored that roster.
+- Inherited writes leave half of a keeper's reserve, so that it can still store that roster.
+
+Moving a log off a full keeper while its writer lives wouldn't have done, since a drive can fill after the tail is written. What is left, where no three hosts have room, is [bug 165](165-no-room-for-inherited-tail.md).
 
 ## Cost
 
-None so far.
+Format and protocol: a roster has `is_evacuating`, and a keeper's answer to a probe has its room. A fence that finds a keeper short of room waits for all that are up, or a second for one that has just died. An evacuation begins after a stall of a second.
 
 ## Tests
 
-`full_keepers::a_disk_outlives_its_gateway_with_two_full_keepers_and_nine_hosts_that_have_room` is expected to fail, in the simulator. Its control, with one full keeper, passes.
+`full_keepers::a_disk_outlives_its_gateway_with_two_full_keepers_and_nine_hosts_that_have_room` is the original case, and was an expected failure. `a_tail_that_two_full_keepers_refuse_is_read_at_once_and_survives_two_more_losses` and
+`writes_that_only_one_keeper_took_do_not_stop_the_next_takeover` are new.
+
+The model has the scenarios `leave_out`, `three_evacuation`, `evacuation`, `three_evacuation_inherited` and `three_evacuation_race`. All are safe, and each of the six new rules has a counterexample without it.

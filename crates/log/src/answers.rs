@@ -7,8 +7,8 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{View, may_be_superseded};
 use kelpie_types::{COPIES, LogId, NodeId};
 
-use crate::messages::Standing;
-use crate::roster::{Roster, Seat};
+use crate::messages::{Held, Holdings, Standing};
+use crate::roster::{Roster, Seat, quorum_size};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trust {
@@ -152,6 +152,33 @@ impl Answers {
         holdings.flat_map(|it| &it.records).map(|held| u64::from(held.weight)).sum()
     }
 
+    /// Whether some keeper may be unable to take the records that it lacks.
+    pub fn may_lack_room(&self) -> bool {
+        let listed = self.listed_bytes();
+        self.by_node.values().any(|standing| standing.holdings.is_some() && standing.room < listed)
+    }
+
+    /// Whether the answers to a fence prove that the record was never committed, and never will be: so many seats
+    /// lack it, and have forgotten nothing, that no set can have had it on a quorum.
+    pub fn rules_out_commit_of(&self, record: Held) -> bool {
+        let lists_it = |holdings: &Holdings| {
+            let index = holdings.records.binary_search_by_key(&record.position, |held| held.position);
+            index.is_ok_and(|index| holdings.records[index].author == record.author)
+        };
+        let may_have_it = |&&seat: &&Seat| {
+            self.trust(seat) != Trust::Trusted
+                || self.by_node[&seat.node].holdings.as_ref().is_none_or(lists_it)
+        };
+        let mut sets = self.roster.iter().flat_map(Roster::sets);
+        self.is_strong() && sets.all(|set| set.iter().filter(may_have_it).count() < quorum_size(set))
+    }
+
+    /// Whether every seat has answered whose node is up.
+    pub fn has_all_that_are_up(&self) -> bool {
+        let mut seats = self.roster.iter().flat_map(Roster::all_seats);
+        seats.all(|seat| self.trust(seat) != Trust::Silent || !self.view.is_up(seat.node))
+    }
+
     /// Whether some node that the highest roster names may still have the log.
     pub fn leads_somewhere(&self) -> bool {
         self.roster.iter().flat_map(Roster::all_seats).any(|seat| self.trust(seat) != Trust::Lost)
@@ -199,7 +226,6 @@ mod tests {
     use super::Trust::{Lost, Silent, Trusted, Unproven, Unwilling};
     use super::Verdict::{Strong, TooFew, Weak};
     use super::*;
-    use crate::messages::Holdings;
     use crate::record::Generation;
     use crate::roster::Stamp;
     use crate::takeover::restamp;

@@ -30,7 +30,9 @@ pub(crate) fn is_storable_record(record: &Record) -> bool {
 }
 
 fn is_storable(roster: &Roster) -> bool {
-    is_in_range(roster.stamp.generation) && roster.sets().map(|set| set.len()).sum::<usize>() <= SEATS_MAX
+    is_in_range(roster.stamp.generation)
+        && (roster.next.is_some() || !roster.is_evacuating)
+        && roster.sets().map(|set| set.len()).sum::<usize>() <= SEATS_MAX
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +71,8 @@ pub(crate) struct Standing {
     pub is_unlisted: bool,
     /// The node that it made that promise to, unless that has given the log up.
     pub writer: Option<NodeId>,
+    /// How many bytes of guests' writes its drive has room for.
+    pub room: u64,
     /// Present if the fence was accepted.
     pub holdings: Option<Holdings>,
 }

@@ -13,7 +13,7 @@ use crate::record::Generation;
 use crate::{Logs, PATIENCE};
 
 /// How far down a log's placement to look for nodes that may once have kept it.
-const RUNNERS_UP: usize = 3 * KEEPERS;
+pub(crate) const RUNNERS_UP: usize = 3 * KEEPERS;
 /// A fence that finds so long a tail waits this much longer than it must. What a keeper lists needn't be sent to it.
 const LONG_TAIL_BYTES: u64 = 1 << 20;
 const STRAGGLER_WAIT: Duration = Duration::from_millis(20);
@@ -117,7 +117,11 @@ impl Logs {
             }
             let is_conclusive = match purpose {
                 Purpose::Look => answers.has_trusted_majority(),
-                Purpose::Verify | Purpose::Probe | Purpose::Fence { .. } => answers.is_strong(),
+                Purpose::Verify | Purpose::Probe => answers.is_strong(),
+                // Each further answer may show that some record needn't be stored.
+                Purpose::Fence { .. } => {
+                    answers.is_strong() && (!answers.may_lack_room() || answers.has_all_that_are_up())
+                }
             };
             if is_conclusive && stop_at.is_none() && answers.listed_bytes() < LONG_TAIL_BYTES {
                 break;

@@ -52,6 +52,8 @@ pub(crate) struct Roster {
     pub seats: Vec<Seat>,
     /// The second set, during a move.
     pub next: Option<Vec<Seat>>,
+    /// The first set has no room for the tail, so the second commits by itself. It can't be exchanged for another.
+    pub is_evacuating: bool,
     /// The epoch in which its newest set was chosen.
     pub epoch: u64,
     /// A weak takeover relabelled its seats and hasn't committed START yet. One of them may have been
@@ -90,6 +92,7 @@ impl Roster {
             stamp,
             seats,
             next: None,
+            is_evacuating: false,
             epoch: 0,
             provisional: false,
             follows: None,
@@ -100,6 +103,11 @@ impl Roster {
 
     pub fn sets(&self) -> impl Iterator<Item = &[Seat]> {
         [Some(&self.seats[..]), self.next.as_deref()].into_iter().flatten()
+    }
+
+    /// The set that every new commit is on, wherever the log goes from here.
+    pub fn committing_set(&self) -> &[Seat] {
+        self.next.as_deref().filter(|_| self.is_evacuating).unwrap_or(&self.seats)
     }
 
     /// A seat that is in both sets comes twice.

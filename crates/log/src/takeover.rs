@@ -194,6 +194,12 @@ impl Logs {
         if let Some(abandonment) = self.0.abandoned.take(log) {
             abandonment.apply(answers, &mut prefix);
         }
+        // Such records may be the very ones that full keepers refused, and they would only refuse them again.
+        if answers.may_lack_room()
+            && let Some(first) = prefix.iter().position(|wanted| answers.rules_out_commit_of(wanted.held))
+        {
+            prefix.truncate(first);
+        }
         let mut unheard = answers.roster.as_ref().map(Roster::nodes).unwrap_or_default();
         unheard.retain(|node| !answers.by_node.contains_key(node) && answers.view.is_up(*node));
         let records = self.fetch_records(log, &prefix, &unheard).await?;
@@ -345,6 +351,7 @@ pub(crate) fn restamp(
             must_store.extend(survivors.filter(|seat| !seat.is_given_up(&answers.view)));
             must_store.sort();
             (roster.seats, roster.next, roster.epoch) = (must_store.clone(), None, answers.view.number);
+            roster.is_evacuating = false;
             roster.salvages.push(Salvage::of(answers));
             roster.is_salvage_unrecorded = true;
         }

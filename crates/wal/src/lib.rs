@@ -198,6 +198,11 @@ impl Wal {
         space::room(&self.shared.state.borrow(), bytes as u64, self.shared.folder.free_space())
     }
 
+    /// How many bytes can be put without touching the reserve, once the queue is short.
+    pub fn room_for_guests(&self) -> u64 {
+        space::room_for_guests(&self.shared.state.borrow(), self.shared.folder.free_space())
+    }
+
     /// Whether a lack of [`room`](Self::room) may only be the queue's, and so pass by itself.
     pub fn has_long_queue(&self) -> bool {
         space::has_long_queue(&self.shared.state.borrow())

@@ -159,6 +159,10 @@ pub fn room(state: &State, bytes: u64, drive_free: u64) -> Room {
     }
 }
 
+pub fn room_for_guests(state: &State, drive_free: u64) -> u64 {
+    unspoken_for(state, drive_free).saturating_sub(SMALL_RESERVE + ALIGNMENT as u64)
+}
+
 pub fn has_long_queue(state: &State) -> bool {
     state.queue.cost() > QUEUE_COST_MAX / 2
 }

@@ -17,6 +17,9 @@ use crate::messages::{
 use crate::record::{Generation, Record};
 use crate::roster::{Roster, Seat};
 
+/// What inherited writes must leave of the drive's reserve, so that logs can still be fenced, moved and deleted.
+const RESERVE_FOR_CONTROL: usize = 512 << 10;
+
 impl Keeper {
     pub(super) async fn ask(self: Rc<Self>, from: NodeId, ask: Ask) -> Standing {
         let mut standing = self.standing(from, &ask);
@@ -32,11 +35,11 @@ impl Keeper {
     fn standing(&self, from: NodeId, ask: &Ask) -> Standing {
         let mut logs = self.logs.borrow_mut();
         let view = self.peers.view();
-        let epoch = view.number;
+        let (epoch, room) = (view.number, self.wal.room_for_guests());
         let is_unlisted =
             view.member(self.peers.me()).is_none_or(|me| me.keeper_incarnation != self.incarnation);
         let Some(kept) = logs.get_mut(&ask.log) else {
-            return Standing { epoch, is_unlisted, ..Standing::default() };
+            return Standing { epoch, is_unlisted, room, ..Standing::default() };
         };
         let fence =
             ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
@@ -52,6 +55,7 @@ impl Keeper {
             epoch,
             is_unlisted,
             writer: kept.duty.writer,
+            room,
             holdings,
         }
     }
@@ -154,11 +158,14 @@ impl Keeper {
         let kept = logs.get(&authority.log);
         let new =
             records.iter().filter(|it| !kept.is_some_and(|kept| kept.can_note(it, authority.generation)));
-        // What a takeover inherited must fit, or a full drive would keep the disk from being deleted.
+        // What a takeover inherited may use some of the reserve, since the disk is out of service until that commits.
         let is_guest_data = |record: &Record| record.author == authority.generation && record.carries_bulk();
-        match self.wal.room(new.map(Record::weight).sum()) {
+        let (weight, has_bulk) =
+            new.fold((0, false), |(sum, any), it| (sum + it.weight(), any || it.carries_bulk()));
+        match self.wal.room(weight) {
             Room::Plenty => true,
-            Room::ReserveOnly => !records.iter().any(is_guest_data),
+            Room::ReserveOnly if records.iter().any(is_guest_data) => false,
+            Room::ReserveOnly => !has_bulk || self.wal.room(weight + RESERVE_FOR_CONTROL) != Room::None,
             Room::None => false,
         }
     }

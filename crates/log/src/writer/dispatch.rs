@@ -287,7 +287,10 @@ impl Shared {
         }
         self.answered(seat, positions, reply == Some(Ok(())));
         match (reply, positions.last()) {
-            (Some(Err(Refusal::NoRoom)), Some(&last)) => self.state.borrow_mut().refused_for_room = last,
+            (Some(Err(Refusal::NoRoom)), Some(&last)) => {
+                self.state.borrow_mut().refused_for_room = last;
+                self.no_room.notify();
+            }
             (Some(Err(refusal)), _) => self.refused(seat, refusal),
             _ => {}
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kelpie_env::race;
 use kelpie_epoch::Nodes;
 use kelpie_types::Position;
 
@@ -47,7 +48,34 @@ impl Writer {
         };
         // Where every seat is needed, starting again can't do without a slow one.
         let limit = if must_store.is_empty() { TAKEOVER_STALL_MAX } else { SYNC_TIMEOUT };
-        self.within(limit, shared.until(&shared.seating, is_stored)).await
+        self.within(limit, shared.until(&shared.seating, is_stored)).await?;
+        self.leave_evacuated_set();
+        Ok(())
+    }
+
+    /// Once both sets have stored the roster of an evacuation, every later takeover hears the new one.
+    fn leave_evacuated_set(&self) {
+        let state = &mut *self.shared.state.borrow_mut();
+        if state.roster.is_evacuating {
+            state.quorum = state.members.quorum_of_set(state.roster.committing_set());
+            self.shared.advance(state);
+        }
+    }
+
+    /// Evacuates the log if its keepers turn out to have no room for the records.
+    async fn evacuate_if_need_be(&self) -> Result<(), Deposed> {
+        let shared = &self.shared;
+        while !shared.state.borrow().roster.is_evacuating {
+            self.stalled_for_room().await?;
+            if shared.begin_evacuation().await {
+                let stamp = shared.state.borrow().roster.stamp;
+                let is_stored =
+                    |state: &State| state.quorum.is_met_in_each_set(state.members.briefed_on(stamp));
+                shared.until(&shared.seating, is_stored).await?;
+                self.leave_evacuated_set();
+            }
+        }
+        std::future::pending().await
     }
 
     /// Step 6.
@@ -65,10 +93,13 @@ impl Writer {
             rt.task(shared.clone().keep_placed()),
             rt.task(shared.clone().keep_homes_pointing()),
         ]);
-        self.commit_steadily(self.last()).await?;
-        let start = shared.append(RecordKind::Start, Payload::default());
-        shared.state.borrow_mut().start = Some(start);
-        self.commit_steadily(start).await?;
+        let commit = async {
+            self.commit_steadily(self.last()).await?;
+            let start = shared.append(RecordKind::Start, Payload::default());
+            shared.state.borrow_mut().start = Some(start);
+            self.commit_steadily(start).await
+        };
+        race(commit, Box::pin(self.evacuate_if_need_be())).await?;
         let state = &mut *shared.state.borrow_mut();
         if std::mem::take(&mut state.roster.provisional) {
             shared.restamp(state);

@@ -125,6 +125,12 @@ impl Members {
         Quorum { sets: roster.sets().map(|set| (self.bits(set), quorum_size(set))).collect(), alone: None }
     }
 
+    pub fn quorum_of_set(&self, set: &[Seat]) -> Quorum {
+        let bits = self.bits(set);
+        // A set with vacant seats must still have three hosts of its own.
+        Quorum { sets: [(bits, COPIES.max(quorum_size(set)))].into_iter().collect(), alone: None }
+    }
+
     pub fn hosts(&self, among: Bits) -> usize {
         let mut hosts: SmallVec<[NodeId; 16]> = SmallVec::new();
         for (bit, member) in self.iter() {

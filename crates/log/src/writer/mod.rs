@@ -10,6 +10,7 @@
 //! | `briefing`   | tells the members of new rosters and marks                       |
 //! | `moving`     | replaces members; `copying` gives the tail to those that lack it |
 //! | `following`  | takes the log to this node's keepers, and tells its homes        |
+//! | `room`       | asks full keepers for their room, and evacuates the log from them |
 //! | `confirming` | proves to reads that there is no later writer                    |
 //! | `checking`   | finds out whether the members are in reach, and still seated     |
 
@@ -23,6 +24,7 @@ mod inherit;
 mod marks;
 mod members;
 mod moving;
+mod room;
 mod shared;
 mod tail;
 mod waiters;
@@ -89,12 +91,6 @@ impl Writer {
             state.commit_waiters.poll(context, position.0, state.tail.committed().0, state.deposed)
         });
         Wait::Commit.during(committed).await
-    }
-
-    /// Whether records are waiting, and a keeper has lately refused one for lack of space.
-    pub fn lacks_room(&self) -> bool {
-        let state = self.shared.state.borrow();
-        state.refused_for_room > state.tail.committed()
     }
 
     /// Ends the turn, and lets this node's next takeover leave out what is still uncommitted.

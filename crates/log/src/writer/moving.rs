@@ -76,11 +76,14 @@ impl Shared {
 
     /// Takes one move from start to finish, if one is called for and possible.
     async fn place(self: &Rc<Self>) -> Result<Outcome, Deposed> {
-        let recruits = self.recruit().await;
-        if let Some(outcome) = self.begin_move(&recruits) {
-            return Ok(outcome);
+        if !self.state.borrow().roster.is_evacuating {
+            let recruits = self.recruit().await;
+            if let Some(outcome) = self.begin_move(&recruits) {
+                return Ok(outcome);
+            }
         }
-        let finished = self.finish_move(recruits.seats).await;
+        let seats = self.state.borrow().roster.next.clone().expect("a move has begun");
+        let finished = self.finish_move(seats).await;
         let state = &mut *self.state.borrow_mut();
         state.quorum.alone = None;
         self.advance(state);
@@ -127,7 +130,7 @@ impl Shared {
         Recruits { seats, follows, is_ideal: offers.iter().all(|&(_, is_best)| is_best) }
     }
 
-    async fn install(&self, node: NodeId, stamp: Stamp) -> Option<Seat> {
+    pub(super) async fn install(&self, node: NodeId, stamp: Stamp) -> Option<Seat> {
         if !self.state.borrow().invited.contains(&node) {
             self.state.borrow_mut().invited.push(node);
         }
@@ -143,6 +146,9 @@ impl Shared {
     /// Adopts the joint roster of step 2, or else says why there is no move to make.
     fn begin_move(&self, Recruits { seats, follows, is_ideal }: &Recruits) -> Option<Outcome> {
         let (state, view) = (&mut *self.state.borrow_mut(), self.logs.peers().view());
+        if state.roster.is_evacuating {
+            return None;
+        }
         let gone = state.members.seats(|member| member.gone);
         let works =
             seats.iter().filter(|seat| !gone.contains(seat) && view.is_up(seat.node)).count() >= COPIES;
@@ -174,7 +180,15 @@ impl Shared {
         let started = |state: &State| {
             !state.roster.provisional && state.start.is_some_and(|start| state.tail.committed() >= start)
         };
-        if !self.step(|state| stored(state) && started(state)).await? || !self.hand_over(&seats).await? {
+        // An evacuation may take this move's place until then.
+        let is_replaced = || {
+            let roster = &self.state.borrow().roster;
+            (&roster.next, roster.is_evacuating) != (&joint.next, joint.is_evacuating)
+        };
+        if !self.step(|state| stored(state) && started(state)).await?
+            || is_replaced()
+            || !self.hand_over(&seats).await?
+        {
             return Ok(false);
         }
         let last = self.store_final_roster(seats).await?;
@@ -223,7 +237,7 @@ impl Shared {
     async fn store_final_roster(&self, seats: Vec<Seat>) -> Result<Roster, Deposed> {
         let last = {
             let state = &mut *self.state.borrow_mut();
-            (state.roster.seats, state.roster.next) = (seats, None);
+            (state.roster.seats, state.roster.next, state.roster.is_evacuating) = (seats, None, false);
             self.restamp(state);
             state.roster.clone()
         };
@@ -253,7 +267,7 @@ impl Shared {
 
 impl State {
     /// Makes the roster's sets the ones that count, and lets go of all other members.
-    fn follow_roster(&mut self) {
+    pub(super) fn follow_roster(&mut self) {
         let leavers = self.members.those(|member| !self.roster.all_seats().any(|seat| seat == member.seat));
         self.tail.forget(leavers);
         self.members.unseat(leavers);
@@ -261,7 +275,7 @@ impl State {
     }
 }
 
-fn may_stay_on(seat: Seat, beside: &[Seat], view: &View) -> bool {
+pub(super) fn may_stay_on(seat: Seat, beside: &[Seat], view: &View) -> bool {
     view.member(seat.node).is_some_and(|member| member.state != NodeState::Out)
         && !beside.iter().any(|other| view.same_host(other.node, seat.node))
 }

@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     /// The roster, the mark, or what some seat knows of them, has changed.
     pub(super) seating: Signal,
     pub(super) round_began: Signal,
+    /// A keeper has refused a record for lack of room, or the turn is over.
+    pub(super) no_room: Signal,
     /// Held while the writer tries whether it reaches its keepers.
     pub(super) checking: tokio::sync::Mutex<()>,
 }
@@ -66,7 +68,7 @@ pub(super) struct State {
 
 impl Shared {
     pub(super) fn new(logs: Logs, log: LogId, generation: Generation, state: State) -> Rc<Self> {
-        let (work, progress, seating, round_began, checking) = Default::default();
+        let (work, progress, seating, round_began, no_room, checking) = Default::default();
         let state = RefCell::new(state);
         Rc::new(Self {
             logs,
@@ -78,6 +80,7 @@ impl Shared {
             progress,
             seating,
             round_began,
+            no_room,
             checking,
         })
     }
@@ -131,7 +134,7 @@ impl Shared {
     pub(super) fn resign_without_quorum(&self) {
         let (state, view) = (self.state.borrow(), self.logs.peers().view());
         let left = state.members.seats(|member| !member.gone && !member.seat.is_given_up(&view));
-        let set = &state.roster.seats;
+        let set = state.roster.committing_set();
         let has_quorum = set.iter().filter(|seat| left.contains(seat)).count() >= quorum_size(set);
         drop(state);
         if !has_quorum {
@@ -153,6 +156,7 @@ impl Shared {
         state.commit_waiters.wake_through(u64::MAX);
         state.confirmation_waiters.wake_through(u64::MAX);
         self.progress.notify();
+        self.no_room.notify();
         self.seating.notify();
     }
 

@@ -55,6 +55,10 @@ impl Tail {
         self.entries.iter().map(|entry| &entry.record)
     }
 
+    pub fn uncommitted_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.range((self.committed.0 - self.base.0) as usize..)
+    }
+
     pub fn get(&self, position: Position) -> Option<&Entry> {
         self.entries.get(position.0.checked_sub(self.base.0 + 1)? as usize)
     }

@@ -68,9 +68,7 @@ fn after_the_gateway_dies(seed: u64, full: usize) -> Vec<String> {
     })
 }
 
-// Known issue: bug 44.
 #[test]
-#[should_panic(expected = "two full keepers stop the disk")]
 fn a_disk_outlives_its_gateway_with_two_full_keepers_and_nine_hosts_that_have_room() {
     let wrongs = after_the_gateway_dies(1, 2);
     assert!(wrongs.is_empty(), "two full keepers stop the disk: {wrongs:#?}");
@@ -79,4 +77,85 @@ fn a_disk_outlives_its_gateway_with_two_full_keepers_and_nine_hosts_that_have_ro
 #[test]
 fn a_disk_outlives_its_gateway_with_one_full_keeper() {
     assert_eq!(after_the_gateway_dies(1, 1), [""; 0]);
+}
+
+/// Before the dead gateway is `out`, placement offers no other keeper.
+#[test]
+fn a_tail_that_two_full_keepers_refuse_is_read_at_once_and_survives_two_more_losses() {
+    Cluster::simulate(
+        2,
+        Layout { cache_size: 256 << 20, repair_after: secs(600), ..Layout::of(9) },
+        async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let mut others = draw_log(&cluster, "disk", &guest, 0).await;
+            others.retain(|&index| index != 0);
+            for drive in others[..2].iter().map(|&index| cluster.machine(index).drive()) {
+                drive.set_capacity(drive.used_space());
+            }
+            for number in 0..800 {
+                guest.write(number * 4 * BLOCK as u64, block(number + 1).repeat(4)).await.unwrap();
+            }
+            cluster.machine(0).kill();
+            let reader = cluster.nodes().find(|index| *index != 0 && !others.contains(index)).unwrap();
+            let guest = cluster.server(reader).open("disk").await.expect("four hosts have room");
+            assert_eq!(read_number(&guest, 799 * 4 * BLOCK as u64).await, 800);
+            others[2..].iter().for_each(|&index| cluster.destroy(index));
+            cluster.start(0);
+            for number in 0..800 {
+                assert_eq!(read_number(&guest, number * 4 * BLOCK as u64).await, number + 1);
+            }
+        },
+    );
+}
+
+/// Two hosts of three are full, and the third takes writes that never commit. Then the gateway restarts.
+#[test]
+fn writes_that_only_one_keeper_took_do_not_stop_the_next_takeover() {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        for drive in (1..3).map(|index| cluster.machine(index).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        let writes = (1..400).map(|number| guest.write(number * 4 * BLOCK as u64, block(2).repeat(4)));
+        assert!(cluster.rt().timeout(secs(1) / 2, futures::future::join_all(writes)).await.is_err());
+        cluster.machine(0).kill();
+        cluster.start(0);
+        let guest = cluster.server(1).open("disk").await.expect("every keeper answers");
+        assert_eq!(read_number(&guest, 0).await, 1);
+        drop(guest);
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+    });
+}
+
+/// Two hosts of five are full, and a third dies with a long tail. Says whether the disk opens before there is room.
+fn opens_with_room_on_two_hosts() -> bool {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let drives = [3, 4].map(|index| cluster.machine(index).drive());
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+        for number in 0..400 {
+            guest.write(number * 4 * BLOCK as u64, block(number + 1).repeat(4)).await.unwrap();
+        }
+        cluster.machine(0).kill();
+        let opens = cluster.server(1).open("disk").await.is_ok();
+        drives[0].mend();
+        let guest = cluster.server(1).open("disk").await.expect("three hosts have room");
+        for number in 0..400 {
+            assert_eq!(read_number(&guest, number * 4 * BLOCK as u64).await, number + 1);
+        }
+        opens
+    })
+}
+
+// Known issue: bug 165.
+#[test]
+#[should_panic(expected = "a takeover waits for room on a third host")]
+fn a_disk_outlives_its_gateway_when_only_two_hosts_have_room() {
+    assert!(opens_with_room_on_two_hosts(), "a takeover waits for room on a third host");
+}
+
+#[test]
+fn a_disk_whose_tail_only_two_hosts_have_room_for_is_whole_once_a_third_has() {
+    opens_with_room_on_two_hosts();
 }

@@ -1,0 +1,127 @@
+//! Keepers whose drives are full: finding out what room they have, and evacuating a tail that they can't take.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_types::{COPIES, KEEPERS, NodeId};
+
+use super::members::Member;
+use super::moving::may_stay_on;
+use super::{Deposed, Shared, State, Writer};
+use crate::PATIENCE;
+use crate::messages::Ask;
+use crate::poll::RUNNERS_UP;
+use crate::roster::{Seat, Stamp};
+
+/// Records that some keeper has refused go to the others in far less time than this.
+const REFUSED_FOR: Duration = Duration::from_secs(1);
+
+impl Writer {
+    /// Whether records are waiting, and a keeper has lately refused one for lack of space.
+    pub fn lacks_room(&self) -> bool {
+        self.shared.state.borrow().lacks_room()
+    }
+
+    /// Waits until a record has been refused for lack of space, and nothing has committed for a while since.
+    pub async fn stalled_for_room(&self) -> Result<(), Deposed> {
+        loop {
+            self.shared.until(&self.shared.no_room, State::lacks_room).await?;
+            let committed = self.committed();
+            self.shared.rt().sleep(REFUSED_FOR).await;
+            if self.committed() == committed {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Asks the keepers how many bytes a commit quorum of them has room for. It is no promise, since logs share that.
+    pub async fn room(&self) -> u64 {
+        let shared = &self.shared;
+        let seats = shared.state.borrow().members.seats(Member::is_usable);
+        let rooms = join_all(seats.iter().map(|seat| shared.room_at(seat.node))).await;
+        let state = shared.state.borrow();
+        let fits = |&bytes: &u64| {
+            let roomy = seats.iter().zip(&rooms).filter(|&(_, &room)| room >= Some(bytes));
+            state.quorum.is_met(roomy.map(|(&seat, _)| state.members.bit(seat)).sum(), &state.members)
+        };
+        rooms.iter().copied().flatten().filter(fits).max().unwrap_or(0)
+    }
+}
+
+impl State {
+    fn lacks_room(&self) -> bool {
+        self.refused_for_room > self.tail.committed()
+    }
+
+    /// The weight of the uncommitted records that the node would have to be sent whole.
+    fn weight_lacked_by(&self, node: NodeId) -> u64 {
+        let bits = self.members.those(|member| !member.gone && member.seat.node == node);
+        let lacked = self.tail.uncommitted_entries().filter(|entry| (entry.held | entry.had) & bits == 0);
+        lacked.map(|entry| entry.record.weight() as u64).sum()
+    }
+}
+
+impl Shared {
+    async fn room_at(&self, node: NodeId) -> Option<u64> {
+        let ask = Ask { log: self.log, fence: None, durable: false };
+        self.logs.peers().call_reliably(node, ask, PATIENCE).await.ok().map(|standing| standing.room)
+    }
+
+    /// Begins to move the log to keepers that have room for the inherited tail, if its own lack that and there are such.
+    /// Says whether it has. An ordinary move wouldn't do, since the old set would have to take the tail too.
+    pub(super) async fn begin_evacuation(self: &Rc<Self>) -> bool {
+        let stamp = self.state.borrow().roster.stamp;
+        let Some(seats) = self.recruit_with_room(stamp).await else { return false };
+        let (state, view) = (&mut *self.state.borrow_mut(), self.logs.peers().view());
+        let has_started = state.start.is_some_and(|start| state.tail.committed() >= start);
+        // An install protects a newcomer only from rosters up to the one that it names.
+        if has_started || state.roster.stamp != stamp {
+            return false;
+        }
+        tracing::warn!(log = %self.log, "evacuating a log whose keepers have no room for its records");
+        (state.roster.next, state.roster.epoch) = (Some(seats), view.number);
+        (state.roster.is_evacuating, state.placed) = (true, false);
+        self.restamp(state);
+        state.members.seat_all(&state.roster, &view);
+        state.follow_roster();
+        true
+    }
+
+    async fn recruit_with_room(&self, stamp: Stamp) -> Option<Vec<Seat>> {
+        let view = self.logs.peers().view();
+        let sitting = self.state.borrow().members.seats(|member| !member.gone);
+        let mut nodes: Vec<_> =
+            sitting.iter().map(|seat| seat.node).filter(|&node| view.is_up(node)).collect();
+        nodes.extend(view.first_up(self.log.partition(), RUNNERS_UP));
+        let rooms = join_all(nodes.iter().map(|&node| self.room_at(node))).await;
+        let mut roomy: Vec<NodeId> = Vec::new();
+        for (node, room) in nodes.into_iter().zip(rooms) {
+            let has_room = room >= Some(self.state.borrow().weight_lacked_by(node));
+            if has_room && roomy.len() < KEEPERS && !roomy.iter().any(|&other| view.same_host(other, node)) {
+                roomy.push(node);
+            }
+        }
+        {
+            let state = self.state.borrow();
+            let able = state.members.those(|member| !member.gone && roomy.contains(&member.seat.node));
+            if roomy.len() < COPIES || state.quorum.is_met(able, &state.members) {
+                return None;
+            }
+        }
+        let offers = roomy.iter().map(async |&node| match sitting.iter().find(|seat| seat.node == node) {
+            Some(&seat) => Some(seat),
+            None => self.install(node, stamp).await,
+        });
+        let mut seats: Vec<_> = join_all(offers).await.into_iter().flatten().collect();
+        let has_quorum = seats.len() >= COPIES;
+        for &seat in &sitting {
+            if seats.len() < KEEPERS && may_stay_on(seat, &seats, &view) {
+                seats.push(seat);
+            }
+        }
+        seats.sort();
+        // No seat can be replaced until the evacuation is over, so three must be left after two losses.
+        (has_quorum && seats.len() == KEEPERS).then_some(seats)
+    }
+}
