@@ -1,8 +1,6 @@
 # Bug 46: a `writeback` disk that fills the cluster can't be opened, trimmed or deleted
 
-Status: open.
-
-Known issue: A `writeback` disk that has filled the cluster can't be detached without `--force`, or opened again, until room is made elsewhere.
+Status: fixed.
 
 ## How it showed
 
@@ -10,12 +8,27 @@ The guest got ENOSPC, and left. `status` said to delete data, and `disk delete`,
 
 ## Cause
 
-Answered writes that full keepers refuse are never abandoned (`give_up_refused_writes`), and every command waits behind them in the log.
+Records that full keepers refused were abandoned only if no write was under way and none had been answered. Otherwise every command waited behind them in the log, and so did the checkpoint that would have made room.
+The same went for a `writethrough` disk whose guest always had a write under way, or was told to wait without end.
 
-## What was tried
+## Fix
 
-Nothing yet. Either a delete must pass those records, or the gateway must answer from memory only what the keepers have room for.
+No refused record stays in the log (`crates/gateway/src/disk/shortage.rs`). After a second they are abandoned, whoever waits for them, and the gateway **withholds** the writes: it keeps them in memory, and appends them again when the keepers say that they have room.
+New writes stay out of the log until then too, so a guest that keeps trying no longer costs a takeover each time.
+
+Reads show withheld writes that were answered, and a trim may pass them. A flush, a snapshot and a migration wait for them. The log keeps saying that the disk has unsaved writes, so a gateway that dies has the VM told.
+
+An answered write is given up only by `disk detach --force`. Without that flag the detach is refused, and the refusal names both ways out. Answering from memory only what the keepers have room for would avoid that, but logs and other programs share
+a drive, so no keeper can promise room.
+
+## Cost
+
+Protocol: a new refusal, `NoRoomForCachedWrites`. Deleting such a disk takes `detach --force`, or room made elsewhere. New writes wait while a refused record is on its way to another keeper.
 
 ## Tests
 
-`a_writeback_disk_that_fills_the_cluster_can_be_deleted` is expected to fail. Its control, on a `writethrough` disk, passes.
+In `full_vms`: `a_writeback_disk_that_fills_the_cluster_can_be_deleted`, `cached_writes_that_find_no_room_are_read_and_trimmed_and_saved_once_there_is_some`,
+`a_flush_does_not_succeed_over_cached_writes_that_were_lost_while_they_waited_for_room` and `a_write_that_waits_for_room_without_end_holds_up_no_command`.
+
+The first was an expected failure that wanted a detach without `--force` to succeed. That would lose answered writes while their gateway lives, so it now checks the refusal, and follows its advice.
+`answered_writes_are_not_given_up_for_a_delete_that_never_happens` relied on the delete hanging, and now requires its refusal.

@@ -1,8 +1,6 @@
 # Bug 47: after a rollback on full drives, the disk can't be read
 
-Status: open.
-
-Known issue: A disk that is rolled back while the drives are full can't be read until room is made elsewhere.
+Status: fixed.
 
 ## How it showed
 
@@ -10,12 +8,17 @@ Known issue: A disk that is rolled back while the drives are full can't be read 
 
 ## Cause
 
-Reads wait for a checkpoint that covers the rollback. That must first store the writes which the rollback has abandoned, and they don't fit in the drives' reserve.
+The dirty map can't undo writes, so reads waited for a checkpoint that covered the rollback. That must first store the writes which the rollback has abandoned, and they didn't fit in the drives' reserve.
 
-## What was tried
+## Fix
 
-Nothing yet. Reads could use the snapshot's stored root, or the fold could leave out changes that no remaining inode needs.
+No read waits for a checkpoint. A rollback makes the dirty map anew from the stretches of the tail that it leaves, and reads lay that over the snapshot's stored inode (`crates/gateway/src/disk/rollback.rs`).
+If the snapshot itself has found no room yet, they lay it over the last checkpoint.
+
+## Cost
+
+A rollback goes through the tail once, on the node's thread.
 
 ## Tests
 
-`a_disk_that_is_rolled_back_while_the_drives_are_full_can_be_read` is expected to fail. Its control, without the rollback, passes.
+`a_disk_that_is_rolled_back_while_the_drives_are_full_can_be_read` is the original case, and was an expected failure. `rollbacks_to_snapshots_that_found_no_room_show_each_as_it_was` goes back and forth between four snapshots, through two gateways.

@@ -169,6 +169,10 @@ pub enum Refusal {
         "node {node} is out of touch, and may have cached writes that this would cost its VM; wait for it, or give them up with `kelpie disk detach --force`"
     )]
     CachedWrites { node: String },
+    #[error(
+        "node {node} has cached writes that the drives have no room for; make room, or give them up with `kelpie disk detach --force`"
+    )]
+    NoRoomForCachedWrites { node: String },
     #[error("the socket can't be served: {why}")]
     BadSocket { why: String },
     #[error("an owner is 1 to 256 bytes long, with no control characters")]

@@ -43,21 +43,28 @@ pub(crate) struct DirtyMap(BTreeMap<u64, Run>);
 
 impl DirtyMap {
     pub fn insert(&mut self, run: Run) {
-        let Range { start, end } = run.blocks;
+        self.cut(run.blocks.clone(), run.position);
+        if !run.blocks.is_empty() {
+            self.0.insert(run.blocks.end - 1, run);
+        }
+    }
+
+    pub fn remove(&mut self, blocks: Range<u64>) {
+        self.cut(blocks, Position(u64::MAX));
+    }
+
+    fn cut(&mut self, Range { start, end }: Range<u64>, position: Position) {
         while let Some((&last, old)) = self.0.range(start..).next()
             && old.blocks.start < end
         {
             let old = self.0.remove(&last).expect("it was just found");
-            assert!(old.position <= run.position, "an older change never hides a newer one");
+            assert!(old.position <= position, "an older change never hides a newer one");
             if old.blocks.start < start {
                 self.0.insert(start - 1, old.part(old.blocks.start..start));
             }
             if old.blocks.end > end {
                 self.0.insert(last, old.part(end..old.blocks.end));
             }
-        }
-        if start < end {
-            self.0.insert(end - 1, run);
         }
     }
 

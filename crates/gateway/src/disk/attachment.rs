@@ -15,6 +15,8 @@ pub(super) struct Attachment {
     /// When another node last told it, to its surprise, that it had lost the log.
     pub surprised_at: Cell<Option<Instant>>,
     pub clients: Cell<usize>,
+    /// How many writes are waiting for their records to commit.
+    pub awaited_writes: Cell<usize>,
     /// For [`kelpie_front::Volume::other_clients`].
     pub other_clients: Cell<u64>,
     /// How many clients have called for [`kelpie_front::Volume::hold_other_clients`].
@@ -48,6 +50,7 @@ impl Attachment {
             fenced: Cell::new(false),
             surprised_at: Cell::new(None),
             clients: Cell::new(0),
+            awaited_writes: Cell::new(0),
             other_clients: Cell::new(0),
             holds: Cell::new(0),
             last_cached_write: Cell::default(),
@@ -78,22 +81,25 @@ impl Attachment {
         let Some(attached) = new.head.borrow().attached.filter(|attached| attached.id == self.id) else {
             return false;
         };
-        if old.abandoned.get() {
-            return true;
-        }
         let tail = old.tail.borrow();
         // What lies before the last ATTACH is an earlier attachment's, with serials of its own.
         let own = tail.iter().rev().take_while(|step| !matches!(step.op, Op::Attach { .. }));
         let lost: Vec<_> = own.filter(|step| step.op.serial() > attached.serial).collect();
-        if !lost.is_empty() && new.must_leap() {
+        if (!lost.is_empty() || old.withholds_writes()) && new.must_leap() {
             return false;
         }
         let was_answered = |step: &Step| step.position <= old.last_acknowledged.get();
         // Answered writes that a snapshot has shown to be lost must stay lost, and the guest must be told.
-        if lost.iter().any(|step| was_answered(step)) && has_snapshot_without(&lost, attached, old, new) {
+        let owes_guest = old.withholds_answered_writes() || lost.iter().any(|step| was_answered(step));
+        if owes_guest && has_snapshot_without(&lost, attached, old, new) {
             return false;
         }
         let is_uncommitted = |step: &&Step| step.position > old.writer.committed();
+        let withholds = old.abandoned.get() || old.withholds_writes();
+        // Only where the log warns of unsaved writes may it be left without them.
+        if withholds && !lost.iter().all(is_uncommitted) {
+            return false;
+        }
         let was_salvaged = new.head.borrow().salvaged.is_some();
         if !was_salvaged && !lost.iter().all(is_uncommitted) {
             // Three keepers that were rolled back and rebooted can't tell. That mustn't end this node too.
@@ -102,17 +108,35 @@ impl Attachment {
                 "the log has lost committed writes, which are being saved again"
             );
         }
-        for step in lost.into_iter().rev() {
-            // Another writer's checkpoint may have declared the staged object dead.
-            let op = match step.op {
-                Op::Staged { serial, block, .. } => Op::Write { serial, block },
-                ref other => other.clone(),
-            };
-            // Some of these were never answered, so none may be shown before it commits.
-            let position = new.append(op, step.body.clone(), Answer::OnCommit);
-            if was_answered(step) {
-                new.last_acknowledged.set(position);
+        if old.abandoned.get() || old.is_short_of_room() {
+            new.begin_shortage();
+        }
+        if old.withholds_writes() {
+            // What it lost besides are trims, which were withheld too.
+            old.withheld_writes().into_iter().for_each(|(step, answer)| new.withhold(step, answer));
+        } else {
+            for step in lost.into_iter().rev() {
+                // Another writer's checkpoint may have declared the staged object dead.
+                let op = match step.op {
+                    Op::Staged { serial, block, .. } => Op::Write { serial, block },
+                    ref other => other.clone(),
+                };
+                let answer = old.answer_to(step.position);
+                if withholds {
+                    new.withhold(Step { op, ..step.clone() }, answer);
+                    continue;
+                }
+                // Some of these were never answered, so none may be shown before it commits.
+                let position = new.append(op, step.body.clone(), Answer::OnCommit);
+                if answer == Answer::AtOnce {
+                    new.note_answered(position);
+                } else if was_answered(step) {
+                    new.last_acknowledged.set(position);
+                }
             }
+        }
+        if self.awaited_writes.get() == 0 {
+            new.give_up_unanswered_writes();
         }
         true
     }

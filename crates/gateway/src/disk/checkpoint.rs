@@ -210,15 +210,13 @@ impl Session {
         if self.tail.borrow().is_empty() {
             self.tail.borrow_mut().shrink_to(IDLE_TAIL_CAPACITY);
         }
+        self.rollbacks.borrow_mut().retain(|rollback| rollback.position > through);
         let commands = covered.iter().filter(|step| step.blocks().is_none()).count();
         self.pending_commands.update(|count| count - commands);
         let bytes = covered.iter().map(weight).sum::<u64>() + self.surcharges.borrow_mut().settle(through);
 
-        // The dirty map now repeats what the checkpoint says, so it can be cleaned by degrees. Not so
-        // after a rollback, which it knows nothing of.
-        let was_rolled_back = self.base.borrow().meta.rolled_back > old.through;
-        let runs_per_step = if was_rolled_back { usize::MAX } else { RECORDS_PER_STEP };
-        let clean = |from| self.dirty.borrow_mut().clean(through, from, runs_per_step);
+        // The dirty map now repeats what the checkpoint says, so it can be cleaned by degrees.
+        let clean = |from| self.dirty.borrow_mut().clean(through, from, RECORDS_PER_STEP);
         let mut next = clean(0);
         while let Some(from) = next {
             yield_now().await;

@@ -76,9 +76,6 @@ impl Gateway {
         };
         let reply = self.rt().timeout(PATIENCE, race(work, found_cut_off)).await;
         session.last_use.set(self.rt().now());
-        if reply.is_err() {
-            disk.give_up_refused_writes();
-        }
         reply.ok()?.ok()
     }
 }
@@ -149,8 +146,15 @@ impl Disk {
         }
         if objection.is_none() && is_due {
             objection = match &action {
+                Action::Reservation(ReservationChange::Detach { force: false, .. })
+                    if session.withholds_answered_writes() =>
+                {
+                    let peers = &self.gateway.peers;
+                    Some(Refusal::NoRoomForCachedWrites { node: peers.view().name_of(peers.me()) })
+                }
                 // The first would lack those writes for good. The second lets another node end their attachment.
                 Action::Snapshot { .. } | Action::Reservation(ReservationChange::Migrate { .. }) => {
+                    session.until_none_withheld().await?;
                     self.wait_for_cached_writes(session).await?
                 }
                 _ => self.object_to_detach(session, &action).await,

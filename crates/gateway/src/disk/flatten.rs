@@ -43,6 +43,11 @@ impl Disk {
                 let turn = self.order.join(blocks.clone());
                 turn.reached().await;
                 let (parts, _) = session.read(&self.gateway, blocks.clone()).await?;
+                let bytes = (blocks.end - blocks.start) * BLOCK;
+                if !session.claim_room(bytes, false) {
+                    drop(turn);
+                    return session.until_room_in_log(bytes, false).await;
+                }
                 if !session.descends_from(&base.meta) {
                     return Ok(());
                 }

@@ -10,6 +10,7 @@
 //! | a log that is unusable  | `stopped`                                        |
 //! | guests                  | `client`, `read`, `write`, `staging`           |
 //! | bounding memory         | `brake`, `surcharge`                             |
+//! | drives that are full    | `shortage`, `rollback`                           |
 //! | a VM that has reserved it | `reserved`                                     |
 //! | operators               | `commands`, `flatten`                            |
 //! | work in the background  | `checkpoint`, `patches`, `sweep`, `chores`       |
@@ -27,8 +28,10 @@ mod inherit;
 mod patches;
 mod read;
 mod reserved;
+mod rollback;
 mod salvage;
 mod session;
+mod shortage;
 mod staging;
 mod stopped;
 mod surcharge;
@@ -139,6 +142,7 @@ impl Disk {
                 tracing::warn!(disk = attachment.name, cause, "fenced the clients at this node");
             }
             attachment.fenced.set(true);
+            self.session.borrow().iter().for_each(|session| session.lose_withheld_writes());
             self.changed.notify();
         }
     }
@@ -161,7 +165,11 @@ impl Disk {
             let Some(session) = self.session.borrow().clone().filter(|session| session.owes_guest()) else {
                 return;
             };
-            if session.writer.commit(session.last_acknowledged.get()).await.is_err() {
+            let waited = match session.withholds_answered_writes() {
+                true => session.shortage_changed().await,
+                false => session.writer.commit(session.last_acknowledged.get()).await,
+            };
+            if waited.is_err() {
                 if self.attachment().is_none() {
                     return;
                 }

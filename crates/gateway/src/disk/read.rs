@@ -15,6 +15,7 @@ use kelpie_log::Deposed;
 use kelpie_types::{ObjectId, Position};
 
 use super::session::{Base, Session};
+use super::shortage::WITHHELD;
 use super::{Client, RETRY_MAX};
 use crate::Gateway;
 use crate::cache::Vintage;
@@ -80,17 +81,18 @@ impl Client {
         loop {
             let session = self.session().await?;
             let confirmed = session.writer.confirm();
-            if session.ready().await.is_err() {
-                continue;
-            }
             let image = session.image();
             let dirty: Vec<_> = session.dirty.borrow().within(blocks.clone()).take(MAPPED_RUNS_MAX).collect();
+            let unsaved = dirty.iter().map(Run::shown_after).max().unwrap_or_default();
+            if unsaved == WITHHELD {
+                let _ = session.shortage_changed().await;
+                continue;
+            }
             let end = dirty.get(MAPPED_RUNS_MAX - 1).map_or(blocks.end, |last| last.blocks.end);
             let Ok(stored) = self.disk.gateway.mapped(image.inode(), blocks.start..end).await else {
                 session.back_off(&mut pause).await;
                 continue;
             };
-            let unsaved = dirty.iter().map(Run::shown_after).max().unwrap_or_default();
             if session.writer.commit(unsaved).await.is_ok() && confirmed.await.is_ok() {
                 return self
                     .unless_fenced(Mapped { stretches: overlay(&dirty, stored.stretches), end: stored.end });
@@ -108,16 +110,22 @@ impl Session {
     ) -> Result<(Vec<Bytes>, Position), Deposed> {
         let mut pause = Duration::ZERO;
         loop {
-            self.ready().await?;
+            if self.writer.is_deposed() {
+                return Err(Deposed);
+            }
             // The dirty map and the checkpoint are looked at in one instant. Holders then serve exactly
             // that version, or nothing.
             let (image, mut gathered, mut unsaved) =
-                (self.image(), Gathered::new(blocks.clone()), Position::ZERO);
+                (self.image(), Gathered::new(blocks.clone()), self.head.borrow().rolled_back);
             let mut absent = false;
             for run in self.dirty.borrow().within(blocks.clone()) {
                 absent |= run.absent;
                 unsaved = unsaved.max(run.shown_after());
                 gathered.fill(run.blocks, &run.bytes);
+            }
+            if unsaved == WITHHELD {
+                Box::pin(self.shortage_changed()).await?;
+                continue;
             }
             if absent {
                 Box::pin(self.until_present(blocks.clone())).await?;
@@ -127,21 +135,6 @@ impl Session {
                 Ok(()) => return Ok((gathered.finish(), unsaved)),
                 Err(ReadError::Gone | ReadError::Unavailable) => self.back_off(&mut pause).await,
             }
-        }
-    }
-
-    /// Waits until the dirty map and the checkpoint together are the disk, as far as this session knows.
-    async fn ready(&self) -> Result<(), Deposed> {
-        loop {
-            if self.writer.is_deposed() {
-                return Err(Deposed);
-            }
-            // The dirty map can't undo writes, so after a rollback only a checkpoint shows the truth.
-            let rolled_back = self.head.borrow().rolled_back;
-            if self.base.borrow().through >= rolled_back {
-                return Ok(());
-            }
-            Box::pin(self.settle(rolled_back)).await?;
         }
     }
 
@@ -157,23 +150,30 @@ impl Session {
 
     /// The last checkpoint as it is now, to read from.
     fn image(&self) -> LiveImage<'_> {
-        LiveImage { session: self, base: self.base.borrow().clone(), cache_round: self.cache_round.get() }
+        let (base, cache_round) = (self.base.borrow().clone(), self.cache_round.get());
+        let is_rolled_back = self.head.borrow().rolled_back > base.through;
+        let snapshot = if is_rolled_back { self.inode_rolled_back_to().map(Box::new) } else { None };
+        LiveImage { session: self, base, is_rolled_back, snapshot, cache_round }
     }
 }
 
 struct LiveImage<'a> {
     session: &'a Session,
     base: Rc<Base>,
+    /// The disk has been rolled back since, perhaps to a `snapshot` from before the checkpoint.
+    is_rolled_back: bool,
+    snapshot: Option<Box<Inode>>,
     cache_round: u64,
 }
 
 impl Image for LiveImage<'_> {
     fn inode(&self) -> &Inode {
-        &self.base.meta.inode
+        self.snapshot.as_deref().unwrap_or(&self.base.meta.inode)
     }
 
     fn vintage(&self, layer: &Layer) -> Vintage {
-        if self.base.meta.is_writable(layer.object) {
+        // The live blocks in the cache may be those of writes that were undone.
+        if !self.is_rolled_back && self.base.meta.is_writable(layer.object) {
             Vintage::Live(self.session.number)
         } else {
             Vintage::Version(layer.version)

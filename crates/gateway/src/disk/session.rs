@@ -16,6 +16,8 @@ use kelpie_types::{BLOCK_SIZE, Position, codec};
 use super::brake::Brake;
 use super::checkpoint::Schedule;
 use super::chores::Told;
+use super::rollback::Rollback;
+use super::shortage::Shortage;
 use super::staging::Stager;
 use super::stopped::Contents;
 use super::surcharge::{Surcharges, whole_slots_trimmed};
@@ -63,6 +65,8 @@ pub(super) struct Session {
     /// The records after `base`.
     pub tail: RefCell<VecDeque<Step>>,
     pub dirty: RefCell<DirtyMap>,
+    /// Those among the records of the tail.
+    pub rollbacks: RefCell<Vec<Rollback>>,
     /// The memory that the tail takes.
     pub share: Share,
     pub surcharges: RefCell<Surcharges>,
@@ -83,6 +87,7 @@ pub(super) struct Session {
     /// It ended by giving up records that the keepers had no room for.
     pub abandoned: Cell<bool>,
 
+    pub shortage: Shortage,
     pub stager: Stager,
     pub brake: Brake,
     pub schedule: Schedule,
@@ -107,6 +112,7 @@ impl Session {
             base: RefCell::new(Rc::new(base)),
             tail: RefCell::default(),
             dirty: RefCell::default(),
+            rollbacks: RefCell::default(),
             share: gateway.budget.share(),
             surcharges: RefCell::default(),
             cache: gateway.cache.clone(),
@@ -117,6 +123,7 @@ impl Session {
             commanded: Signal::default(),
             out_of_space: Cell::new(false),
             abandoned: Cell::new(false),
+            shortage: Shortage::default(),
             stager: Stager::new(&rt, gateway.staging),
             brake: Brake::default(),
             schedule: Schedule::new(gateway.rt()),
@@ -130,6 +137,9 @@ impl Session {
             session.take_in(step, Answer::OnCommit);
             budget.spend(work).await;
         }
+        if !session.rollbacks.borrow().is_empty() {
+            session.rebuild_dirty_map();
+        }
         Rc::new(session)
     }
 
@@ -140,12 +150,15 @@ impl Session {
             .writer
             .append(Payload { head: garbled(Rule::GarbleDiskRecords, codec::encode(&op)), body: logged });
         if answer == Answer::AtOnce {
-            self.last_acknowledged.set(position);
+            self.note_answered(position);
         }
         if op.serial() != 0 && self.rt.now() - self.began >= FOLLOW_AFTER {
             self.writer.follow_this_node();
         }
         self.take_in(Step { position, op, body }, answer);
+        if self.head.borrow().rolled_back == position {
+            self.rebuild_dirty_map();
+        }
         position
     }
 
@@ -190,22 +203,34 @@ impl Session {
         self.tail.borrow().back().map_or(Position::ZERO, |step| step.position)
     }
 
+    /// What the record does to the dirty map, if it is a write or a trim.
+    pub fn run_of(&self, step: &Step, answer: Answer) -> Option<Run> {
+        Some(Run {
+            blocks: step.blocks()?,
+            absent: step.inherited_staging(self.head.borrow().disk).is_some(),
+            position: step.position,
+            acknowledged: answer == Answer::AtOnce,
+            bytes: step.body.clone(),
+        })
+    }
+
     fn take_in(&self, step: Step, answer: Answer) {
         self.head.borrow_mut().apply(step.position, &step.op);
-        match step.blocks() {
-            Some(blocks) => {
+        match self.run_of(&step, answer) {
+            Some(run) if self.withholds_writes() => {
+                assert!(
+                    run.acknowledged && run.bytes.is_empty(),
+                    "only a cached trim passes withheld writes"
+                );
+                self.withhold(step.clone(), answer);
+            }
+            Some(run) => {
                 let inherited = step.inherited_staging(self.head.borrow().disk);
                 if let Some(object) = inherited {
                     self.stager.inherit(step.position, object);
                     self.ask_for_checkpoint(step.position);
                 }
-                self.dirty.borrow_mut().insert(Run {
-                    absent: inherited.is_some(),
-                    blocks,
-                    position: step.position,
-                    acknowledged: answer == Answer::AtOnce,
-                    bytes: step.body.clone(),
-                });
+                self.dirty.borrow_mut().insert(run);
             }
             None => {
                 self.pending_commands.update(|count| count + 1);
@@ -214,6 +239,12 @@ impl Session {
             }
         }
         let (base, rolled_back) = (self.base.borrow().clone(), self.head.borrow().rolled_back);
+        if rolled_back == step.position {
+            let head = self.head.borrow();
+            let rollback =
+                Rollback { position: rolled_back, snapshot: head.ancestry.parent, root: head.root };
+            self.rollbacks.borrow_mut().push(rollback);
+        }
         let cost =
             weight(&step) + self.surcharges.borrow_mut().charge(&step, &base, rolled_back, &self.cache);
         if matches!(step.op, Op::Zero { .. }) && !self.has_room() {
@@ -235,7 +266,7 @@ impl Session {
 
     /// Whether there are writes that were answered and aren't saved yet.
     pub fn owes_guest(&self) -> bool {
-        self.last_acknowledged.get() > self.writer.committed()
+        self.last_acknowledged.get() > self.writer.committed() || self.withholds_answered_writes()
     }
 
     pub async fn while_writer<T>(&self, future: impl Future<Output = T>) -> Result<T, Deposed> {

@@ -3,6 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join;
 use kelpie_catalog::Fate;
 use kelpie_env::race;
 use kelpie_front::Refusal;
@@ -116,6 +118,8 @@ impl Disk {
         let work = race(Box::pin(session.write_back(&self.gateway)), Box::pin(session.sweep(&self.gateway)));
         let ending = race(Box::pin(self.do_chores(&session)), self.until_idle(&session));
         let work = race(work, Box::pin(session.recover_holds(&self.gateway)));
+        let shortage = join(self.await_room(&session), self.abandon_refused_records(&session));
+        let work = race(work, Box::pin(shortage.map(drop)));
         race(session.writer.deposed(), race(ending, work)).await;
         session.writer.close().await;
         if session.told.buried.get() {

@@ -19,7 +19,7 @@ use crate::order::{Order, Turn};
 
 /// Longer writes are split, so that no record holds up a connection for long.
 const RECORD_BYTES: usize = 256 << 10;
-/// For this long after writes were given up, the disk still counts as short of space.
+/// For this long after records were abandoned, the disk still counts as short of space.
 const FULL_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -42,8 +42,34 @@ pub(super) struct Writes {
     pub under_way: Cell<usize>,
     /// When there last were none.
     pub since: Cell<Instant>,
-    /// When some were last given up for lack of room.
-    gave_up_at: Cell<Option<Instant>>,
+    /// When some were last taken out of the log for lack of room.
+    abandoned_at: Cell<Option<Instant>>,
+}
+
+impl Writes {
+    pub fn note_abandonment(&self, now: Instant) {
+        self.abandoned_at.set(Some(now));
+    }
+}
+
+/// Counts a write for as long as it waits for its records to commit.
+struct Awaited<'a>(&'a Client);
+
+impl<'a> Awaited<'a> {
+    fn begin(client: &'a Client) -> Self {
+        client.attachment.awaited_writes.update(|count| count + 1);
+        Self(client)
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        let Client { disk, attachment, .. } = self.0;
+        attachment.awaited_writes.update(|count| count - 1);
+        if attachment.awaited_writes.get() == 0 && !attachment.fenced.get() {
+            disk.live_session().inspect(|session| session.give_up_unanswered_writes());
+        }
+    }
 }
 
 /// Counts a write for as long as it lasts, however it ends.
@@ -62,7 +88,6 @@ impl<'a> Writing<'a> {
 impl Drop for Writing<'_> {
     fn drop(&mut self) {
         self.0.writes.under_way.update(|count| count - 1);
-        self.0.give_up_refused_writes();
     }
 }
 
@@ -100,7 +125,7 @@ impl Client {
             }
             _ => Bytes::new(),
         };
-        let edges_in_turn = async || {
+        let edges_in_turn = async |answer| {
             turn.reached().await;
             if bytes.start.is_multiple_of(BLOCK) && bytes.end.is_multiple_of(BLOCK) {
                 return Ok(Vec::new());
@@ -109,15 +134,26 @@ impl Client {
         };
         // Whole blocks depend on no earlier write, so a chain of overlapping writes is staged all at once.
         let stager = if answer == Answer::OnCommit { self.disk.stager_for(middle.len()) } else { None };
-        let (edges, mut pieces) = match &stager {
-            None => (edges_in_turn().await?, None),
+        let mut abandoned_at = self.disk.writes.abandoned_at.get();
+        let (mut edges, mut pieces) = match &stager {
+            None => (edges_in_turn(answer).await?, None),
             Some(stager) => {
                 let staging = stager.stage(&self.disk.gateway, self.disk.id, whole.start, middle.clone());
-                let (edges, pieces) = Box::pin(join(edges_in_turn(), Wait::Staging.during(staging))).await;
+                let (edges, pieces) =
+                    Box::pin(join(edges_in_turn(answer), Wait::Staging.during(staging))).await;
                 (edges?, Some(pieces))
             }
         };
-        let session = self.session_with_room(size).await?;
+        let logged = (middle.len() + edges.len() * BLOCK_SIZE) as u64;
+        let session = loop {
+            let session = self.session_with_room(size, logged, answer).await?;
+            // The edges may have been built on a write that has since been given up.
+            let latest = self.disk.writes.abandoned_at.get();
+            if edges.is_empty() || std::mem::replace(&mut abandoned_at, latest) == latest {
+                break session;
+            }
+            edges = edges_in_turn(answer).await?;
+        };
         if answer == Answer::AtOnce && !self.may_answer_early(&session) {
             answer = Answer::OnCommit;
         }
@@ -147,17 +183,28 @@ impl Client {
         drop(turn);
         match answer {
             Answer::AtOnce => Ok(()),
-            Answer::OnCommit => self.save(session, last).await,
+            Answer::OnCommit => {
+                let _awaited = Awaited::begin(self);
+                self.save(session, last).await
+            }
         }
     }
 
-    /// A session that may take `bytes` more.
-    async fn session_with_room(&self, bytes: u64) -> Result<Rc<Session>, IoError> {
+    /// A session that may take `bytes` more, and whose keepers may take the `logged` bytes.
+    async fn session_with_room(
+        &self,
+        bytes: u64,
+        logged: u64,
+        answer: Answer,
+    ) -> Result<Rc<Session>, IoError> {
+        let is_cached = answer == Answer::AtOnce;
         loop {
             let session = self.session().await?;
-            if Wait::DirtyMemory.during(session.admit(&self.disk.gateway, bytes)).await.is_ok()
+            if Wait::Commit.during(session.until_room_in_log(logged, is_cached)).await.is_ok()
+                && Wait::DirtyMemory.during(session.admit(&self.disk.gateway, bytes)).await.is_ok()
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
+                && session.claim_room(logged, is_cached)
             {
                 return Ok(session);
             }
@@ -199,7 +246,7 @@ impl Client {
     async fn save(&self, mut session: Rc<Session>, mut position: Position) -> Result<(), IoError> {
         while session.writer.commit(position).await.is_err() {
             drop(session);
-            session = self.session().await?;
+            session = self.session_without(Session::withholds_writes).await?;
             position = session.writer.last();
         }
         Ok(())
@@ -217,7 +264,8 @@ impl Client {
 
     pub async fn flush(&self) -> Result<(), IoError> {
         // Even with nothing to save, a gateway that has been replaced must not say that all is well.
-        let session = self.confirmed_session().await?;
+        self.confirmed_session().await?;
+        let session = self.session_without(Session::withholds_answered_writes).await?;
         let position = self.note_flush(&session).unwrap_or(session.last_acknowledged.get());
         self.save(session, position).await
     }
@@ -247,19 +295,8 @@ impl Session {
 impl Disk {
     pub fn lacks_space(&self) -> bool {
         let session = self.session.borrow();
-        session.as_ref().is_some_and(|session| session.out_of_space.get() || session.writer.lacks_room())
-            || self.writes.gave_up_at.get().is_some_and(|at| self.gateway.rt().now() - at < FULL_MEMORY)
-    }
-
-    /// Records that full keepers refuse hold up all that follows them, even a trim or a delete that
-    /// would make room. Once no write is waiting for them, they are given up: they were never answered.
-    pub(super) fn give_up_refused_writes(&self) {
-        let is_stuck = |session: &Rc<Session>| session.writer.lacks_room() && !session.owes_guest();
-        if let Some(session) =
-            self.live_session().filter(|session| self.writes.under_way.get() == 0 && is_stuck(session))
-        {
-            self.writes.gave_up_at.set(Some(self.gateway.rt().now()));
-            session.abandon();
-        }
+        session.as_ref().is_some_and(|session| {
+            session.out_of_space.get() || session.writer.lacks_room() || session.is_short_of_room()
+        }) || self.writes.abandoned_at.get().is_some_and(|at| self.gateway.rt().now() - at < FULL_MEMORY)
     }
 }

@@ -358,40 +358,6 @@ fn a_read_for_the_other_node_of_a_migration_does_not_count_as_a_client() {
     });
 }
 
-/// A VM fills its keepers and leaves. Says whether its disk can then be freed, to make room.
-fn can_be_deleted_when_full(cache: CacheMode) -> bool {
-    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let (_, guest) = start_vm(&cluster, cache, OutagePolicy::Fail).await;
-        for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
-            drive.set_capacity(drive.used_space());
-        }
-        let mut written = 0;
-        while guest.write(written << 18, block(2).repeat(64)).await.is_ok() {
-            written += 1;
-            assert!(written < 1024, "the drives never filled");
-        }
-        drop(guest);
-        let delete = DiskCommand::Delete { with_snapshots: false };
-        let detach = ReservationCommand::Detach { node: "n0".into(), force: false };
-        reserve(&cluster, "vm", detach).await.is_ok() && cluster.server(0).execute("vm", delete).await.is_ok()
-    })
-}
-
-// Known issue: bug 46.
-#[test]
-#[should_panic(expected = "the disk that fills the cluster can't be deleted")]
-fn a_writeback_disk_that_fills_the_cluster_can_be_deleted() {
-    assert!(
-        can_be_deleted_when_full(CacheMode::Writeback),
-        "the disk that fills the cluster can't be deleted"
-    );
-}
-
-#[test]
-fn a_writethrough_disk_that_fills_the_cluster_can_be_deleted() {
-    assert!(can_be_deleted_when_full(CacheMode::Writethrough));
-}
-
 #[test]
 fn a_migration_that_has_begun_owes_nothing_to_its_source() {
     let mut migrations = 0;

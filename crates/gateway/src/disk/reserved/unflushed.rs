@@ -62,7 +62,7 @@ impl Client {
     async fn mark_flushed(self) {
         loop {
             self.until_quiet().await;
-            let Ok(session) = self.session().await else { break };
+            let Ok(session) = self.session_without(Session::withholds_answered_writes).await else { break };
             if session.is_marked_unflushed() {
                 session.append_command(Op::Flushed);
             }

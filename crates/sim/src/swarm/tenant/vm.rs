@@ -325,7 +325,8 @@ impl Tenant {
                 let is_in_the_way = matches!(
                     refusal,
                     Refusal::InUse { .. } | Refusal::NodeSilent { .. } | Refusal::Superseded
-                );
+                ) || (matches!(refusal, Refusal::NoRoomForCachedWrites { .. })
+                    && self.disk().cache == CacheMode::Writeback);
                 let has_cause = !is_running || !stage.is_calm_since(vm.reserved_at);
                 assert!(is_in_the_way && has_cause && !force, "needless error: detaching gave {refusal:?}");
             }

@@ -51,8 +51,8 @@ fn answered_writes_are_not_given_up_for_a_delete_that_never_happens() {
         }
         drop(hog);
         let (server, delete) = (cluster.server(0), DiskCommand::Delete { with_snapshots: false });
-        // By way of another node, so that the gateway carries on with it when its sender has given up.
-        assert!(rt.timeout(secs(1), cluster.server(1).execute("disk", delete)).await.is_err());
+        let outcome = cluster.server(1).execute("disk", delete).await;
+        assert!(matches!(outcome, Err(Error::Refused(Refusal::Reserved { .. }))), "{outcome:?}");
         cluster.sleep(secs(10)).await;
         drives.iter().for_each(|drive| drive.mend());
         cluster.sleep(secs(10)).await;
@@ -84,9 +84,7 @@ fn read_when_full(rolls_back: bool) -> Result<Vec<u8>, IoError> {
     })
 }
 
-// Known issue: bug 47.
 #[test]
-#[should_panic(expected = "left: Err(NoSpace)")]
 fn a_disk_that_is_rolled_back_while_the_drives_are_full_can_be_read() {
     assert_eq!(read_when_full(true).map(|bytes| bytes == block(1)), Ok(true));
 }
@@ -94,6 +92,56 @@ fn a_disk_that_is_rolled_back_while_the_drives_are_full_can_be_read() {
 #[test]
 fn a_disk_can_be_read_while_the_drives_are_full() {
     assert_eq!(read_when_full(false).map(|bytes| bytes == block(1)), Ok(true));
+}
+
+/// Snapshots that were taken while the drives were full are only in the log, like the writes between them.
+#[test]
+fn rollbacks_to_snapshots_that_found_no_room_show_each_as_it_was() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        for index in 0..3 {
+            write_block(&guest, index * BLOCK as u64, 1).await;
+        }
+        snapshot(&cluster, "disk", "stored").await;
+        write_block(&guest, 0, 2).await;
+        cluster.sleep(QUIET).await;
+        let drives: Vec<_> =
+            cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+        for nth in 0..512 {
+            guest.write(SLOT + nth * 4 * BLOCK as u64, block(9).repeat(4)).await.unwrap();
+        }
+        write_block(&guest, BLOCK as u64, 3).await;
+        snapshot(&cluster, "disk", "first").await;
+        write_block(&guest, 2 * BLOCK as u64, 4).await;
+        snapshot(&cluster, "disk", "second").await;
+        write_block(&guest, 0, 5).await;
+        drop(guest);
+
+        let expect = async |node: usize, numbers: [u64; 3]| {
+            let guest = cluster.server(node).open("disk").await.unwrap();
+            for (index, number) in (0..).zip(numbers) {
+                assert_eq!(read_number(&guest, index * BLOCK as u64).await, number);
+            }
+            guest
+        };
+        let roll_back = async |name: &str| {
+            execute(&cluster, "disk", DiskCommand::Rollback { snapshot: name.into() }).await;
+            cluster.sleep(QUIET).await;
+        };
+        roll_back("first").await;
+        write_block(&expect(0, [2, 3, 1]).await, 0, 6).await;
+        snapshot(&cluster, "disk", "branch").await;
+        for (name, numbers) in [("second", [2, 3, 4]), ("stored", [1, 1, 1]), ("branch", [6, 3, 1])] {
+            roll_back(name).await;
+            for node in 0..2 {
+                expect(node, numbers).await;
+            }
+        }
+        drives.iter().for_each(|drive| drive.mend());
+        cluster.until_healthy(RECOVERY).await;
+        expect(2, [6, 3, 1]).await;
+    });
 }
 
 /// A fence's answer lists every record, so a tail that outgrew a message could never be taken over.

@@ -1,0 +1,172 @@
+//! A VM whose writes the keepers have no room for. They must hold up nothing else, and never be lost unasked.
+
+use std::rc::Rc;
+
+use kelpie_front::{
+    CacheMode, Control, DiskCommand, Error, IoError, OutagePolicy, Refusal, ReservationCommand,
+};
+use kelpie_node::Node;
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+const PIECE: u64 = 256 << 10;
+
+fn layout() -> Layout {
+    Layout { cache_size: 256 << 20, ..Layout::of(3) }
+}
+
+async fn reserve(cluster: &Cluster, command: ReservationCommand) -> Result<String, Error> {
+    let change = async |node: Rc<Node>| node.reserve("vm", command, node.ticket("vm").await?).await;
+    Ok(cluster.server(1).call(change).await.unwrap()?.map(|grant| grant.export).unwrap_or_default())
+}
+
+async fn detach(cluster: &Cluster, force: bool) -> Result<(), Error> {
+    reserve(cluster, ReservationCommand::Detach { node: "n0".into(), force }).await.map(drop)
+}
+
+/// A VM at n0, with a snapshot of its first block, on drives that are full from now on.
+async fn start_vm(cluster: &Cluster, cache: CacheMode, outage: OutagePolicy) -> (String, Guest) {
+    execute(cluster, "vm", DiskCommand::Create { size: SIZE, cache }).await;
+    let (node, outage) = ("n0".into(), Some(outage));
+    let attach = ReservationCommand::Attach { node, owner: None, socket: None, outage, force: false };
+    let export = reserve(cluster, attach).await.unwrap();
+    let guest = cluster.server(0).open(&export).await.unwrap();
+    guest.write_fua(0, block(1)).await.unwrap();
+    snapshot(cluster, "vm", "old").await;
+    cluster.sleep(QUIET).await;
+    for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
+        drive.set_capacity(drive.used_space());
+    }
+    (export, guest)
+}
+
+fn make_room(cluster: &Cluster) {
+    cluster.nodes().for_each(|node| cluster.machine(node).drive().mend());
+}
+
+async fn write_piece(guest: &Guest, number: u64) -> Result<(), IoError> {
+    guest.write(number * PIECE, block(number).repeat(PIECE as usize / BLOCK)).await
+}
+
+/// Writes numbered pieces until one is refused, and gives the last that was answered.
+async fn fill(guest: &Guest) -> u64 {
+    for number in 1..1024 {
+        if let Err(error) = write_piece(guest, number).await {
+            assert_eq!(error, IoError::NoSpace);
+            return number - 1;
+        }
+    }
+    panic!("the drives never filled");
+}
+
+async fn expect_pieces(guest: &Guest, numbers: impl Iterator<Item = u64>) {
+    for number in numbers {
+        let piece = guest.read(number * PIECE, PIECE as usize).await.unwrap();
+        assert!(piece == block(number).repeat(PIECE as usize / BLOCK), "wrong answer in piece {number}");
+    }
+}
+
+async fn delete(cluster: &Cluster) {
+    execute(cluster, "vm", DiskCommand::Delete { with_snapshots: true }).await;
+    make_room(cluster);
+    cluster.until_empty(RECOVERY).await;
+}
+
+#[test]
+fn a_writeback_disk_that_fills_the_cluster_can_be_deleted() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        fill(&guest).await;
+        drop(guest);
+        assert_eq!(
+            detach(&cluster, false).await,
+            Err(Refusal::NoRoomForCachedWrites { node: "n0".into() }.into())
+        );
+        assert_eq!(detach(&cluster, true).await, Ok(()));
+        assert_eq!(read_number(&open(&cluster, "vm").await, 0).await, 1);
+        delete(&cluster).await;
+    });
+}
+
+#[test]
+fn a_writethrough_disk_that_fills_the_cluster_can_be_deleted() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        fill(&guest).await;
+        drop(guest);
+        assert_eq!(detach(&cluster, false).await, Ok(()));
+        delete(&cluster).await;
+    });
+}
+
+#[test]
+fn cached_writes_that_find_no_room_are_read_and_trimmed_and_saved_once_there_is_some() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let last = fill(&guest).await;
+        assert_eq!(guest.flush().await, Err(IoError::NoSpace));
+        drop(guest);
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        expect_pieces(&guest, 1..=last).await;
+        let snapshot = DiskCommand::CreateSnapshot { snapshot: "new".into() };
+        assert!(cluster.server(1).execute("vm", snapshot).await.is_err(), "it would lack the cached writes");
+        assert_eq!(guest.flush().await, Err(IoError::NoSpace));
+        guest.zero((last - 1) * PIECE, PIECE).await.unwrap();
+        assert_eq!(read_number(&guest, (last - 1) * PIECE).await, 0);
+        execute(&cluster, "vm", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
+
+        make_room(&cluster);
+        guest.flush().await.unwrap();
+        cluster.machine(0).kill();
+        cluster.start(0);
+        release(&cluster, "vm", 0).await;
+        let guest = open(&cluster, "vm").await;
+        expect_pieces(&guest, (1..last - 1).chain([last])).await;
+        assert_eq!(read_number(&guest, (last - 1) * PIECE).await, 0);
+    });
+}
+
+#[test]
+fn a_flush_does_not_succeed_over_cached_writes_that_were_lost_while_they_waited_for_room() {
+    for is_killed in [false, true] {
+        Cluster::simulate(1, layout(), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+            fill(&guest).await;
+            if is_killed {
+                cluster.machine(0).kill();
+                make_room(&cluster);
+                cluster.start(0);
+                cluster.until_healthy(RECOVERY).await;
+                let guest = cluster.server(0).open(&export).await.unwrap();
+                assert_eq!(guest.flush().await, Err(IoError::WritesLost));
+            } else {
+                let (flushed, detached) = futures::join!(guest.flush(), detach(&cluster, true));
+                assert_eq!((flushed, detached), (Err(IoError::Fenced), Ok(())));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_write_that_waits_for_room_without_end_holds_up_no_command() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let writes = async {
+            for number in 1..=64 {
+                write_piece(&guest, number).await.unwrap();
+            }
+            cluster.rt().now()
+        };
+        let operator = async {
+            cluster.sleep(secs(60)).await;
+            assert_eq!(read_number(&guest, 0).await, 1);
+            execute(&cluster, "vm", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
+            make_room(&cluster);
+            cluster.rt().now()
+        };
+        let (written_at, room_at) = futures::join!(writes, operator);
+        assert!(written_at > room_at, "the drives never filled");
+        expect_pieces(&guest, 1..=64).await;
+    });
+}
