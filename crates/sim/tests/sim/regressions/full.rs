@@ -183,3 +183,42 @@ fn a_disk_can_be_taken_over_after_very_many_refused_deletes_in_a_full_cluster() 
         assert_eq!(read_number(&guest, 0).await, 1);
     });
 }
+
+/// Write-back has no room, and clients come and go. Says whether the last of them got in.
+fn opens_after_many_clients(clients: usize) -> bool {
+    let bounds = Bounds { pending_commands: 16, ..Bounds::STANDARD };
+    Cluster::simulate(
+        1,
+        Layout { bounds, drives: 1, cache_size: 256 << 20, ..Layout::of(3) },
+        async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let drives: Vec<_> =
+                cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
+            drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+            for nth in 0..512 {
+                guest.write(nth * 4 * BLOCK as u64, block(1).repeat(4)).await.unwrap();
+            }
+            drop(guest);
+            for client in 0..clients {
+                let Ok(guest) = cluster.server(client % 3).open("disk").await else {
+                    execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+                    return false;
+                };
+                assert_eq!(read_number(&guest, 0).await, 1);
+            }
+            true
+        },
+    )
+}
+
+// Known issue: bug 166.
+#[test]
+#[should_panic(expected = "an attachment waits for write-back")]
+fn a_disk_can_be_opened_any_number_of_times_while_the_drives_are_full() {
+    assert!(opens_after_many_clients(32), "an attachment waits for write-back");
+}
+
+#[test]
+fn a_disk_can_be_opened_a_few_times_while_the_drives_are_full() {
+    assert!(opens_after_many_clients(4));
+}
