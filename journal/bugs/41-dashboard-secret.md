@@ -1,8 +1,6 @@
 # Bug 41: the dashboard takes the cluster's secret in a plain-HTTP page, and any local user can take its port
 
-Status: partly fixed.
-
-Known issue: While a node restarts, any user of its host can take its API port, or another above 1023. That keeps the node from starting, and can show the dashboard key to that user. Ports below 1024 would be safe, but the packaged unit may not bind them.
+Status: fixed.
 
 ## How it showed
 
@@ -16,16 +14,20 @@ The dashboard only reads, but signed with the one key that can do everything. An
 
 The page now asks for what `kelpie dashboard-key` prints. That is derived one way from the secret, and a node takes it only for GET, which shows no disk's contents and no export's name. The secret doesn't open the page any more.
 
-Nothing has been tried for the port. systemd could hold it, in a socket unit.
+The package's ports are now 340 to 342, which no ordinary user may bind, and the unit gives the node `CAP_NET_BIND_SERVICE`. They are unassigned, and below those that NFS clients pick.
+A socket unit would have started a stopped node at the next heartbeat, and hidden a dead one from its peers. `kelpie up`, and a node that is given higher ports, are for machines whose users are trusted.
 
 ## Cost
 
 One more command, and one more signature to check on a request that the secret didn't sign.
 
+The packaged ports change from 7400 to 7402, and the node has one capability. A host that keeps its old `kelpie.toml` keeps its old ports, and the hole, and its commands need `KELPIE_API`.
+
 ## Tests
 
 `the_dashboards_key_can_look_and_do_nothing_else` fails if the key is taken for more than GET. `the_dashboard_shows_a_running_cluster_in_a_browser` now uses that key.
-`a_node_comes_back_though_a_local_user_has_taken_its_apis_port` is expected to fail.
+`no_local_user_can_take_a_packaged_nodes_port_while_it_is_away` has a real user try each packaged port, before the node's start and after its death, and runs the node with the unit's user and capabilities.
+It replaces an expected failure whose stranger was root, on a port of the test's own. A real systemd hasn't been tried.
 
 ## Attack
 

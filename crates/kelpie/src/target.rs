@@ -13,7 +13,7 @@ use crate::secret::{api_key, read_secret};
 
 /// Where the Debian package's configuration puts them.
 const PACKAGED_SECRET: &str = "/etc/kelpie/secret";
-const PACKAGED_API: &str = "127.0.0.1:7401";
+const PACKAGED_API: &str = "127.0.0.1:341";
 /// How many of a local cluster's nodes are tried.
 const CANDIDATES_MAX: usize = 8;
 

@@ -10,6 +10,7 @@ use crate::harness::*;
 
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
 const UNIT: &str = include_str!("../../../../packaging/kelpie.service");
+const SETTINGS: &str = include_str!("../../../../packaging/kelpie.toml");
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 const GUIDE: &str = include_str!("../../../../docs/guests.md");
 const SOCKETS: &str = "/var/lib/kelpie-sockets";
@@ -34,15 +35,17 @@ impl Drop for Process {
 
 struct Host<'a> {
     cluster: &'a Cluster,
+    namespaces: &'static str,
     namespace: Process,
 }
 
 impl<'a> Host<'a> {
-    fn new(cluster: &'a Cluster) -> Self {
+    /// `namespaces` are flags for `unshare` and `nsenter`, and include `--mount`.
+    fn new(cluster: &'a Cluster, namespaces: &'static str) -> Self {
         let holder = Command::new("setpriv")
-            .args("--pdeathsig KILL unshare --mount sleep infinity".split(' '))
+            .args(format!("--pdeathsig KILL unshare {namespaces} sleep infinity").split(' '))
             .spawn();
-        let host = Self { cluster, namespace: Process(holder.unwrap()) };
+        let host = Self { cluster, namespaces, namespace: Process(holder.unwrap()) };
         // The mounts below must not be made before the namespace is, or they would be the machine's.
         let program = || std::fs::read_to_string(format!("/proc/{}/comm", host.namespace.0.id())).unwrap();
         until("the namespace", program, |program| program == "sleep\n");
@@ -55,7 +58,7 @@ impl<'a> Host<'a> {
     }
 
     fn enter(&self) -> String {
-        format!("nsenter --target {} --mount", self.namespace.0.id())
+        format!("nsenter --target {} {}", self.namespace.0.id(), self.namespaces)
     }
 
     fn try_run(&self, script: &str) -> Outcome {
@@ -99,7 +102,12 @@ impl<'a> Host<'a> {
             self.run(&format!("install -d -o {user} -g {group} -m {mode} {top}/{name}"));
         }
         let (umask, start) = (unit("UMask"), unit("ExecStart").replace("/usr/bin", "/run/bin"));
-        let as_user = format!("setpriv --reuid {user} --regid {group} --init-groups --pdeathsig KILL");
+        let [bounding, ambient] = ["CapabilityBoundingSet", "AmbientCapabilities"]
+            .map(|key| format!("-all,{}", unit(key).to_lowercase().replace("cap_", "+").replace(' ', ",")));
+        let as_user = format!(
+            "setpriv --reuid {user} --regid {group} --init-groups --pdeathsig KILL --no-new-privs \
+             --bounding-set {bounding} --inh-caps {ambient} --ambient-caps {ambient}"
+        );
         let log = self.cluster.path("store1.log");
         let line =
             format!("umask {umask}; exec {} {as_user} {start} {flags} 2>{}", self.enter(), log.display());
@@ -115,7 +123,7 @@ fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
     }
     cluster = cluster.launch();
     let spare = cluster.plan_node();
-    let host = Host::new(&cluster);
+    let host = Host::new(&cluster, "--mount");
     host.install();
     // Even a user who may open every disk by name has no power over the cluster.
     host.run("adduser --system --group --no-create-home tools; adduser tools kelpie");
@@ -211,18 +219,37 @@ fn a_running_node_keeps_systemds_watchdog_fed() {
     assert!(heard.take(3).all(|message| message == "WATCHDOG=1"));
 }
 
-// Known issue: bug 41.
 #[test]
-#[should_panic(expected = "a stranger on the API's port kept the node from its guests")]
-fn a_node_comes_back_though_a_local_user_has_taken_its_apis_port() {
-    let mut cluster = Cluster::start(3);
-    cluster.run("disk create vm --size 4M");
-    cluster.kill(&[0]);
-    let _stranger = std::net::TcpListener::bind(cluster.flag(0, "api"));
-    cluster.spawn(0);
-    eventually("the node to serve", || {
-        let was_refused = cluster.log(0).contains(&format!("listen on {}", cluster.flag(0, "api")));
-        assert!(!was_refused, "a stranger on the API's port kept the node from its guests");
-        cluster.try_connect(0, "vm")
+fn no_local_user_can_take_a_packaged_nodes_port_while_it_is_away() {
+    let cluster = Cluster::plan(1, &[]);
+    if cluster.try_shell("test $(id -u) = 0 && unshare --mount --net setpriv --reuid 4242 true").code
+        != Some(0)
+    {
+        return eprintln!("SKIPPED: making users in a mount namespace takes root");
+    }
+    let host = Host::new(&cluster, "--mount --net");
+    host.install();
+    host.run("ip link set lo up; adduser --system --group --no-create-home stranger");
+    host.run("sed -i 's/^#vm-nbd/vm-nbd/' /etc/kelpie/kelpie.toml");
+    let [listen, api, vm_nbd] = ["listen", "api", "#vm-nbd"].map(|key| {
+        let line = SETTINGS.lines().find(|line| line.starts_with(&format!("{key} = "))).unwrap();
+        line.split([':', '"']).nth(2).unwrap()
     });
+    let take = |port: &str, protocol: &str| {
+        let bind = format!("IO::Socket::INET->new(LocalPort => {port}, Proto => {protocol}, ReuseAddr => 1)");
+        host.try_as("stranger", &format!("perl -MIO::Socket::INET -e '{bind} or die $!'"))
+    };
+    take("7401", "tcp").exits(0);
+
+    for _ in 0..2 {
+        for (port, protocol) in [(listen, "tcp"), (listen, "udp"), (api, "tcp"), (vm_nbd, "tcp")] {
+            let outcome = take(port, protocol);
+            assert_ne!(outcome.code, Some(0), "a stranger took {protocol} port {port}");
+            outcome.says("Permission denied");
+        }
+        let _node = host.start_service(&format!("--bootstrap --advertise 127.0.0.1:{listen}"));
+        // With no settings, a command finds the packaged API.
+        let members = || host.try_run("env -u KELPIE_API HOME=/run kelpie member list");
+        until("the node to serve", members, |outcome| outcome.code == Some(0));
+    }
 }
