@@ -20,7 +20,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - Bug 60 can recur if the voter, too, can't reach the node whose name is being taken.
 - A merge that is answered `Interrupted`, and lands after its drive returns, may strand a patch as bug 63 did.
 - Writes that wait for memory aren't let in strictly in order (bug 139).
-- One VM with many vhost-user disks could use up the node's address space, since the limit is for each memory table.
+- A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
+- Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).
 - A flattened clone keeps asking its deleted parent to lift a hold, and its commands wait behind that.
 - A node and a copy of its folder that take turns leave a log's move stuck.
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
@@ -34,4 +35,4 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - The swarm's operator removes a dead node after any harm, where bug 1 needs that only for a lost seat.
 - The hand-over of a vhost-user guest has no model.
 - A second salvage that missed the first has only unit tests.
-- Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, floods on the peer port, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.
+- Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.

@@ -5,6 +5,9 @@
 // These are private to their crate, so they are compiled in.
 #[path = "../../crates/vhost/src/chain.rs"]
 mod chain;
+#[path = "../../crates/vhost/src/mapping.rs"]
+#[expect(dead_code, reason = "the memory is not shared with a QEMU here")]
+mod mapping;
 #[path = "../../crates/vhost/src/memory.rs"]
 #[expect(dead_code, reason = "the memory is not shared with a QEMU here")]
 mod memory;
@@ -17,8 +20,6 @@ use vm_memory::{GuestAddress, GuestMemoryMmap};
 enum Hangup {
     #[error("{0}")]
     Protocol(&'static str),
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
 }
 
 /// Two regions that touch, and one at the top of the address space.

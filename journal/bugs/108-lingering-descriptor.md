@@ -1,8 +1,6 @@
 # Bug 108: a compromised QEMU freezes its node by sending it a socket that is slow to close
 
-Status: open.
-
-Known issue: A compromised QEMU can freeze its node, by passing it a lingering TCP socket over its own Unix socket. Under the packaged unit, systemd restarts the node after two minutes.
+Status: fixed.
 
 ## How it showed
 
@@ -11,17 +9,31 @@ A neighbour on that node waited 8.2 s. The client chooses the time. The node was
 
 ## Cause
 
-A descriptor that comes with bytes which are read plainly is closed by the kernel, on the reader's thread, and the last close of such a socket waits. By reading, the same goes for descriptors that are still queued in a
-Unix socket when the node closes it: a connection that it refuses, and vhost-user's two channels.
+Whoever lets go of a file last does the work of closing it. A descriptor that comes with bytes is let go by the thread that reads them, and one that is still queued by the thread that closes the Unix socket.
+That was the node's thread for NBD's connections, for refused ones, for a listener with a backlog, and for vhost-user's two channels. It also unmapped a guest's memory, which may free all of it.
 
-## What was tried
+## Fix
 
-No fix yet. From Linux 6.16, `SO_PASSRIGHTS` can refuse descriptors on NBD's sockets. On older kernels, and for vhost-user, they would have to be received, and closed on another thread, as would every Unix socket that a VM has had.
+Each listening Unix socket has a `Closer` (`turns/closer.rs`), which is a queue with at most one thread. Whatever could hold a client's descriptor is closed there.
+
+- NBD peeks before it reads (`turns/unix.rs`). If descriptors came with the bytes, the closer takes those bytes out of the socket, and that connection isn't read meanwhile. So no descriptor enters the node's table.
+  Bytes that are sent out of band are kept in line, or a read would drop them, and their descriptors, unseen.
+- A connection with anything unread goes to the closer, as does a listener.
+- vhost-user receives descriptors on its connection's own thread. Its socket, its channel for notices, its mappings, and the wait for that thread to end, all go to the closer.
+  The channel must be a stream, since sending on a datagram socket can empty its queue.
+- While a closer is busy, its socket accepts nobody, and its vhost-user connection obeys nothing more. So a VM holds up only itself, with one closer and one other thread for each of its sockets.
+
+`SO_PASSRIGHTS` needs Linux 6.16, and is no use to vhost-user. Receiving NBD's descriptors and closing them elsewhere would let a VM fill the node's table, and have it flush a FUSE file.
 
 ## Cost
 
-None.
+Reading NBD from a Unix socket takes up to two more system calls, and copies the bytes twice. That wasn't measured. A socket whose closer is stuck serves no new client until the linger ends, or `disk detach` and `disk attach` make it anew.
+A tool can do that to other tools, at `--nbd`'s Unix socket.
 
 ## Tests
 
-`a_descriptor_that_is_slow_to_close_does_not_stop_the_node` is expected to fail. Its control sends a socket that doesn't linger.
+`a_descriptor_that_is_slow_to_close_does_not_stop_the_node` was the expected failure. It has two variants, for a byte out of band and for one that is never read. `crates/vhost/tests/vhost/descriptors.rs` has
+the channel for notices, a refused client, a bad message, a backlog, and the bound.
+[The combined test](../hostile.md) tries them on a real node.
+
+Not tried, and in [the leads](../leads.md): a node that ends, or starts itself again, while it has such a descriptor.

@@ -1,8 +1,8 @@
 # Bug 114: a VM with huge pages, or with its memory in a file, can't use vhost-user
 
-Status: open.
+Status: partly fixed.
 
-Known issue: Using vhost-user should need only guest memory that is shared, but the node refuses huge pages, `memory-backend-file` and `seal=off`. Such a VM has to use NBD, and must be changed before its node is upgraded.
+Known issue: Using vhost-user should need only guest memory that is shared, but the node refuses a `memory-backend-file` that is on a drive, which is libvirt's default place. Use a memfd, huge pages or a tmpfs, or else NBD.
 
 ## How it showed
 
@@ -12,14 +12,24 @@ A review of [bug 39](39-memory-shrinks.md)'s fix against the guide, which asked 
 
 QEMU can take such memory away, and the node would die of SIGBUS when it touched it.
 
+## Fix
+
+The node takes any regular file on tmpfs or hugetlbfs, sealed or not, and catches SIGBUS (`vhost/mapping.rs`). The handler puts blank memory in the place of the whole mapping, and marks it as lost.
+Nothing that is read from it then counts, no request is answered, and the node hangs up. So a write never stores zeros in place of its data, and a read that went nowhere is never called a success. Any other SIGBUS still kills the node.
+
+The limit on address space was for each memory table, so a VM with 32 disks could take it all. Now the QEMUs of one user may together map a quarter of what the others leave of 96 TiB.
+
 ## What was tried
 
-Nothing. The node would have to outlive that signal, as by mapping a blank page there and hanging up on that QEMU.
+A file on a drive stays refused, with FUSE and network file systems. The node's thread would wait for each of its page faults, and QEMU can evict the pages, and aim one turn's requests at 32,000 of them.
+Touching 16,384 evicted pages of a file on ext4 took 0.79 s on a fast virtual drive, against 0.04 s on tmpfs. Serving it safely would take a thread for each guest, through which every access to its rings and data went. That wasn't built.
 
 ## Cost
 
-None.
+One more descriptor for each mapping. VMs that share a user share its 24 TiB, in which each disk counts its guest's memory again.
 
 ## Tests
 
-`memory_in_a_shared_file_is_served` is expected to fail.
+`memory_in_a_shared_file_is_served`, `huge_pages_are_taken_and_the_node_outlives_an_empty_pool`, `a_request_whose_memory_has_gone_is_neither_carried_out_nor_answered`,
+`whatever_is_taken_from_under_the_node_ends_only_that_connection` and `a_vm_with_many_disks_gets_only_a_share_of_the_nodes_address_space`.
+The machine had no huge pages in its pool, so no guest has yet run on them. `memory_in_a_file_on_a_drive_is_served` is expected to fail.

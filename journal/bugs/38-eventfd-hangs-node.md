@@ -17,7 +17,7 @@ The node no longer writes to the eventfd. It submits an empty read to Linux AIO,
 Polling first would be a race, and a thread for each guest would be lost for good each time. Kick and call descriptors must be eventfds, and the channel for notices a Unix socket.
 That is checked on the connection's own thread (`vhost/shared.rs`).
 
-[Bug 108](108-lingering-descriptor.md) is another way to the same effect, and is open. The packaged unit has a watchdog of two minutes, which the thread that serves guests feeds.
+[Bug 108](108-lingering-descriptor.md) was another way to the same effect. The packaged unit has a watchdog of two minutes, which the thread that serves guests feeds.
 
 ## Cost
 

@@ -4,6 +4,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io, net::SocketAddr, str::FromStr};
 
+use kelpie_turns::Closer;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::silence;
@@ -61,7 +62,8 @@ pub enum Audience {
 /// A listening socket. Binding needs no runtime, so a node can fail early.
 #[derive(Debug)]
 pub struct Listener {
-    socket: Socket,
+    /// Set until it is dropped.
+    socket: Option<Socket>,
     endpoint: Endpoint,
     pub(crate) audience: Audience,
 }
@@ -91,7 +93,7 @@ impl Listener {
     }
 
     pub(crate) fn socket(&self) -> &Socket {
-        &self.socket
+        self.socket.as_ref().expect("it has not been dropped")
     }
 
     fn bind_tcp(address: SocketAddr) -> io::Result<Self> {
@@ -122,7 +124,7 @@ impl Listener {
     fn listen(socket: Socket, endpoint: Endpoint) -> io::Result<Self> {
         socket.listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket, endpoint, audience: Audience::Tools })
+        Ok(Self { socket: Some(socket), endpoint, audience: Audience::Tools })
     }
 }
 
@@ -131,6 +133,8 @@ impl Drop for Listener {
         if let Endpoint::Unix(path) = &self.endpoint {
             // If this fails, the next bind replaces the file.
             let _ = fs::remove_file(path);
+            // Clients in its backlog may have sent descriptors.
+            Closer::default().close(self.socket.take());
         }
     }
 }
@@ -159,8 +163,8 @@ mod tests {
     fn accepted_sockets_notice_dead_clients() {
         let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap()).unwrap();
         let _client = std::net::TcpStream::connect(listener.endpoint().to_string()).unwrap();
-        listener.socket.set_nonblocking(false).unwrap();
-        let (accepted, _) = listener.socket.accept().unwrap();
+        listener.socket().set_nonblocking(false).unwrap();
+        let (accepted, _) = listener.socket().accept().unwrap();
         assert!(accepted.tcp_nodelay().unwrap() && accepted.keepalive().unwrap());
         let probing = accepted.tcp_keepalive_interval().unwrap() * accepted.tcp_keepalive_retries().unwrap();
         assert_eq!((accepted.tcp_keepalive_time().unwrap() + probing).as_secs(), 30);

@@ -8,9 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{Exports, Volume, is_reserved, loggable};
-use kelpie_turns::{Account, Budget, Polling};
+use kelpie_turns::{Account, Budget, GuardedListener, GuardedStream, Polling};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, UnixListener, UnixStream};
+use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -148,7 +148,7 @@ impl<E: Exports> Server<E> {
     /// With `needs_secret`, the client must give the export's own name.
     pub async fn serve_reserved(
         &self,
-        stream: UnixStream,
+        stream: GuardedStream,
         disk: &str,
         export: &str,
         needs_secret: bool,
@@ -195,9 +195,9 @@ impl<E: Exports> Server<E> {
                 }
             }
             endpoint @ Endpoint::Unix(_) => {
-                let socket = UnixListener::from_std(socket.into())?;
+                let socket = GuardedListener::new(socket.into())?;
                 loop {
-                    let accepted = socket.accept().await.map(|(stream, _)| (stream, endpoint.to_string()));
+                    let accepted = socket.accept().await.map(|stream| (stream, endpoint.to_string()));
                     self.welcome(accepted, Socket::Unix, scope).await;
                 }
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use kelpie_front::{Exports, OutagePolicy};
-use tokio::net::{UnixListener, UnixStream};
+use kelpie_turns::{GuardedListener, GuardedStream};
 use tracing::{debug, warn};
 
 use crate::{Stop, Target, session};
@@ -18,7 +18,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 pub async fn serve<E: Exports>(
     exports: Rc<E>,
     export: &str,
-    listener: UnixListener,
+    listener: GuardedListener,
     retired: impl Future,
     stop: Stop,
 ) {
@@ -30,7 +30,7 @@ pub async fn serve<E: Exports>(
             biased;
             () = &mut current => {}
             accepted = listener.accept() => match accepted {
-                Ok((stream, _)) if current.is_terminated() => {
+                Ok(stream) if current.is_terminated() => {
                     let session = serve_client(exports.clone(), target.clone(), stream, stop.clone());
                     current.set(session.map(drop).fuse());
                 }
@@ -56,7 +56,7 @@ pub async fn serve<E: Exports>(
 pub async fn serve_client<E: Exports>(
     exports: Rc<E>,
     target: Target,
-    stream: UnixStream,
+    stream: GuardedStream,
     stop: impl Future,
 ) -> bool {
     let name = target.name.clone();

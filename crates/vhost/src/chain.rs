@@ -75,7 +75,7 @@ impl Buffers {
                 .map_err(|_| Malformed::OutsideMemory)?;
             filled += count;
         }
-        Ok(array)
+        unless_lost(memory, array)
     }
 
     pub fn read_vec(&mut self, memory: &Memory, length: usize) -> Result<Vec<u8>, Malformed> {
@@ -87,7 +87,7 @@ impl Buffers {
                 .write_all_volatile_to(address, &mut data, count)
                 .map_err(|_| Malformed::OutsideMemory)?;
         }
-        Ok(data)
+        unless_lost(memory, data)
     }
 
     pub fn write(&mut self, memory: &Memory, mut data: &[u8]) -> Result<(), Malformed> {
@@ -98,6 +98,11 @@ impl Buffers {
         }
         Ok(())
     }
+}
+
+/// Memory that is lost reads as zeros, which must never be taken for what the guest wrote.
+fn unless_lost<T>(memory: &Memory, read: T) -> Result<T, Malformed> {
+    if memory.is_lost() { Err(Malformed::OutsideMemory) } else { Ok(read) }
 }
 
 #[derive(Default)]

@@ -8,7 +8,10 @@ use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::thread::JoinHandle;
 
+use kelpie_turns::{Guarded, GuardedStream};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tokio::sync::{mpsc, oneshot};
 use tracing::warn;
@@ -18,18 +21,24 @@ use vhost::vhost_user::{BackendReqHandler, Error, GpuBackend, Result, VhostUserB
 use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
 use crate::handshake;
 use crate::inflight;
-use crate::shared::{check_eventfd, check_memory, check_unix_socket};
+use crate::mapping::{AddressSpace, Mapper, Mapping};
+use crate::shared::{Unsafe, check_eventfd, check_table, check_unix_socket};
 use crate::status::Status;
+
+thread_local! {
+    /// Every socket is served on the node's thread.
+    static ADDRESS_SPACE: AddressSpace = AddressSpace::default();
+}
 
 pub enum Command {
     /// The connection has begun with a handshake.
     Greeting,
     Features(u64),
-    MemoryTable(Vec<(VhostUserMemoryRegion, File)>),
-    Log(VhostUserLog, File),
-    Inflight(VhostUserInflight, File),
+    MemoryTable(Vec<(VhostUserMemoryRegion, Mapping)>),
+    Log(Mapping),
+    Inflight(VhostUserInflight, Mapping),
     /// The socket on which QEMU hears of changes to the config space.
-    Notices(OwnedFd),
+    Notices(Guarded<OwnedFd>),
     /// Answered with the disk's size.
     GetSize,
     /// Answered with one if the guest may run.
@@ -58,24 +67,35 @@ pub type Message = (Command, oneshot::Sender<u64>);
 
 /// Dropping it ends the thread.
 pub struct Control {
-    pub messages: mpsc::Receiver<Message>,
-    stream: UnixStream,
+    messages: mpsc::Receiver<Message>,
+    stream: Guarded<UnixStream>,
+    /// Set until it is dropped.
+    thread: Option<JoinHandle<()>>,
     closing: Shutdown,
 }
 
 impl Control {
-    pub fn start(stream: UnixStream, read_only: bool) -> io::Result<Self> {
+    pub fn start(stream: GuardedStream, read_only: bool) -> io::Result<Self> {
+        let (user, stream) = (stream.peer_cred()?.uid(), stream.into_std()?);
+        let mapper =
+            Mapper { space: ADDRESS_SPACE.with(Clone::clone), user, closer: stream.closer().clone() };
         stream.set_nonblocking(false)?;
         let (session, messages) = mpsc::channel(1);
-        let relay = Arc::new(Relay { session, read_only });
+        let relay = Arc::new(Relay { session, read_only, mapper });
         let (decoded, peeked) = (stream.try_clone()?, stream.try_clone()?);
-        std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
+        let thread = std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
             let Err(end) = relay.decode(decoded, &peeked);
             if !matches!(end, Error::Disconnected | Error::SocketBroken(_)) && !relay.session.is_closed() {
                 warn!(error = %end, "refused a vhost-user client");
             }
         })?;
-        Ok(Self { messages, stream, closing: Shutdown::Both })
+        Ok(Self { messages, stream, closing: Shutdown::Both, thread: Some(thread) })
+    }
+
+    /// A command may replace what an earlier one brought, so it waits until all that was replaced has been closed.
+    pub fn poll_message(&mut self, cx: &mut Context<'_>) -> Poll<Option<Message>> {
+        ready!(self.stream.closer().poll_idle(cx));
+        self.messages.poll_recv(cx)
     }
 
     /// For a node that is stopping: a QEMU whose guest is being kept from running must see no hang-up.
@@ -88,12 +108,16 @@ impl Drop for Control {
     fn drop(&mut self) {
         // It fails only if the client has gone, and then so has the thread.
         let _ = self.stream.shutdown(self.closing);
+        // The thread may be stuck in closing something. Until it ends, the socket takes no QEMU that would need another.
+        let thread = self.thread.take();
+        self.stream.closer().run(move || drop(thread.map(JoinHandle::join)));
     }
 }
 
 struct Relay {
     session: mpsc::Sender<Message>,
     read_only: bool,
+    mapper: Mapper,
 }
 
 impl Relay {
@@ -127,6 +151,10 @@ impl Relay {
         self.ask(command).map(drop)
     }
 
+    fn map(&self, file: File, offset: u64, size: u64) -> Result<Mapping> {
+        Ok(self.mapper.map(file, offset, size).map_err(Unsafe::from)?)
+    }
+
     fn ring(&self, index: impl Into<u32>, command: RingCommand) -> Result<()> {
         self.tell(Command::Ring(index.into() as usize, command))
     }
@@ -149,7 +177,7 @@ impl Relay {
             && let Some(socket) = sockets.next()
         {
             check_unix_socket(&socket)?;
-            self.tell(Command::Notices(socket))?;
+            self.tell(Command::Notices(self.mapper.closer.guard(socket)))?;
         }
         Ok(u32::from_ne_bytes(code))
     }
@@ -205,13 +233,16 @@ impl VhostUserBackendReqHandler for Relay {
         files: Vec<File>,
         _: Option<bool>,
     ) -> Result<Option<Vec<u64>>> {
-        check_memory(files.iter().zip(regions.iter().map(|region| region.memory_size)))?;
-        self.tell(Command::MemoryTable(regions.iter().copied().zip(files).collect())).map(|()| None)
+        check_table(regions)?;
+        let table = regions
+            .iter()
+            .zip(files)
+            .map(|(&at, file)| Ok((at, self.map(file, at.mmap_offset, at.memory_size)?)));
+        self.tell(Command::MemoryTable(table.collect::<Result<_>>()?)).map(|()| None)
     }
 
     fn set_log_base(&self, log: &VhostUserLog, file: File) -> Result<()> {
-        check_memory([(&file, log.mmap_size)])?;
-        self.tell(Command::Log(*log, file))
+        self.tell(Command::Log(self.map(file, log.mmap_offset, log.mmap_size)?))
     }
 
     fn get_inflight_fd(&self, shape: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
@@ -219,8 +250,7 @@ impl VhostUserBackendReqHandler for Relay {
     }
 
     fn set_inflight_fd(&self, shape: &VhostUserInflight, file: File) -> Result<()> {
-        check_memory([(&file, shape.mmap_size)])?;
-        self.tell(Command::Inflight(*shape, file))
+        self.tell(Command::Inflight(*shape, self.map(file, shape.mmap_offset, shape.mmap_size)?))
     }
 
     fn set_vring_num(&self, index: u32, size: u32) -> Result<()> {

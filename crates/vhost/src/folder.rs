@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use kelpie_front::{Exports, check_export_name};
+use kelpie_turns::GuardedListener;
 use rustix::fs::inotify;
 use tokio::io::Interest;
 use tokio::sync::oneshot;
@@ -100,7 +101,7 @@ impl Folder {
                 info!(export, "serving over vhost-user");
                 let (keep, retired) = oneshot::channel();
                 served.insert(inodes[&export], keep);
-                let (exports, listener) = (exports.clone(), tokio::net::UnixListener::from_std(listener)?);
+                let (exports, listener) = (exports.clone(), GuardedListener::new(listener)?);
                 let stop = stop.clone();
                 tasks.spawn_local(
                     async move { accept::serve(exports, &export, listener, retired, stop).await },

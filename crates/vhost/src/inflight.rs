@@ -23,10 +23,11 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vhost::vhost_user::message::VhostUserInflight;
-use vm_memory::{MmapRegion, VolatileMemory};
+use vm_memory::VolatileMemory;
 
+use crate::Hangup;
+use crate::mapping::Mapping;
 use crate::mark::{MARK_SIZE, Mark};
-use crate::{Hangup, memory};
 
 const WORD_SIZE: usize = size_of::<u64>();
 /// Set in a first word whose lower half holds the used index as it was, and the head being answered.
@@ -44,16 +45,20 @@ pub fn create(shape: &VhostUserInflight) -> io::Result<(VhostUserInflight, File)
 }
 
 pub struct Records {
-    region: Rc<MmapRegion>,
+    region: Rc<Mapping>,
     shape: VhostUserInflight,
 }
 
 impl Records {
-    pub fn map(shape: VhostUserInflight, file: File) -> Result<Self, Hangup> {
+    pub fn new(shape: VhostUserInflight, mapping: Mapping) -> Result<Self, Hangup> {
         if shape.mmap_size != size_for(&shape) {
             return Err(Hangup::Protocol("the in-flight records were made by another kind of back end"));
         }
-        Ok(Self { region: Rc::new(memory::map(file, shape.mmap_offset, shape.mmap_size)?), shape })
+        Ok(Self { region: Rc::new(mapping), shape })
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.region.is_lost()
     }
 
     pub fn mark(&self) -> Mark {
@@ -71,7 +76,7 @@ impl Records {
 
 /// Heads given to it must be below the ring's size.
 pub struct Record {
-    region: Rc<MmapRegion>,
+    region: Rc<Mapping>,
     start: usize,
     size: u16,
     last_number: u64,
@@ -120,12 +125,14 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::mapping::Mapper;
 
     #[test]
     fn dying_at_any_step_neither_loses_nor_repeats_an_answer() {
         for steps in 0..=3 {
             let (shape, file) = create(&VhostUserInflight::new(0, 0, 2, 8)).unwrap();
-            let records = Records::map(shape, file).unwrap();
+            let mapper = Mapper { space: Default::default(), user: 0, closer: Default::default() };
+            let records = Records::new(shape, mapper.map(file, 0, shape.mmap_size).unwrap()).unwrap();
             let mut record = records.of_queue(1, 8).unwrap();
             let mut used_index = u16::MAX;
             [7, 0, 3].into_iter().for_each(|head| record.taken(head));

@@ -16,6 +16,7 @@ mod folder;
 mod handshake;
 mod inflight;
 mod interrupt;
+mod mapping;
 mod mark;
 mod memory;
 mod moving;
@@ -64,6 +65,8 @@ enum Hangup {
     Refused(#[from] kelpie_front::Error),
     #[error("the client broke the protocol: {0}")]
     Protocol(&'static str),
+    #[error("some of its memory has gone: its file has shrunk, or its huge pages or tmpfs have run out")]
+    MemoryLost,
     #[error("the node is shutting down")]
     ShuttingDown,
     #[error(transparent)]

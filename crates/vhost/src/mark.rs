@@ -3,6 +3,7 @@
 //! QEMU brings blank memory when the guest resets the device, and doesn't migrate it.
 
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -11,6 +12,7 @@ use kelpie_front::DeviceRun;
 use vm_memory::{MmapRegion, VolatileMemory};
 
 use crate::Hangup;
+use crate::mapping::Mapping;
 
 pub const MARK_SIZE: usize = 4 * size_of::<u64>();
 
@@ -23,7 +25,7 @@ enum Word {
 }
 
 #[derive(Clone)]
-pub struct Mark(Rc<MmapRegion>);
+pub struct Mark(Rc<dyn Deref<Target = MmapRegion>>);
 
 /// What a mark says of the writes that its guest has been told of.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,13 +55,13 @@ pub fn random() -> u64 {
 
 impl Mark {
     /// The last [`MARK_SIZE`] bytes of `region`.
-    pub fn at_end_of(region: Rc<MmapRegion>) -> Self {
+    pub fn at_end_of(region: Rc<Mapping>) -> Self {
         Self(region)
     }
 
     /// For until QEMU brings one. It dies with the session.
     pub fn private() -> Result<Self, Hangup> {
-        Ok(Self(Rc::new(MmapRegion::new(MARK_SIZE).map_err(std::io::Error::other)?)))
+        Ok(Self(Rc::new(Box::new(MmapRegion::new(MARK_SIZE).map_err(std::io::Error::other)?))))
     }
 
     pub fn writes(&self) -> Writes {

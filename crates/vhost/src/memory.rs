@@ -1,32 +1,29 @@
 //! The guest's memory, and the log of pages written that live migration needs.
 
-use std::fs::File;
-use std::io;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
-use rustix::mm::{Advice, madvise};
-use vhost::vhost_user::message::{VhostUserLog, VhostUserMemoryRegion};
-use vm_memory::{
-    Bytes, FileOffset, GuestAddress, GuestMemoryError, GuestMemoryMmap, GuestRegionMmap, MmapRegion,
-    VolatileMemory,
-};
+use vhost::vhost_user::message::VhostUserMemoryRegion;
+use vm_memory::{Bytes, GuestAddress, GuestMemoryError, GuestMemoryMmap, GuestRegionMmap, VolatileMemory};
 
 use crate::Hangup;
+use crate::mapping::Mapping;
 
 const LOG_PAGE_SIZE: u64 = 4096;
 
 #[derive(Default)]
 pub struct Memory {
     pub guest: GuestMemoryMmap,
+    /// They are dropped after `guest`, which shares them.
+    mappings: Vec<Mapping>,
     table: Vec<VhostUserMemoryRegion>,
     /// A bit for each guest page.
-    log: Option<MmapRegion>,
+    log: Option<Mapping>,
     pub logging: bool,
 }
 
 /// QEMU clears each bit as it reads it, all in one pass. So one page stands for the rest.
 pub struct UnreadLog {
-    log: MmapRegion,
+    log: Mapping,
     page: u64,
 }
 
@@ -38,45 +35,32 @@ impl UnreadLog {
     }
 }
 
-/// Checks the file's length, since touching a mapping beyond it would kill the node. Its seal has been checked already.
-pub fn map(file: File, offset: u64, size: u64) -> Result<MmapRegion, Hangup> {
-    let length = file.metadata()?.len();
-    if offset.checked_add(size).is_none_or(|end| end > length) {
-        return Err(Hangup::Protocol("shared memory is shorter than it claims"));
-    }
-    let region =
-        MmapRegion::from_file(FileOffset::new(file, offset), size as usize).map_err(io::Error::other)?;
-    // Or a core file would hold all of every guest's memory.
-    // SAFETY: the range is the mapping just made, and this advice changes neither its contents nor its protection.
-    unsafe { madvise(region.as_ptr().cast(), region.size(), Advice::LinuxDontDump) }
-        .map_err(io::Error::from)?;
-    Ok(region)
-}
-
 impl Memory {
-    pub fn set_table(&mut self, mut table: Vec<(VhostUserMemoryRegion, File)>) -> Result<(), Hangup> {
+    pub fn set_table(&mut self, mut table: Vec<(VhostUserMemoryRegion, Mapping)>) -> Result<(), Hangup> {
         const BAD_TABLE: Hangup = Hangup::Protocol("memory regions overlap or wrap around");
         table.sort_by_key(|(entry, _)| entry.guest_phys_addr);
-        self.table = table.iter().map(|(entry, _)| *entry).collect();
-        let regions = table.into_iter().map(|(entry, file)| {
-            let mapping = map(file, entry.mmap_offset, entry.memory_size)?;
-            GuestRegionMmap::new(mapping, GuestAddress(entry.guest_phys_addr)).ok_or(BAD_TABLE)
+        let regions = table.iter().map(|(entry, mapping)| {
+            GuestRegionMmap::with_arc(mapping.share(), GuestAddress(entry.guest_phys_addr)).ok_or(BAD_TABLE)
         });
         self.guest =
             GuestMemoryMmap::from_regions(regions.collect::<Result<_, _>>()?).map_err(|_| BAD_TABLE)?;
+        (self.table, self.mappings) = table.into_iter().unzip();
         Ok(())
     }
 
-    pub fn set_log(&mut self, log: VhostUserLog, file: File) -> Result<(), Hangup> {
+    pub fn set_log(&mut self, log: Mapping) {
         let is_late = self.awaits_log();
-        self.log = Some(map(file, log.mmap_offset, log.mmap_size)?);
+        self.log = Some(log);
         // On a hang-up QEMU drops the last log unread, and nothing says which pages were in that.
         if is_late {
             self.table
                 .iter()
                 .for_each(|at| self.mark_written(GuestAddress(at.guest_phys_addr), at.memory_size));
         }
-        Ok(())
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.mappings.iter().chain(&self.log).any(Mapping::is_lost)
     }
 
     /// During a migration, QEMU starts the rings before it sends the log.

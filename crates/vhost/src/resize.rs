@@ -2,6 +2,7 @@
 
 use std::os::fd::OwnedFd;
 
+use kelpie_turns::Guarded;
 use rustix::net::{SendFlags, send};
 use vhost::vhost_user::message::BackendReq;
 
@@ -14,7 +15,7 @@ pub struct DiskSize {
     /// Unset after a reconnection, when QEMU's idea of the size may be old.
     told: Option<u64>,
     /// The socket on which QEMU hears of changes to the config space.
-    notices: Option<OwnedFd>,
+    notices: Option<Guarded<OwnedFd>>,
 }
 
 impl DiskSize {
@@ -22,7 +23,7 @@ impl DiskSize {
         self.bytes
     }
 
-    pub fn notify_on(&mut self, socket: OwnedFd) {
+    pub fn notify_on(&mut self, socket: Guarded<OwnedFd>) {
         self.notices = Some(socket);
     }
 
@@ -36,7 +37,7 @@ impl DiskSize {
         self.bytes = Some(bytes);
         if let Some(notices) = self.notices.as_ref().filter(|_| self.told != Some(bytes)) {
             let notice = [BackendReq::CONFIG_CHANGE_MSG.into(), PROTOCOL_VERSION, 0].map(u32::to_ne_bytes);
-            let _ = send(notices, notice.as_flattened(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+            let _ = send(&**notices, notice.as_flattened(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
         }
     }
 }

@@ -201,6 +201,10 @@ impl Ring {
             return None;
         }
         let head = self.next_head(memory).unwrap_or_else(|error| self.break_down(&error))?;
+        if memory.is_lost() {
+            // The head may be no request's, and the next session must not inherit it.
+            return None;
+        }
         if let Some(record) = &mut self.record {
             record.taken(head);
         }

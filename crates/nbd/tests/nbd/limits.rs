@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use kelpie_nbd::Options;
 use kelpie_ramdisk::Call;
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
-use tokio::io::AsyncReadExt;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, send, sendmsg};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use crate::client::*;
@@ -104,7 +104,8 @@ fn a_full_server_drops_its_oldest_handshake() {
 }
 
 /// Sends a flush over a Unix socket, and with it a TCP socket that has unsent data, and takes `linger` to close.
-fn flush_with_a_descriptor(linger: Option<Duration>) {
+/// With `SendFlags::OOB`, only the request's last byte has it, and goes out of band.
+fn flush_with_a_descriptor(linger: Option<Duration>, before: &[u8], flags: SendFlags) {
     on_the_real_clock(Options::default(), async |rig| {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("nbd");
@@ -121,26 +122,46 @@ fn flush_with_a_descriptor(linger: Option<Duration>) {
             ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [gift.as_fd()]);
         let mut attached = SendAncillaryBuffer::new(&mut space);
         assert!(attached.push(SendAncillaryMessage::ScmRights(&descriptors)));
-        sendmsg(&client, &[IoSlice::new(&request(FLUSH, 0, 0, 0))], &mut attached, SendFlags::empty())
-            .unwrap();
+        let flush = request(FLUSH, 0, 0, 0);
+        let (plain, rest) = flush.split_at(if flags.is_empty() { 0 } else { flush.len() - 1 });
+        send(&client, &[before, plain].concat(), SendFlags::empty()).unwrap();
+        sendmsg(&client, &[IoSlice::new(rest)], &mut attached, flags).unwrap();
         drop(gift);
         tell_tale.wait();
 
         // The server shares this thread, and so has yet to read it.
         let began = Instant::now();
-        client.read_exact(&mut [0; 16]).await.unwrap();
+        let answer = client.read_exact(&mut [0; 16]).await;
         assert!(began.elapsed() < Duration::from_secs(8), "closing a client's descriptor held the thread");
+        assert_eq!(answer.is_ok(), before.is_empty());
+        if answer.is_ok() {
+            // Once it is closed, the stream carries on from the right place.
+            drop(deaf);
+            client.write_all(&flush).await.unwrap();
+            assert_eq!(
+                (client.read_u32().await.unwrap(), client.read_u32().await.unwrap()),
+                (0x6744_6698, 0)
+            );
+        }
     });
 }
 
 #[test]
 fn a_descriptor_that_comes_with_a_request_is_ignored() {
-    flush_with_a_descriptor(None);
+    flush_with_a_descriptor(None, &[], SendFlags::empty());
 }
 
-// Known issue: bug 108.
 #[test]
-#[should_panic(expected = "closing a client's descriptor held the thread")]
 fn a_descriptor_that_is_slow_to_close_does_not_stop_the_node() {
-    flush_with_a_descriptor(Some(Duration::from_secs(10)));
+    flush_with_a_descriptor(Some(Duration::from_secs(10)), &[], SendFlags::empty());
+}
+
+#[test]
+fn nor_does_one_that_is_sent_out_of_band() {
+    flush_with_a_descriptor(Some(Duration::from_secs(10)), &[], SendFlags::OOB);
+}
+
+#[test]
+fn nor_does_one_that_is_still_unread_when_the_server_hangs_up() {
+    flush_with_a_descriptor(Some(Duration::from_secs(10)), &[0xff; 150_000], SendFlags::empty());
 }

@@ -27,9 +27,9 @@ impl<E: Exports> Session<E> {
                 self.memory.borrow_mut().logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
             }
             Command::MemoryTable(table) => self.memory.borrow_mut().set_table(table)?,
-            Command::Log(log, file) => self.memory.borrow_mut().set_log(log, file)?,
-            Command::Inflight(shape, file) => {
-                let mark = self.records.insert(Records::map(shape, file)?).mark();
+            Command::Log(log) => self.memory.borrow_mut().set_log(log),
+            Command::Inflight(shape, mapping) => {
+                let mark = self.records.insert(Records::new(shape, mapping)?).mark();
                 self.keep_mark(mark);
             }
             Command::Notices(socket) => self.size.notify_on(socket),

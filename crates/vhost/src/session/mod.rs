@@ -15,8 +15,7 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
-use kelpie_turns::{Account, Budget, Outage, yield_turn};
-use tokio::net::UnixStream;
+use kelpie_turns::{Account, Budget, GuardedStream, Outage, yield_turn};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 use tracing::warn;
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -92,11 +91,11 @@ struct Session<E: Exports> {
 pub async fn run<E: Exports>(
     exports: Rc<E>,
     target: Target,
-    stream: UnixStream,
+    stream: GuardedStream,
     stop: impl Future,
 ) -> Result<bool, Hangup> {
     // Nothing is asked of the cluster yet: in an outage, a guest that reconnects must still get its errors.
-    let mut control = Control::start(stream.into_std()?, is_snapshot(&target.export))?;
+    let mut control = Control::start(stream, is_snapshot(&target.export))?;
     let mut chores = interval(CHORE_PERIOD);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut session = Session {
@@ -124,9 +123,9 @@ pub async fn run<E: Exports>(
         saving: Fuse::terminated(),
     };
     let serving = async {
-        while let Some((command, reply)) = session.serve_until(|_, cx| control.messages.poll_recv(cx)).await?
-        {
+        while let Some((command, reply)) = session.serve_until(|_, cx| control.poll_message(cx)).await? {
             let answer = session.obey(command).await?;
+            session.check_memory()?;
             session.moving = session.may_be_migrating().then(Moving::begin);
             // If the thread has gone, the next message says so.
             let _ = reply.send(answer);
@@ -200,13 +199,20 @@ impl<E: Exports> Session<E> {
         };
         while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx) {
             self.cost.give_back(finished.cost);
+            self.check_memory()?;
             self.rings[finished.ring].answer(&self.memory.borrow(), finished.head, finished.written?);
         }
         self.rings.iter_mut().for_each(|ring| ring.tell_guest(&self.memory.borrow()));
         if !drained && self.cost.held() < self.cost.allowance() {
             yield_turn(cx);
         }
-        Ok(())
+        self.check_memory()
+    }
+
+    /// What went into memory that is lost never reached the guest, so nothing more may be answered.
+    fn check_memory(&self) -> Result<(), Hangup> {
+        let is_lost = self.memory.borrow().is_lost() || self.records.as_ref().is_some_and(Records::is_lost);
+        if is_lost { Err(Hangup::MemoryLost) } else { Ok(()) }
     }
 
     /// Flushes, if the guest has unsaved writes. On failure they simply stay marked.

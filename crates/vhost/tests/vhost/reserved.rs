@@ -1,13 +1,14 @@
 //! A reservation's socket: who is vouched for after a loss, and waiting out an outage.
 
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{Error, IoError, OutagePolicy};
 use kelpie_ramdisk::{Call, RamDisk};
+use kelpie_turns::GuardedListener;
 use kelpie_vhost::{Target, serve_client};
-use tokio::net::UnixListener;
 use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -26,13 +27,15 @@ struct Server {
 impl Server {
     fn start(node: &Node, socket: &Path, outage: OutagePolicy) -> Self {
         let (listener, disks) = (UnixListener::bind(socket).unwrap(), node.disks.clone());
+        listener.set_nonblocking(true).unwrap();
+        let listener = GuardedListener::new(listener).unwrap();
         let target = Target { name: "vm".into(), export: EXPORT.into(), outage };
         let stop = Rc::new(Notify::new());
         let stopping = stop.clone();
         let task = spawn_local(async move {
             let mut is_stopping = false;
             while !is_stopping {
-                let (stream, _) = listener.accept().await.unwrap();
+                let stream = listener.accept().await.unwrap();
                 let stop = async {
                     stopping.notified().await;
                     is_stopping = true;

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use kelpie_front::Protocol;
 use kelpie_nbd::Departure;
+use kelpie_turns::{GuardedListener, GuardedStream};
 use rustix::fs::{Access, Mode};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, spawn_local};
 use tracing::warn;
@@ -31,6 +31,10 @@ const BACKLOG: i32 = 16;
 const NBD_CONNECTIONS_MAX: usize = 8;
 /// Of connections and of living processes that are bound to an export. Forgetting one could let it back in.
 const CLIENTS_MAX: usize = 1024;
+/// Each connection has the node look every one of those up, on the thread that serves guests. So a socket that has
+/// more than a VM needs rests between connections, for much longer than that takes.
+const CLIENTS_WITHOUT_REST: usize = 2 * NBD_CONNECTIONS_MAX;
+const REST_PER_CLIENT: Duration = Duration::from_millis(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
 pub struct Servers {
@@ -142,16 +146,23 @@ impl Socket {
         note.store(&self.path)
     }
 
-    async fn accept(self: Rc<Self>, listener: UnixListener, servers: Rc<Servers>) {
+    async fn accept(self: Rc<Self>, listener: GuardedListener, servers: Rc<Servers>) {
         let mut stopping = servers.stopping.subscribe();
         loop {
+            let clients = self.note.borrow().clients.len();
+            let accepting = async {
+                if clients > CLIENTS_WITHOUT_REST {
+                    tokio::time::sleep(REST_PER_CLIENT * clients as u32).await;
+                }
+                listener.accept().await
+            };
             let accepted = tokio::select! {
                 biased;
                 _ = stopping.wait_for(|&is_stopping| is_stopping) => return,
-                accepted = listener.accept() => accepted,
+                accepted = accepting => accepted,
             };
             let service = self.service().expect("closing ends this task");
-            let admitted = accepted.map_err(Rejection::from).and_then(|(stream, _)| {
+            let admitted = accepted.map_err(Rejection::from).and_then(|stream| {
                 let Admission { connection, doubt } = self.admit(&stream, &service)?;
                 let (socket, needs_secret) = (self.clone(), doubt.is_some());
                 spawn_local(socket.serve(stream, connection, needs_secret, service.clone(), servers.clone()));
@@ -170,7 +181,7 @@ impl Socket {
     }
 
     /// Notes the client before it is served.
-    fn admit(&self, stream: &UnixStream, service: &Service) -> Result<Admission, Rejection> {
+    fn admit(&self, stream: &GuardedStream, service: &Service) -> Result<Admission, Rejection> {
         let process = stream.peer_cred()?.pid().and_then(Process::identify);
         let mut note = self.note.borrow_mut();
         note.forget_exited();
@@ -208,7 +219,7 @@ impl Socket {
 
     async fn serve(
         self: Rc<Self>,
-        stream: UnixStream,
+        stream: GuardedStream,
         connection: u64,
         needs_secret: bool,
         service: Service,
@@ -249,7 +260,7 @@ fn is_abandoned(path: &Path) -> io::Result<bool> {
     Ok(rustix::net::connect(new_socket()?, &SocketAddrUnix::new(path)?) == Err(Errno::CONNREFUSED))
 }
 
-fn bind(path: &Path) -> io::Result<UnixListener> {
+fn bind(path: &Path) -> io::Result<GuardedListener> {
     let socket = new_socket()?;
     remove_if_present(path)?;
     // The file starts with the socket's mode, less the umask, so it is never open to more than it should be.
@@ -257,5 +268,5 @@ fn bind(path: &Path) -> io::Result<UnixListener> {
     rustix::net::bind(&socket, &SocketAddrUnix::new(path)?)?;
     fs::set_permissions(path, Permissions::from_mode(MODE))?;
     rustix::net::listen(&socket, BACKLOG)?;
-    UnixListener::from_std(socket.into())
+    GuardedListener::new(socket.into())
 }
