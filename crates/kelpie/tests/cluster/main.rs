@@ -16,6 +16,7 @@ mod founders;
 mod gateways;
 mod guests;
 mod harness;
+mod hostile;
 mod lineage;
 mod links;
 mod membership;

@@ -38,7 +38,7 @@ struct Node {
 
 /// Each test process has a loopback address of its own, made from its id, and hands out ports below those
 /// that the kernel picks. So no port is ever contended, even while its node is down.
-fn fresh_address() -> String {
+pub fn fresh_address() -> String {
     static NEXT_PORT: AtomicU16 = AtomicU16::new(12_000);
     let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id());
     SocketAddr::from((ip, NEXT_PORT.fetch_add(1, Ordering::Relaxed))).to_string()

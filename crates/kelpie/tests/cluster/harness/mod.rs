@@ -12,7 +12,7 @@ pub mod network;
 use std::fmt::Debug;
 use std::time::{Duration, Instant};
 
-pub use cluster::Cluster;
+pub use cluster::{Cluster, fresh_address};
 pub use commands::{Outcome, number};
 pub use data::{Image, assert_same, compare, pattern};
 pub use device::Device;

@@ -1,0 +1,93 @@
+//! Requests that are small to send, and were once costly to serve, to fold or to replay.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use kelpie_nbd_wire::transmission::Request;
+
+use super::device::{DATA, DISCARD, Qemu, READ, RING_SIZE};
+use super::{DISK_SIZE, GIB};
+use crate::harness::nbd::{Client, Command};
+use crate::harness::*;
+
+/// Of an NBD request, which counts in 32 bits.
+const LENGTH_MAX: usize = 4 * GIB - BLOCK;
+
+fn connect(path: &str) -> Client {
+    eventually("a VM's socket to serve", || Client::connect_unix(Path::new(path), ""))
+}
+
+fn request(command: Command, offset: usize, length: usize) -> [u8; Request::SIZE] {
+    Request { flags: 0, command, cookie: 0, offset: offset as u64, length: length as u32 }.encode()
+}
+
+pub fn trim_written_slots_again_and_again(path: &str) {
+    const DEPTH: usize = 128;
+    let mut client = connect(path);
+    let writes = (0..1024).map(|slot| (Command::Write, slot * OBJECT, BLOCK, &[1; BLOCK][..]));
+    let trims = std::iter::repeat_n((Command::Trim, 0, LENGTH_MAX, &[][..]), 10_000);
+    for batch in writes.chain(trims).collect::<Vec<_>>().chunks(DEPTH) {
+        for &(command, offset, length, data) in batch {
+            client.send(command, offset, length, data).unwrap();
+        }
+        batch.iter().for_each(|_| _ = client.receive().unwrap());
+    }
+}
+
+/// Each reply is one byte of a large write.
+pub fn leave_replies_unread(path: &str) {
+    let (mut client, data) = (connect(path), pattern(MIB));
+    // This fills the socket, so that later replies stay in the node.
+    client.send(Command::Read, 32 * MIB, MIB, &[]).unwrap();
+    for _ in 0..600 {
+        client.send(Command::Write, 0, MIB, &data).unwrap();
+        client.send(Command::Read, 0, 1, &[]).unwrap();
+    }
+}
+
+pub fn ask_for_many_extents(path: &str) {
+    let option = |code: u32, data: &[u8]| {
+        [b"IHAVEOPT", &code.to_be_bytes()[..], &(data.len() as u32).to_be_bytes(), data].concat()
+    };
+    let (structured_replies, set_meta_context, export_name) = (8, 10, 1);
+    let mut bytes = [
+        3_u32.to_be_bytes().into(),
+        option(structured_replies, &[]),
+        option(set_meta_context, b"\0\0\0\0\0\0\0\x01\0\0\0\x0fbase:allocation"),
+        option(export_name, &[]),
+    ]
+    .concat();
+    bytes.extend((0..20_000).flat_map(|number| request(Command::Trim, 2 * number * BLOCK, BLOCK)));
+    bytes.extend(request(Command::BlockStatus, 0, LENGTH_MAX).repeat(256));
+    bytes.extend(request(Command::Disconnect, 0, 0));
+
+    let (socket, mut replies) = (UnixStream::connect(path).unwrap(), Vec::new());
+    socket.set_read_timeout(Some(GIVE_UP)).and(socket.set_write_timeout(Some(GIVE_UP))).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| (&socket).write_all(&bytes).unwrap());
+        (&socket).read_to_end(&mut replies).unwrap();
+    });
+    // A chunk's magic number, the flag of a last one, and the type that has extents.
+    let lists = replies.windows(8).filter(|window| window == b"\x66\x8e\x33\xef\0\x01\0\x05");
+    assert_eq!(lists.count(), 256);
+}
+
+pub fn discard_the_whole_disk(path: &str) {
+    let mut qemu = Qemu::boot(path, MIB);
+    let ranges = [0, (DISK_SIZE / SECTOR) as u64].map(u64::to_le_bytes).as_flattened().repeat(32);
+    qemu.put(DATA, &ranges);
+    qemu.offer(DISCARD, &[(DATA, ranges.len())], RING_SIZE);
+    qemu.await_success();
+}
+
+/// All its buffers are the same memory. It doesn't wait for the end.
+pub fn read_a_sparse_snapshot_at_one_go(path: &str) {
+    const BUFFER_SIZE: usize = 16 * MIB;
+    let mut qemu = Qemu::boot(path, DATA + BUFFER_SIZE);
+    qemu.put(DATA, &[1]);
+    qemu.offer(READ, &[(DATA, BUFFER_SIZE); 1000], RING_SIZE);
+    until("the read to begin", || qemu.get(DATA), |byte| *byte == [0]);
+    std::thread::sleep(Duration::from_secs(1));
+}
