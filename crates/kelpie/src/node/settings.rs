@@ -302,7 +302,7 @@ mod tests {
         assert_eq!(settings.secret_file, Path::new("/etc/kelpie/secret"));
         assert_eq!(
             (settings.listen.to_string(), settings.advertise),
-            ("0.0.0.0:7400".into(), "127.0.0.1:7400".into())
+            ("0.0.0.0:340".into(), "127.0.0.1:340".into())
         );
     }
 
