@@ -19,6 +19,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - After a change of `--host`, a removed node may count as a host of its own (bug 62).
 - Bug 60 can recur if the voter, too, can't reach the node whose name is being taken.
 - A merge that is answered `Interrupted`, and lands after its drive returns, may strand a patch as bug 63 did.
+- A discard that had only queued for 25 s behind its own disk's others failed with "too few nodes answered", though all were up ([the hostile run](hostile.md#a-longer-run)).
 - Writes that wait for memory aren't let in strictly in order (bug 139).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
 - Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).

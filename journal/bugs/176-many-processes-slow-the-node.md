@@ -20,4 +20,4 @@ A VM whose socket 1,024 living processes have used waits a second to connect. On
 
 ## Tests
 
-`a_socket_that_many_living_processes_have_used_is_slow_to_accept`.
+`a_socket_that_many_living_processes_have_used_is_slow_to_accept`, which failed without the fix. The original case wasn't run to its end again: binding that many processes now takes over five minutes.

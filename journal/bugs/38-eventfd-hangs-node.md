@@ -25,7 +25,7 @@ An interrupt takes two system calls instead of one; that wasn't measured. vhost-
 
 ## Tests
 
-`an_eventfd_that_would_block_does_not_stop_the_node` and `only_an_eventfd_is_taken_for_interrupts` failed without the fix. `a_running_node_keeps_systemds_watchdog_fed` plays systemd's part;
+`an_eventfd_that_would_block_does_not_stop_the_node` and `only_an_eventfd_is_taken_for_interrupts` failed without the fix. `a_running_node_keeps_systemds_watchdog_fed` plays systemd's part, and fails against the binary of 6fbfada;
 a real systemd hasn't been tried. In the original case the neighbour carries on, and SIGTERM stops the node.
 
 ## Attack

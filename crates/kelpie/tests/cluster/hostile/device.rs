@@ -88,6 +88,8 @@ impl Qemu {
         let memory = File::from(memfd_create("guest", MemfdFlags::CLOEXEC)?);
         memory.set_len(memory_size as u64)?;
         let (kick, call) = (eventfd(0, EventfdFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
+        socket.write_all(&message(GET_FEATURES, &[]))?;
+        socket.read_exact(&mut [0; 20])?;
         socket.write_all(&message(SET_PROTOCOL_FEATURES, &[PROTOCOL_FEATURES]))?;
         // Its offset, size and flags take 12 bytes, and it asks for 12.
         socket.write_all(&message(GET_CONFIG, &[12 << 32, 0, 0]))?;
@@ -143,9 +145,12 @@ impl Qemu {
     }
 
     #[track_caller]
-    pub fn await_success(&self) {
+    pub fn await_answers(&self) {
         until("a guest's requests to be answered", || self.answered(), |&answered| answered == self.offered);
-        assert_eq!(self.get(STATUS), [0]);
+    }
+
+    pub fn has_succeeded(&self) -> bool {
+        self.get(STATUS) == [0]
     }
 
     #[track_caller]

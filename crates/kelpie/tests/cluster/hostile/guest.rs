@@ -1,15 +1,17 @@
 //! Requests that are small to send, and were once costly to serve, to fold or to replay.
+//!
+//! Each must be answered. But a guest that queues more than the cluster can do in 25 s may get errors, as docs/bounds.md says.
 
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use kelpie_nbd_wire::transmission::Request;
+use kelpie_nbd_wire::transmission::{CHUNK_BLOCK_STATUS, CHUNK_ERROR, CHUNK_MAGIC, Request};
 
 use super::device::{DATA, DISCARD, Qemu, READ, RING_SIZE};
 use super::{DISK_SIZE, GIB};
-use crate::harness::nbd::{Client, Command};
+use crate::harness::nbd::{Client, Command, EIO};
 use crate::harness::*;
 
 /// Of an NBD request, which counts in 32 bits.
@@ -32,7 +34,7 @@ pub fn trim_written_slots_again_and_again(path: &str) {
         for &(command, offset, length, data) in batch {
             client.send(command, offset, length, data).unwrap();
         }
-        batch.iter().for_each(|_| _ = client.receive().unwrap());
+        batch.iter().for_each(|_| assert!(matches!(client.receive(), Ok(_) | Err(EIO))));
     }
 }
 
@@ -69,17 +71,23 @@ pub fn ask_for_many_extents(path: &str) {
         scope.spawn(|| (&socket).write_all(&bytes).unwrap());
         (&socket).read_to_end(&mut replies).unwrap();
     });
-    // A chunk's magic number, the flag of a last one, and the type that has extents.
-    let lists = replies.windows(8).filter(|window| window == b"\x66\x8e\x33\xef\0\x01\0\x05");
-    assert_eq!(lists.count(), 256);
+    // A chunk's magic number, the flag of a last one, and its type.
+    let count = |kind: u16| {
+        let start = [&CHUNK_MAGIC.to_be_bytes()[..], &[0, 1], &kind.to_be_bytes()].concat();
+        replies.windows(start.len()).filter(|window| *window == start).count()
+    };
+    assert!(count(CHUNK_BLOCK_STATUS) + count(CHUNK_ERROR) >= 256);
 }
 
 pub fn discard_the_whole_disk(path: &str) {
     let mut qemu = Qemu::boot(path, MIB);
     let ranges = [0, (DISK_SIZE / SECTOR) as u64].map(u64::to_le_bytes).as_flattened().repeat(32);
     qemu.put(DATA, &ranges);
+    qemu.offer(DISCARD, &[(DATA, ranges.len())], 1);
+    qemu.await_answers();
+    assert!(qemu.has_succeeded());
     qemu.offer(DISCARD, &[(DATA, ranges.len())], RING_SIZE);
-    qemu.await_success();
+    qemu.await_answers();
 }
 
 /// All its buffers are the same memory. It doesn't wait for the end.

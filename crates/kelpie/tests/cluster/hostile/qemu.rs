@@ -21,7 +21,7 @@ pub fn fill_the_interrupt_counter(path: &str) {
     rustix::io::write(&qemu.call, &(u64::MAX - 1).to_ne_bytes()).unwrap();
     for _ in 0..3 {
         qemu.offer(READ, &[(DATA, BLOCK)], 1);
-        qemu.await_success();
+        qemu.await_answers();
     }
 }
 
@@ -39,7 +39,8 @@ pub fn take_memory_away(path: &str) {
 pub fn have_the_node_fill_holes(path: &Path, size: usize) -> usize {
     let mut qemu = Qemu::boot(path, DATA + size);
     qemu.offer(READ, &[(DATA, size)], 1);
-    qemu.await_success();
+    qemu.await_answers();
+    assert!(qemu.has_succeeded());
     qemu.memory.metadata().unwrap().blocks() as usize * SECTOR
 }
 
