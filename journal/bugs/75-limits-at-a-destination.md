@@ -1,8 +1,6 @@
 # Bug 75: at a migration's destination, a wait for the disk's limits ends in errors
 
-Status: open.
-
-Known issue: With a very low `disk limit`, the first requests at a migration's destination can fail after 25 s, though they only waited for the limit.
+Status: fixed.
 
 ## How it showed
 
@@ -10,12 +8,17 @@ At 200 KiB/s, 4 of the first 16 writes of 400 KiB got I/O errors. The same write
 
 ## Cause
 
-A request that must first find the writer runs under a deadline that includes the throttle (`reserved/connection.rs`), and so does a forwarded read (`reserved/migration.rs`).
+A request that must first find the writer ran under a deadline that included the throttle (`reserved/connection.rs`). A forwarded read had two more, one at each end of its call (`reserved/migration.rs`).
 
-## What was tried
+## Fix
 
-Nothing yet. It belongs with one rule for a request's time, as bugs 71, 72 and 76 to 78 do.
+One limit is left, `Router::in_time`, and it doesn't count the time for which the disk's limits are at work. For a forwarded read those are the writer's, which may answer nothing for minutes, so the destination asks it once a second.
+
+## Cost
+
+A new call, `IsThrottled`. A disk counts as throttled for 3 s after its limits last held anything back, so in an outage such a request may fail that much later.
 
 ## Tests
 
-`a_wait_for_the_limits_fails_no_write_at_a_migrations_destination` is expected to fail. Its control, at the source, passes.
+`a_wait_for_the_limits_fails_no_write_at_a_migrations_destination` failed without the fix. `a_wait_for_the_limits_fails_no_read_at_a_migrations_destination` has forwarded reads.
+`a_disk_with_limits_fails_requests_on_time_at_a_migrations_destination_in_an_outage` holds the other side. In the original case all 16 succeed, as writes and as reads.

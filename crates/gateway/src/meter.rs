@@ -13,7 +13,7 @@ use crate::order::overlap;
 const WINDOW: Duration = Duration::from_secs(2);
 /// A little slack makes up for timers that fire late.
 const BURST_MIN: Duration = Duration::from_millis(20);
-/// As long as the front ends give any request before they take the disk to be out of service.
+/// As long as the front ends give any request before they take its queue to have stopped moving.
 const RELEASE_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]

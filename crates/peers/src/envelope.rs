@@ -57,6 +57,7 @@ pub enum Kind {
     HasClient = 56,
     CheckSocket = 57,
     UpdateSocket = 58,
+    IsThrottled = 59,
 
     Report = 60,
     FindLeaks = 61,

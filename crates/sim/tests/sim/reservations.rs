@@ -327,9 +327,7 @@ fn failures_among_limited_writes(at_destination: bool) -> usize {
     })
 }
 
-// Known issue: bug 75.
 #[test]
-#[should_panic(expected = "writes failed for waiting their turn")]
 fn a_wait_for_the_limits_fails_no_write_at_a_migrations_destination() {
     assert_eq!(failures_among_limited_writes(true), 0, "writes failed for waiting their turn");
 }
@@ -337,6 +335,41 @@ fn a_wait_for_the_limits_fails_no_write_at_a_migrations_destination() {
 #[test]
 fn a_wait_for_the_limits_fails_no_write_at_a_migrations_source() {
     assert_eq!(failures_among_limited_writes(false), 0);
+}
+
+/// Each waits at the source for longer than an outage may last, so no answer tells of the limits.
+#[test]
+fn a_wait_for_the_limits_fails_no_read_at_a_migrations_destination() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (_source, destination) = begin_migration(&cluster).await;
+        let limits = Limits { bytes_per_second: Some(10 << 10), ..Limits::default() };
+        execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+        let reads = futures::future::join_all((0..3).map(|_| destination.read(0, 400 << 10))).await;
+        assert!(reads.iter().all(Result::is_ok), "reads failed for waiting their turn");
+    });
+}
+
+#[test]
+fn a_disk_with_limits_fails_requests_on_time_at_a_migrations_destination_in_an_outage() {
+    for is_write in [false, true] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let (_source, destination) = begin_migration(&cluster).await;
+            let limits = Limits { bytes_per_second: Some(200 << 10), ..Limits::default() };
+            execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+            cluster.sleep(secs(5)).await;
+            (2..5).for_each(|node| cluster.machine(node).kill());
+            let began = cluster.rt().now();
+            let error = match is_write {
+                true => destination.write(0, block(2).repeat(25)).await.err(),
+                false => destination.read(0, 100 << 10).await.err(),
+            };
+            let waited = cluster.rt().now() - began;
+            assert!(
+                error == Some(IoError::TimedOut) && (secs(24)..secs(30)).contains(&waited),
+                "{error:?} after {waited:?}"
+            );
+        });
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kelpie_env::Wait;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{
-    CacheMode, Error, Extent, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+    CacheMode, Error, Extent, IoError, OutagePolicy, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
 };
 use kelpie_inode::Meta;
 use kelpie_types::NodeId;
@@ -80,9 +80,7 @@ impl Connection {
         });
         match router.outage {
             OutagePolicy::Wait => persist.await,
-            OutagePolicy::Fail => {
-                rt.deadline(began + PATIENCE, persist).await.unwrap_or(Err(IoError::TimedOut))
-            }
+            OutagePolicy::Fail => router.in_time(began, persist).await.unwrap_or(Err(IoError::TimedOut)),
         }
     }
 

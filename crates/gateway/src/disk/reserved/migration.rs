@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Lane, race};
-use kelpie_front::{BLOCK_SIZE, PATIENCE, Volume};
+use kelpie_front::{BLOCK_SIZE, Volume};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use crate::Gateway;
 const FORWARDED_READ_MAX: u64 = 1 << 20;
 /// A writer that answers nothing for this long may be dead, so the keepers are asked again.
 const WRITER_SILENCE: Duration = Duration::from_millis(500);
+/// The disk's limits can hold a read back for any time, so it is for [`Router::in_time`] to end the call.
+const FORWARDED_READ_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// How long the writer holds new requests back while it waits for those under way.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it then gives the other node to take the log, before its own requests may want it again.
@@ -57,6 +59,18 @@ impl Call for ForwardedRead {
     }
 }
 
+/// Asks the writer whether the disk's limits are why it has yet to answer.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct IsThrottled {
+    disk: DiskId,
+    pass: Pass,
+}
+
+impl Call for IsThrottled {
+    const KIND: Kind = Kind::IsThrottled;
+    type Reply = bool;
+}
+
 /// Asks the writer to finish what it is doing, and to let the log be taken.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HandOver {
@@ -79,8 +93,9 @@ impl Router {
             let cut = end.min(start - start % BLOCK_SIZE + FORWARDED_READ_MAX);
             let request =
                 ForwardedRead { disk: self.disk.id, pass: self.pass, offset: start, length: cut - start };
-            let reply = self.disk.gateway.peers.call_while_alive(writer, request, PATIENCE, WRITER_SILENCE);
-            let reply = reply.await.ok()??;
+            let peers = &self.disk.gateway.peers;
+            let call = peers.call_while_alive(writer, request, FORWARDED_READ_TIMEOUT, WRITER_SILENCE);
+            let reply = self.in_time(self.disk.gateway.rt().now(), call).await?.ok()??;
             self.is_writer_throttled.set(reply.is_throttled);
             parts.extend(reply.parts);
             if cut == end {
@@ -92,6 +107,12 @@ impl Router {
 
     pub(super) async fn confirm_at(&self, writer: NodeId) -> Option<()> {
         self.read_at(writer, 0, 0).await.map(drop)
+    }
+
+    pub(super) async fn ask_if_throttled(&self, writer: NodeId) {
+        let request = IsThrottled { disk: self.disk.id, pass: self.pass };
+        let reply = self.disk.gateway.peers.call_untimed(writer, request, WRITER_SILENCE).await;
+        self.is_writer_throttled.set(reply.unwrap_or(false));
     }
 
     /// Whether it worked shows when this node tries for the log.
@@ -138,9 +159,13 @@ impl Gateway {
         };
         // The read keeps the attachment, which mustn't outlive this node's own client.
         let has_left = router.disk.changed.until(|| router.has_ended().then_some(None));
-        let parts = self.rt().timeout(PATIENCE, race(async { read.await.ok() }, has_left)).await.ok()??;
+        let parts = race(async { read.await.ok() }, has_left).await?;
         // Only now is this node known to have been the writer since the request came.
         self.counterpart(disk, pass).map(|_| ForwardedReply { parts, is_throttled: local.is_throttled() })
+    }
+
+    pub(crate) async fn is_throttled_for(self: Rc<Self>, _: NodeId, request: IsThrottled) -> bool {
+        self.counterpart(request.disk, request.pass).is_some_and(|router| router.is_throttled())
     }
 
     pub(crate) async fn hand_over(self: Rc<Self>, to: NodeId, request: HandOver) {

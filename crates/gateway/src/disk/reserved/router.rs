@@ -5,8 +5,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::rc::Rc;
+use std::time::Duration;
 
-use kelpie_env::Signal;
+use kelpie_env::{Instant, Signal, race};
 use kelpie_front::{Error, IoError, OutagePolicy, PATIENCE, Refusal, Volume};
 use kelpie_inode::{Meta, Op};
 use kelpie_types::NodeId;
@@ -16,6 +17,9 @@ use crate::Settle;
 use crate::disk::attachment::{Attachment, Survivors};
 use crate::disk::{Client, Disk, RETRY};
 use crate::volume::Direct;
+
+/// How often a request that is slow to be routed looks at the disk's limits.
+const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
@@ -48,6 +52,8 @@ pub(crate) struct Router {
     writer: Cell<Option<NodeId>>,
     /// What that node said with its latest answer.
     pub(super) is_writer_throttled: Cell<bool>,
+    /// When it was last asked that alone.
+    asked_if_throttled: Cell<Option<Instant>>,
     /// What every request fails with from now on.
     ended: Cell<Option<IoError>>,
 
@@ -113,6 +119,7 @@ impl Router {
             attachment: RefCell::default(),
             writer: Cell::new(None),
             is_writer_throttled: Cell::new(false),
+            asked_if_throttled: Cell::new(None),
             ended: Cell::new(None),
             arrivals: Cell::new(0),
             queue: RefCell::default(),
@@ -140,6 +147,34 @@ impl Router {
     pub(super) fn is_throttled(&self) -> bool {
         let at_writer = || self.writer.get().is_some() && self.is_writer_throttled.get();
         self.local().map_or_else(at_writer, |local| local.is_throttled())
+    }
+
+    /// Gives `None` if the request has waited for 25 s since it began, apart from when the disk's limits were at work.
+    pub(super) async fn in_time<T>(&self, began: Instant, request: impl Future<Output = T>) -> Option<T> {
+        let rt = self.disk.gateway.rt();
+        let overdue = async {
+            let mut due = began + PATIENCE;
+            while rt.now() < due {
+                let last_look = rt.now();
+                rt.sleep_until(due.min(last_look + LIMITS_LOOK_EVERY)).await;
+                self.refresh_writers_limits().await;
+                if self.is_throttled() {
+                    due = due + (rt.now() - last_look);
+                }
+            }
+            None
+        };
+        race(async { Some(request.await) }, Box::pin(overdue)).await
+    }
+
+    /// The writer's answers say whether it is throttled, but under a low limit there may be none for a long time.
+    async fn refresh_writers_limits(&self) {
+        let now = self.disk.gateway.rt().now();
+        let is_stale = self.asked_if_throttled.get().is_none_or(|asked| now - asked >= LIMITS_LOOK_EVERY);
+        if let Some(writer) = self.writer.get().filter(|_| is_stale) {
+            self.asked_if_throttled.set(Some(now));
+            self.ask_if_throttled(writer).await;
+        }
     }
 
     pub(super) fn next_number(&self) -> u64 {
