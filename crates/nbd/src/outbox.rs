@@ -31,6 +31,7 @@ const SLICES_MAX: usize = 1024;
 const BYTES_PER_TURN: usize = 1 << 20;
 /// One burst shouldn't make a connection costly for as long as it lives.
 const IDLE_PARTS_MAX: usize = 128;
+static PADDING: [u8; 64 << 10] = [0; _];
 
 enum Part {
     /// Held inline, at the end of the array, to save an allocation for each reply.
@@ -39,6 +40,8 @@ enum Part {
         start: usize,
     },
     Data(Bytes),
+    /// This much of [`PADDING`].
+    Padding(usize),
     /// Goes back to the account when everything before it has been sent.
     Refund(usize),
 }
@@ -48,6 +51,7 @@ impl Part {
         match self {
             Self::Head { bytes, start } => &bytes[*start..],
             Self::Data(data) => data,
+            Self::Padding(length) => &PADDING[..*length],
             Self::Refund(_) => &[],
         }
     }
@@ -88,7 +92,7 @@ impl Outbox {
         let unbroken = self.agreement.is_unbroken_read(&request);
         let mut data = result.unwrap_or_default();
         match failure {
-            Some(_) if unbroken && piece.offset != request.offset => return Err(Hangup::BrokenReply),
+            Some(failure) if unbroken && piece.offset != request.offset => self.break_off(&piece, failure)?,
             Some(failure) => {
                 data.clear();
                 if last || unbroken {
@@ -100,7 +104,24 @@ impl Outbox {
         let kept = if data.is_empty() { OVERHEAD } else { piece.cost };
         account.give_back(piece.cost - kept);
         self.parts.extend(data.into_iter().map(Part::Data));
+        let is_streamed = unbroken && piece.offset != request.offset;
+        if is_streamed && last && failure.is_none() && self.agreement.structured {
+            self.push_chunk_head(&request, CHUNK_NONE, true, &[], 0);
+        }
         self.parts.push_back(Part::Refund(kept));
+        Ok(())
+    }
+
+    /// Fails an unbroken read whose data has begun to go out. The protocol has its chunk padded, and an error follow.
+    fn break_off(&mut self, piece: &Piece, failure: Failure) -> Result<(), Hangup> {
+        // A simple reply's header has claimed success. And what a shutdown interrupts must go unanswered.
+        if !self.agreement.structured || failure == Failure::Volume(IoError::ShuttingDown) {
+            return Err(Hangup::BrokenReply);
+        }
+        let missing = piece.request.length as usize - (piece.offset - piece.request.offset) as usize;
+        let lengths = (0..missing).step_by(PADDING.len()).map(|done| PADDING.len().min(missing - done));
+        self.parts.extend(lengths.map(Part::Padding));
+        self.push_failure(&piece.request, failure);
         Ok(())
     }
 
@@ -130,7 +151,7 @@ impl Outbox {
             }
             Command::Read if piece.offset != request.offset => {}
             Command::Read if self.agreement.structured => {
-                self.push_chunk_head(request, CHUNK_DATA, true, &offset, request.length as usize);
+                self.push_chunk_head(request, CHUNK_DATA, last, &offset, request.length as usize);
             }
             Command::Read => self.push_simple(request, 0),
             Command::BlockStatus => {
@@ -223,7 +244,8 @@ impl Outbox {
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
     }
 
-    fn detach(&mut self) {
+    /// For when what is queued has to wait.
+    pub fn detach(&mut self) {
         for part in self.parts.range_mut(self.detached..) {
             if let Part::Data(data) = part {
                 *data = Bytes::copy_from_slice(data);
@@ -238,6 +260,7 @@ impl Outbox {
             match part {
                 Part::Head { start, .. } if count < length => return *start += count,
                 Part::Data(data) if count < length => return data.advance(count),
+                Part::Padding(left) if count < length => return *left -= count,
                 Part::Refund(cost) => account.give_back(*cost),
                 _ => count -= length,
             }

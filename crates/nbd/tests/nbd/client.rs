@@ -31,6 +31,7 @@ pub struct Reply {
     pub errno: u32,
     /// What was read, or the payload of any other kind of chunk.
     pub data: Vec<u8>,
+    /// How many of them had data that was read.
     pub chunks: usize,
 }
 
@@ -127,11 +128,12 @@ impl Client {
             assert!(self.structured);
             let (done, kind) = (header.get_u16() == 1, header.get_u16());
             reply.cookie = header.get_u64();
-            reply.chunks += 1;
             let length = self.stream.read_u32().await.unwrap();
             let mut payload = &self.take(length as usize).await[..];
             match kind {
+                0 => assert!(done && payload.is_empty()),
                 1 => {
+                    reply.chunks += 1;
                     let start = (payload.get_u64() - reply.cookie) as usize;
                     reply.data.resize(reply.data.len().max(start + payload.len()), 0);
                     reply.data[start..][..payload.len()].copy_from_slice(payload);

@@ -103,11 +103,11 @@ fn a_long_read_that_fails_never_looks_complete() {
 }
 
 /// A long read meets an error after its first pieces. It must be refused, and the connection must live.
-fn fail_a_long_read_midway(structured: bool) {
+fn fail_a_long_read_midway(structured: bool, flags: u16) {
     run(Options::default(), async |rig| {
         rig.disk.fail(4 * MIB..5 * MIB, IoError::TimedOut);
         let mut client = rig.open("disk", structured).await;
-        client.send(&request(READ, 0, 0, 16 * MIB)).await;
+        client.send(&request(READ, flags, 0, 16 * MIB)).await;
         let reply = async {
             assert_eq!(client.reply(16 * MIB).await.errno, EIO);
             assert_eq!(client.ask(FLUSH, 0, 0, 0).await.errno, 0);
@@ -122,14 +122,19 @@ fn fail_a_long_read_midway(structured: bool) {
 
 #[test]
 fn a_connection_with_structured_replies_outlives_a_long_read_that_fails_midway() {
-    fail_a_long_read_midway(true);
+    fail_a_long_read_midway(true, 0);
+}
+
+#[test]
+fn a_connection_outlives_a_long_unfragmented_read_that_fails_midway() {
+    fail_a_long_read_midway(true, DF);
 }
 
 // Known issue: bug 142.
 #[test]
 #[should_panic(expected = "the gateway hung up on a read that failed midway")]
 fn a_connection_with_simple_replies_outlives_a_long_read_that_fails_midway() {
-    fail_a_long_read_midway(false);
+    fail_a_long_read_midway(false, 0);
 }
 
 #[test]
