@@ -1,5 +1,7 @@
 # Requests that are queued too deep to be seen
 
+The drain has since been [rebuilt around one rule](request-time.md). The spool is as described here.
+
 **The problem.** No request may wait more than 30 s in an outage. An NBD connection holds about 8 MiB of running requests, and
 [reads 8 MiB more ahead](queued-requests.md) to learn when they came. The rest stay in the socket or with the client, and each
 16 MiB or so waited 25 s more. An outside test saw 64 writes of 1 MiB wait up to 126 s. With many connections each has less memory. On

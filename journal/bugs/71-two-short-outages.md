@@ -1,8 +1,6 @@
 # Bug 71: two outages of 15 s fail a reserved VM's writes after 10 s
 
-Status: open.
-
-Known issue: Over NBD, if a second outage follows the first within a second, a queue of large writes can fail after about 10 s of it.
+Status: fixed.
 
 ## How it showed
 
@@ -10,11 +8,11 @@ A client kept 16 writes of 1 MiB in flight. Most keepers were away for 15 s, bac
 
 ## Cause
 
-Once a connection's queue overflows its memory, `nbd/backlog.rs` gives it one deadline, from the first outage. That ends only after a second of service, or when nothing is running. A client that refills its queue always has something running.
+Once a connection's queue overflowed its memory, `nbd/backlog.rs` gave it one deadline, from the first outage. That ended only after a second of service, or when nothing was running. A client that refills its queue always has something running.
 
-## What was tried
+## Fix
 
-No fix yet. Bugs 71, 72, 76, 77 and 78 all come from how a queued request's deadline is worked out, and each earlier patch of that has had a hole of its own. They are left for one new rule.
+There is now [one rule for a request's time](../request-time.md). A queue that is in memory or the spool has no deadline of its own. Each request goes by its own time, unless nothing at all has succeeded for 25 s.
 
 ## Cost
 
@@ -22,4 +20,4 @@ None.
 
 ## Tests
 
-`qemus_queue_rides_out_two_outages_with_a_short_lift_between` is expected to fail. Its control has a queue of four. It is in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock.
+`qemus_queue_rides_out_two_outages_with_a_short_lift_between` failed without the fix, and so did `a_request_fails_only_when_it_may_and_is_answered_in_time`, which plays random schedules. In the original case no write fails.

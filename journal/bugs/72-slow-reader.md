@@ -1,8 +1,6 @@
 # Bug 72: a stall of 2 s fails a slow reader's requests 27 s later, on a healthy cluster
 
-Status: open.
-
-Known issue: An NBD client that needs over 27 s to take the replies that it has asked for gets errors if its disk stalled for a second or more on the way.
+Status: fixed.
 
 ## How it showed
 
@@ -10,16 +8,18 @@ A client queued 256 reads of 1 MiB, and took replies at 6 MB/s. The other nodes 
 
 ## Cause
 
-One stuck second dates all that is buffered (`nbd/read_ahead.rs`). The time spent waiting for the client then counts, and `turns/outage.rs` fails whatever is 27 s old, though others succeed.
+One stuck second dates all that is buffered (`nbd/read_ahead.rs`). The time spent waiting for the client then counted, and `turns/outage.rs` failed whatever was 27 s old, though others succeeded.
 
-## What was tried
+## Fix
 
-No fix yet. Bugs 71, 72, 76, 77 and 78 all come from how a queued request's deadline is worked out, and each earlier patch of that has had a hole of its own. They are left for one new rule.
+[The rule for a request's time](../request-time.md) measures it by a clock that stops while the client has no room for its replies (`turns/wait_clock.rs`).
+
+The operator's limits had the same hole: a request that they had held back for 25 s failed at any stall of a few seconds. They now stop the clock too, once they have been at work for 10 s.
 
 ## Cost
 
-None.
+Up to 24 KiB for a connection whose client is slow.
 
 ## Tests
 
-`a_slow_reader_gets_no_error_after_a_short_stall` is expected to fail. Its control has no stall. It is in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock.
+`a_slow_reader_gets_no_error_after_a_short_stall` failed without the fix. `a_queue_that_the_limits_built_up_is_served_once_they_are_lifted` now has a stall of 20 s too. In the original case no read fails.

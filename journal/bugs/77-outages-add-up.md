@@ -1,8 +1,8 @@
 # Bug 77: with under 2 GiB free for the spool, short outages add up and fail writes early
 
-Status: open.
+Status: partly fixed.
 
-Known issue: If a node's `--data` has under 2 GiB free, or an NBD queue is over 512 MiB, separate outages count together, and a write can fail before it or any one outage has lasted 25 s.
+Known issue: If a node's `--data` has under 2 GiB free, or an NBD queue is over 512 MiB, and an outage returns before that queue has been served, the two outages count together. A write can then fail before it or either outage has lasted 25 s.
 
 ## How it showed
 
@@ -10,16 +10,24 @@ On a drive of 1.5 GB, thousands of writes failed after 0 to 12.4 s, in the secon
 
 ## Cause
 
-Without a spool the node can't see when the rest of a deep queue was sent. `nbd/backlog.rs` assumes that it all came before the first outage, and so adds the outages up.
+Without a spool the node can't see when the rest of a deep queue was sent. `nbd/backlog.rs` assumes that it all came before the first outage, and so adds the outages up until it sees the queue's end. A client that replaces each answered request never showed it one.
 
-## What was tried
+## Fix
 
-No fix yet. Bugs 71, 72, 76, 77 and 78 all come from how a queued request's deadline is worked out, and each earlier patch of that has had a hole of its own. They are left for one new rule.
+When such a queue begins to move again, replies wait until its end has been served, for up to 5 s. The client sends nothing in their place meanwhile, so the end shows, and the first outage is forgotten.
+
+## What is left, and why
+
+The outage may return before the end shows. Say that it lasts 15 s, lifts for a moment, and lasts 15 s more. One client queued 64 MiB at the start. Another queued 32 MiB then, and 32 MiB more at 20 s. The node has room for 16 MiB, so it can read
+on only by throwing writes away, which fails them. Until it does, it gets the same bytes at the same times from both, whatever it sends. Before 30 s it must begin, for the first client's sake, and it can't tell where to stop: the 33rd MiB
+is overdue for one, and mustn't fail for the other. So both promises can't be kept, and the limit of 30 s comes first.
 
 ## Cost
 
-None.
+After a stall of a second or more, a queue that outgrew the spool has its replies held for at least 0.3 s and at most 5 s. None is held beyond 25 s from when the node stopped reading.
 
 ## Tests
 
-`a_deep_queue_survives_short_outages_on_a_drive_too_full_to_spool` is expected to fail. Its control is the same schedule with a spool. It is in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock.
+`a_deep_queue_survives_short_outages_on_a_drive_too_full_to_spool` failed without the fix. In the original case no write fails.
+
+`young_writes_behind_old_ones_survive_two_outages_on_a_drive_too_full_to_spool` is the second client above, and is expected to fail. Its control has a spool.

@@ -2,7 +2,7 @@
 
 Status: open.
 
-Known issue: An NBD request can be answered more than 30 s after it was queued, if it is beyond what the node can spool and its link is slow, or if its queue is very deep and keeps moving.
+Known issue: An NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: it was beyond the spool on a slow link, or in a very deep queue that kept moving, or QEMU held it back while an outage lifted and returned.
 
 ## How it showed
 
@@ -10,11 +10,24 @@ Known issue: An NBD request can be answered more than 30 s after it was queued, 
 
 ## Cause
 
-The node stops reading when its memory is full, and starts to refuse the queue only after 25 s. The rest then has to cross the link. No server can answer a request that hasn't reached it, so part of this may have no fix.
+The node stops reading when its memory is full, and starts to refuse the queue only after 25 s. The rest then has to cross the link. And while a queue flows, the node doesn't look down it.
 
 ## What was tried
 
-No fix yet. Bugs 71, 72, 76, 77 and 78 all come from how a queued request's deadline is worked out, and each earlier patch of that has had a hole of its own. They are left for one new rule.
+[The new rule](../request-time.md) answers all that a client has held back in one outage, and begins to refuse a queue about a second sooner. The slow link's last write now waits 34 s.
+
+QEMU's own queue is drained for 3 s, at a batch of 16 in 40 to 60 ms. So what a guest has queued beyond some 600 requests may get another 25 s.
+
+## Why the rest can't be kept
+
+A reply needs its request's cookie, which comes only after all the bytes in front of it.
+
+- **A slow link.** If it takes over 30 s to bring a queue, no server is on time. If it takes T, a server that can't store the queue has to start throwing it away by 30 s less T. It doesn't know T, so it would have to start at once,
+  and every short stall would fail writes. Even that leaves the first case.
+- **A queue that keeps moving.** Any server gets through only so many requests in 30 s, even by refusing them, and a client can queue one more. Short of that, the node could spool every queue that flows, to learn its age, and fail what is
+  25 s old. That would write all the data of a deep queue twice, in order to give errors on a healthy cluster. It wasn't built.
+- **A lift.** Say that QEMU's 16 requests are served at 20 s, it sends 16 more, and the outage returns. If the guest made those at the start, they are due by 30 s. If it has just made them, they mustn't fail before 45 s
+  ([bug 71](71-two-short-outages.md)). The node gets the same bytes at the same times. This is the one place where the limit of 30 s gives way, since otherwise any two stalls could break any busy guest.
 
 ## Cost
 
@@ -22,4 +35,8 @@ None.
 
 ## Tests
 
-`a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time` holds the slow link to 30 s, and is expected to fail. The test that accepts 40 s stays, to keep it from getting worse. The moving queue has no test. It is in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock.
+`a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time` and `a_queue_of_40_seconds_of_work_is_answered_on_time` are expected to fail, and each has a control. They are in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock. The lift has no test.
+
+`a_queue_too_deep_to_spool_is_refused_as_fast_as_its_link_brings_it` no longer accepts 40 s. Each write is answered within 30 s, or as soon as the link has brought it, and the link never stands idle after 25 s.
+
+The original case, with 4 million requests, still shows the bug.

@@ -11,6 +11,7 @@ use kelpie_turns::Account;
 use tokio::io::AsyncRead;
 
 use crate::Hangup;
+use crate::backlog::Refusal;
 use crate::gate::Arrival;
 use crate::inbox::Inbox;
 use crate::piece::{EXTENTS_SIZE_MAX, OVERHEAD, Piece, Verdict};
@@ -28,8 +29,8 @@ pub struct Load {
     pub running: usize,
     /// The gate needs the rest of the present write, whether it fits or not.
     pub is_wanted: bool,
-    /// The connection is draining its backlog, with this error.
-    pub drain: Option<IoError>,
+    /// The connection is draining its backlog.
+    pub drain: Option<Refusal>,
 }
 
 pub enum Next {
@@ -91,6 +92,12 @@ impl Intake {
         self.current.as_ref().is_some_and(|current| current.request.command == Command::Write)
     }
 
+    /// The request that has begun to be read, if it has pieces yet to start.
+    pub fn next_command(&self) -> Option<Command> {
+        let current = self.current.as_ref().filter(|current| !current.is_abandoned(self.agreement));
+        current.map(|current| current.request.command)
+    }
+
     /// Refuses every later request.
     pub fn fence(&mut self) {
         self.fenced = true;
@@ -112,7 +119,7 @@ impl Intake {
         let Some(current) = &mut self.current else { return Poll::Ready(Ok(Next::Closed)) };
 
         self.alone &= load.running > 0;
-        if let Some(error) = load.drain {
+        if let Some(error) = load.drain.and_then(|refusal| refusal.of(current.request.command)) {
             current.refuse_rest(error, self.agreement);
         }
         ready!(self.inbox.poll_skip(cx, stream, &mut current.to_skip))?;

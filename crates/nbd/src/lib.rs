@@ -3,7 +3,7 @@
 //! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
 //! from `intake` through `gate` and `piece` to `outbox`, within the memory that `budget` allows. For a
 //! connection that runs out of it, `read_ahead` times the queue with the help of `spool`, and `backlog` refuses
-//! one that is overdue. `overtaking` says what the gate holds back.
+//! what is out of sight in an outage. `overtaking` says what the gate holds back.
 
 mod backlog;
 mod gate;

@@ -7,7 +7,7 @@ use bytes::{BufMut, Bytes};
 use kelpie_front::{Extent, IoError, OutagePolicy, Volume};
 use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
 use kelpie_nbd_wire::transmission::{Command, Request};
-use kelpie_turns::{Outage, Queued};
+use kelpie_turns::Outage;
 use tokio::time::Instant;
 
 use crate::request::Failure;
@@ -29,7 +29,7 @@ pub struct Piece {
     pub cost: usize,
     /// Unset if this is the request's only piece.
     pub verdict: Option<Verdict>,
-    /// Set if it had to wait while the connection was stuck, or at the gate.
+    /// Set if it had to wait while the connection was stuck, or at the gate, or if a drain may have to fail it.
     pub queued_since: Option<Instant>,
     /// Set if it was first in line while the connection was full. Only for reports.
     pub first_in_line_since: Option<Instant>,
@@ -61,6 +61,11 @@ impl Piece {
         self.verdict.as_ref().and_then(|verdict| verdict.get())
     }
 
+    /// Tells its request's other pieces, ahead of its own reply.
+    pub fn fail_request(&self, failure: Failure) {
+        self.verdict.iter().for_each(|verdict| verdict.update(|first| first.or(Some(failure))));
+    }
+
     /// `input` is a write's payload, or the reason to refuse the request.
     pub async fn run(self, workshop: &Workshop<impl Volume>, input: Result<Bytes, Failure>) -> Finished {
         let Workshop { volume, outage, unbegun } = workshop;
@@ -74,13 +79,14 @@ impl Piece {
             // Its request has failed already, and is only waiting to be answered.
             (Some(failure), ..) => Err(failure),
             (None, &Err(Failure::Volume(cause)), _) if cause.is_timeout() => overdue(cause),
-            (None, _, None) => self.attempt(volume, outage, input).await,
-            (None, _, Some(since)) => {
-                let queued = Queued { since, is_throttled: || volume.is_throttled() };
-                Box::pin(outage.limit(queued, self.attempt(volume, outage, input)))
-                    .await
-                    .unwrap_or_else(overdue)
-            }
+            (None, _, None) => tokio::select! {
+                biased;
+                result = self.attempt(volume, outage, input) => result,
+                cause = outage.until_all_expire() => overdue(cause),
+            },
+            (None, _, Some(since)) => Box::pin(outage.limit(since, self.attempt(volume, outage, input)))
+                .await
+                .unwrap_or_else(overdue),
         };
         Finished { piece: self, result }
     }

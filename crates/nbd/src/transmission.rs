@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use crate::Hangup;
-use crate::backlog::{Action, Backlog, Situation};
+use crate::backlog::{Backlog, Situation};
 use crate::gate::Gate;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Load, Next};
@@ -32,6 +32,10 @@ const LINGER: Duration = Duration::from_secs(5);
 const CLIENT_POLL_MAX: Duration = Duration::from_micros(120);
 const READ_POLL_MAX: Duration = Duration::from_micros(300);
 
+/// How often a connection that has requests looks at the time, and at its disk's limits.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_IN_DRAIN_EVERY: Duration = Duration::from_millis(20);
+
 /// Resolves when the server wants the connection to end.
 pub type Dismissal = oneshot::Receiver<()>;
 
@@ -47,8 +51,10 @@ pub async fn transmit(
     let workshop = Workshop { volume, outage: Outage::new(PATIENCE, IoError::TimedOut), unbegun: 0.into() };
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling(), spool),
-        backlog: None,
-        drain: None,
+        backlog: Backlog::new(agreement.structured),
+        last_failure: None,
+        is_refusing: false,
+        next_look: Box::pin(sleep(LOOK_EVERY)),
         full_since: None,
         gate: Gate::default(),
         workshop: &workshop,
@@ -70,9 +76,12 @@ pub async fn transmit(
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
 struct Connection<'a, S, V, F> {
     input: ReadAhead<'a, S>,
-    backlog: Option<Backlog>,
-    /// The error with which the next turn refuses what it reads.
-    drain: Option<IoError>,
+    backlog: Backlog,
+    /// In a drain, the client's last answer waits here until it has sent another request, or the drain is over.
+    last_failure: Option<Finished>,
+    /// Whether the next turn may refuse what it reads.
+    is_refusing: bool,
+    next_look: Pin<Box<Sleep>>,
     /// Since when the next piece has had no room.
     full_since: Option<tokio::time::Instant>,
     gate: Gate,
@@ -110,12 +119,13 @@ where
         self.finish_pieces(cx)?;
         let some_finished = self.running.len() < was_running;
         self.input.note_finished(was_running - self.running.len());
+        self.time_backlog(cx, stopped_at.is_pending() && !has_yielded)?;
         if self.gate.is_holding() {
             self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
         }
         // Other lanes give way to it, and so must a newcomer that has none.
         self.workshop.volume.hold_other_clients(self.lane.is_at_last_challenge());
-        let all_sent = self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready();
+        let all_sent = self.send_replies(cx)?;
 
         self.lane.note_written(self.outbox.bytes_sent(), all_sent);
         self.keep_vigil(cx, some_finished, all_sent);
@@ -128,43 +138,63 @@ where
                 if !self.running.is_empty() && self.input.watch(cx, volume, self.running.len())? =>
             {
                 self.lane.note_stuck();
-                if self.input.has_overflowed() && volume.outage() == OutagePolicy::Fail {
-                    self.backlog.get_or_insert_with(Backlog::begin);
+                if self.input.is_full() && volume.outage() == OutagePolicy::Fail {
+                    self.backlog.note_out_of_sight();
                 }
             }
             _ => {}
         }
-        let is_idle = stopped_at.is_pending() && !has_yielded && self.running.is_empty();
-        self.time_backlog(cx, is_idle, all_sent);
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
     }
 
-    fn time_backlog(&mut self, cx: &mut Context<'_>, is_idle: bool, all_sent: bool) {
+    /// `is_starved` says that it has read all that has come.
+    fn time_backlog(&mut self, cx: &mut Context<'_>, is_starved: bool) -> Result<(), Hangup> {
         let Workshop { volume, outage, .. } = self.workshop;
-        let was_draining = self.drain.take().is_some();
-        let Some(backlog) = &mut self.backlog else { return };
         let situation = Situation {
-            is_idle,
-            has_answered_all_seen: self.input.is_empty() && self.running.is_empty(),
+            is_idle: is_starved && self.running.is_empty(),
             is_midway: self.intake.is_midway(),
-            is_beyond_sight: self.input.is_full(),
-            is_throttled: volume.is_throttled(),
+            has_read_ahead: !self.input.is_empty(),
+            has_overflowed: self.input.has_overflowed(),
+            is_monopolised: self.intake.is_monopolised(),
+            next: self.intake.next_command(),
         };
-        match backlog.poll(cx, situation) {
-            None => self.backlog = None,
-            Some(Action::Serve) => {}
-            Some(Action::Drain(_)) if self.running.is_empty() => {}
-            Some(Action::Drain(error)) if self.intake.is_monopolised() => outage.expire(error),
-            // Refusals take no room, so it is for unsent replies to bound them.
-            Some(Action::Drain(error)) => self.drain = all_sent.then_some(error),
-            Some(Action::Expire { error, is_over }) => {
-                outage.expire(error);
-                self.backlog.take_if(|_| is_over);
+        self.backlog.update(outage, &situation);
+        if !self.running.is_empty() || self.backlog.exists() {
+            while self.next_look.as_mut().poll(cx).is_ready() {
+                let gap = if self.backlog.is_draining() { LOOK_IN_DRAIN_EVERY } else { LOOK_EVERY };
+                self.next_look.as_mut().reset(tokio::time::Instant::now() + gap);
+                outage.note_throttled(volume.is_throttled());
             }
         }
-        if self.drain.is_some() && !was_draining {
+        let has_other_request =
+            !self.running.is_empty() || self.gate.is_holding() || situation.next.is_some();
+        if has_other_request || !self.backlog.holds_last_answer() || self.intake.is_closed() {
+            self.answer_last_failure()?;
+        }
+        Ok(())
+    }
+
+    fn answer_last_failure(&mut self) -> Result<(), Hangup> {
+        self.last_failure.take().map_or(Ok(()), |finished| self.outbox.push(finished, &mut self.account))
+    }
+
+    /// Says whether all have been sent.
+    fn send_replies(&mut self, cx: &mut Context<'_>) -> Result<bool, Hangup> {
+        // The gate's challenge can't pass the replies.
+        let is_holding = self.backlog.holds_replies() && !self.gate.is_holding() && !self.intake.is_closed();
+        let all_sent = if is_holding {
+            self.outbox.detach();
+            false
+        } else {
+            self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready()
+        };
+        self.workshop.outage.note_awaits_client(!all_sent && !is_holding);
+        // Refusals take no room, so it is for unsent replies to bound them.
+        let is_refusing = all_sent && self.backlog.refusal(self.input.queued_since()).is_some();
+        if !std::mem::replace(&mut self.is_refusing, is_refusing) && is_refusing {
             yield_turn(cx);
         }
+        Ok(all_sent)
     }
 
     fn close(&mut self) {
@@ -179,15 +209,20 @@ where
         run: impl Fn(Piece, &'a Workshop<V>, Result<Bytes, Failure>) -> F,
     ) -> Result<Poll<Next>, Hangup> {
         let was_running = self.running.len();
+        // Refusals end in the turn that starts them.
+        let mut is_trying_disk = was_running > 0;
         let stopped_at = loop {
             self.gate.release(&self.lane, |(piece, input)| {
+                is_trying_disk |= input.is_ok();
                 self.workshop.unbegun.update(|count| count + 1);
                 self.running.push(run(piece, self.workshop, input));
             })?;
+            // Otherwise nothing would show that the disk is back.
+            let may_refuse = self.is_refusing && is_trying_disk && !self.gate.is_holding();
             let load = Load {
                 running: self.running.len(),
                 is_wanted: self.gate.wants_more(&self.lane),
-                drain: self.drain.filter(|_| !self.gate.is_holding()),
+                drain: self.backlog.refusal(self.input.queued_since()).filter(|_| may_refuse),
             };
             if self.gate.is_holding() && !load.is_wanted {
                 break Poll::Ready(Next::Full);
@@ -200,9 +235,10 @@ where
                 load,
             )? {
                 Poll::Ready(Next::Piece((piece, input))) => {
-                    self.backlog.iter_mut().for_each(Backlog::note_input);
-                    let from_backlog = || self.backlog.is_some().then(tokio::time::Instant::now);
-                    let queued_since = self.input.queued_since().or_else(from_backlog);
+                    self.backlog.note_activity(piece.request.command);
+                    let may_be_drained = self.backlog.exists() || self.workshop.outage.timeouts().is_some();
+                    let queued_since =
+                        self.input.queued_since().or_else(|| may_be_drained.then(tokio::time::Instant::now));
                     let first_in_line_since = self.full_since.take();
                     self.gate.push((Piece { queued_since, first_in_line_since, ..piece }, input));
                 }
@@ -226,6 +262,7 @@ where
                 Poll::Pending if self.workshop.unbegun.get() > 0 => continue,
                 _ => return Ok(()),
             };
+            self.answer_last_failure()?;
             match finished.result {
                 Err(Failure::Volume(IoError::ShuttingDown)) => {
                     self.close();
@@ -234,11 +271,14 @@ where
                 }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
                 Err(Failure::Volume(error)) if error.is_timeout() => {
-                    self.backlog.iter_mut().for_each(|backlog| backlog.note_timeout(error));
+                    self.backlog.note_activity(finished.piece.request.command);
+                    finished.piece.fail_request(error.into());
+                    self.last_failure = Some(finished);
+                    continue;
                 }
                 Ok(_) => {
                     self.input.note_progress();
-                    self.backlog.iter_mut().for_each(Backlog::note_success);
+                    self.backlog.note_success();
                 }
                 _ => {}
             }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::{
@@ -110,6 +111,8 @@ pub struct RamDisk {
     device: RefCell<DeviceState>,
     is_out: Cell<bool>,
     is_yielding: Cell<bool>,
+    /// Set while it behaves like a gateway.
+    latency: Cell<Option<Duration>>,
     /// Each [`Lent`] has a clone.
     loans: Arc<()>,
 }
@@ -164,6 +167,11 @@ impl RamDisk {
     /// From now on, each request begins by giving way to other work, as a gateway's long ones do.
     pub fn begin_yielding(&self) {
         self.is_yielding.set(true);
+    }
+
+    /// From now on, each request takes this long, and one that is held for too long times out.
+    pub fn behave_like_a_gateway(&self, latency: Duration) {
+        self.latency.set(Some(latency));
     }
 
     /// While that is [`Error::Unavailable`], the disk can't be described either.
@@ -243,7 +251,14 @@ impl RamDisk {
             tokio::time::sleep(PATIENCE).await;
             return Err(IoError::TimedOut);
         }
-        self.held.subscribe().wait_for(|held| !held.contains(&offset)).await.expect("the sender is in self");
+        let mut held = self.held.subscribe();
+        let release = async { drop(held.wait_for(|held| !held.contains(&offset)).await) };
+        if let Some(latency) = self.latency.get() {
+            tokio::time::timeout(PATIENCE, release).await.map_err(|_| IoError::TimedOut)?;
+            tokio::time::sleep(latency).await;
+        } else {
+            release.await;
+        }
         if let Some((offsets, error)) = &*self.failure.borrow()
             && offsets.contains(&offset)
         {

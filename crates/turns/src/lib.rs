@@ -9,10 +9,11 @@ mod closer;
 mod outage;
 mod unix;
 mod vigil;
+mod wait_clock;
 
 pub use budget::{Account, Budget};
 pub use closer::{Closer, Guarded};
 pub use kelpie_env::{poll_again_later as yield_turn, yield_now};
-pub use outage::{Outage, Queued, STANDSTILL};
+pub use outage::{Came, Outage, Timeouts};
 pub use unix::{GuardedListener, GuardedStream};
 pub use vigil::{Polling, Vigil};

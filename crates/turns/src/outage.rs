@@ -1,19 +1,27 @@
 //! The time limit of a request that had to queue in its front end.
 //!
 //! A volume times a request from when it is given it. In an outage, those behind a front end's limit would
-//! get their turn only as the ones in front fail, and would then wait all over again. But a queue can also
-//! be due to the disk's limits. So a request that has waited for long enough fails if another has timed out
-//! since it came, or if the limits aren't at work. While others succeed, it gets a little longer.
+//! get their turn only as the ones in front fail, and would then wait all over again. So there is one rule:
+//!
+//! **A request fails once it has waited 25 s by the [`WaitClock`], or its disk is out of service.** The clock leaves
+//! out the time spent waiting for the client and for the operator's limits. A disk is *out of service* when a
+//! request has timed out, and none has succeeded for 25 s.
+//!
+//! The rule is applied as late as the promise of an answer in 30 s allows. While other requests succeed, one gets
+//! a little longer. And a disk that is out of service fails only requests that are 25 s old, unless the front end
+//! can't tell their age, and so calls [`Outage::expire`].
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// With no success for this long, an outage is back. It has to be well under the 5 s that may follow the limit.
-pub const STANDSTILL: Duration = Duration::from_secs(3);
+use crate::wait_clock::WaitClock;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// With no success for this long, a queue has stopped moving. It has to be well under the 5 s that may follow the limit.
+const STANDSTILL: Duration = Duration::from_secs(3);
 /// For a request whose queue is still moving. Of the 5 s that may follow the limit, 2 can go on noticing that it came.
 const GRACE: Duration = Duration::from_secs(2);
 
@@ -21,25 +29,40 @@ const GRACE: Duration = Duration::from_secs(2);
 pub struct Outage<E> {
     patience: Duration,
     timed_out: E,
-    successes: Cell<u64>,
-    last_timeout: Cell<Option<Timeout<E>>>,
-    /// When the disk's limits were last seen holding an overdue request back.
-    last_throttled: Cell<Option<Instant>>,
+    clock: RefCell<WaitClock>,
+    last_success: Cell<Instant>,
+    timeouts: Cell<Option<Timeouts<E>>>,
+    /// When the latest was, whatever has succeeded since, and its error.
+    last_timeout: Cell<Option<(Instant, E)>>,
+    /// Which requests were last told to fail, and how.
+    expired: Cell<(Came, E)>,
     expiry: Notify,
 }
 
+/// The requests that have waited in vain since the last success.
 #[derive(Clone, Copy)]
-struct Timeout<E> {
-    at: Instant,
-    error: E,
-    successes: u64,
+pub struct Timeouts<E> {
+    pub first: Instant,
+    pub last: Instant,
+    pub error: E,
 }
 
-/// A request that had to queue.
-pub struct Queued<F> {
-    pub since: Instant,
-    /// Says whether its disk's limits are at work just then. They can space requests out by any amount.
-    pub is_throttled: F,
+/// Picks requests by when they came.
+#[derive(Clone, Copy)]
+pub enum Came {
+    /// Even those that never had to queue, if they watch [`Outage::until_all_expire`].
+    QueuedOrNot,
+    Whenever,
+    NotBefore(Instant),
+}
+
+impl Came {
+    pub fn includes(self, since: Instant) -> bool {
+        match self {
+            Self::QueuedOrNot | Self::Whenever => true,
+            Self::NotBefore(earliest) => since >= earliest,
+        }
+    }
 }
 
 impl<E: Copy> Outage<E> {
@@ -47,83 +70,128 @@ impl<E: Copy> Outage<E> {
         Self {
             patience,
             timed_out,
-            successes: Cell::new(0),
+            clock: RefCell::default(),
+            last_success: Cell::new(Instant::now()),
+            timeouts: Cell::new(None),
             last_timeout: Cell::new(None),
-            last_throttled: Cell::new(None),
+            expired: Cell::new((Came::Whenever, timed_out)),
             expiry: Notify::new(),
         }
     }
 
     pub fn note_success(&self) {
-        self.successes.update(|count| count + 1);
+        self.last_success.set(Instant::now());
+        self.timeouts.set(None);
     }
 
+    /// A request has waited for all of its time.
     pub fn note_timeout(&self, error: E) {
-        self.last_timeout.set(Some(Timeout { at: Instant::now(), error, successes: self.successes.get() }));
+        let now = Instant::now();
+        let first = self.timeouts.get().map_or(now, |timeouts| timeouts.first);
+        self.timeouts.set(Some(Timeouts { first, last: now, error }));
+        self.last_timeout.set(Some((now, error)));
     }
 
-    /// Fails every request that is running under [`Self::limit`], whenever it came.
-    pub fn expire(&self, error: E) {
-        self.note_timeout(error);
+    /// Whether there are replies that the client has no room for.
+    pub fn note_awaits_client(&self, awaits_client: bool) {
+        self.clock.borrow_mut().note_awaits_client(awaits_client);
+    }
+
+    /// Whether the disk's limits are at work. A front end says so at least once a second while it has requests.
+    pub fn note_throttled(&self, is_throttled: bool) {
+        self.clock.borrow_mut().note_throttled(is_throttled);
+    }
+
+    /// How long a request that came then has waited, as the rule counts it.
+    pub fn waited(&self, since: Instant) -> Duration {
+        self.clock.borrow().waited(since)
+    }
+
+    /// For how long nothing has succeeded, when neither the client nor the limits are why.
+    pub fn standstill(&self) -> Duration {
+        if self.clock.borrow().is_throttled() { Duration::ZERO } else { self.waited(self.last_success.get()) }
+    }
+
+    pub fn timeouts(&self) -> Option<Timeouts<E>> {
+        self.timeouts.get()
+    }
+
+    /// The timeouts that show the disk to be out of service, if it is.
+    pub fn out_of_service(&self) -> Option<Timeouts<E>> {
+        self.timeouts().filter(|timeouts| timeouts.last - self.last_success.get() >= self.patience)
+    }
+
+    /// Fails these of the requests that are running under [`Self::limit`].
+    pub fn expire(&self, came: Came, error: E) {
+        self.expired.set((came, error));
         self.expiry.notify_waiters();
     }
 
-    /// Runs a request until it ends, or has waited out an outage for as long as any may.
-    pub async fn limit<T>(
-        &self,
-        queued: Queued<impl Fn() -> bool>,
-        request: impl Future<Output = T>,
-    ) -> Result<T, E> {
+    /// Runs a request that came at `since` until it ends, or has waited for as long as it may.
+    pub async fn limit<T>(&self, since: Instant, request: impl Future<Output = T>) -> Result<T, E> {
         tokio::select! {
             biased;
             outcome = request => Ok(outcome),
-            error = self.until_overdue(queued) => Err(error),
-            () = self.expiry.notified() => Err(self.last_timeout.get().expect("an expiry notes its error").error),
+            error = self.until_overdue(since) => Err(error),
+            error = self.until_expired(|came| came.includes(since)) => Err(error),
         }
     }
 
-    async fn until_overdue(&self, Queued { since, is_throttled }: Queued<impl Fn() -> bool>) -> E {
-        let due = since + self.patience;
-        sleep_until(due - STANDSTILL).await;
-        let (mut successes, mut still_since) = (self.successes.get(), Instant::now());
-        sleep_until(due).await;
+    /// For a request that its volume times.
+    pub async fn until_all_expire(&self) -> E {
+        self.until_expired(|came| matches!(came, Came::QueuedOrNot)).await
+    }
+
+    async fn until_expired(&self, is_among: impl Fn(Came) -> bool) -> E {
         loop {
-            if let Some(timeout) = self.last_timeout.get().filter(|timeout| timeout.at > since) {
-                // In a long outage no request may get as far as the volume's own limit. But on a disk that
-                // is only slow, one of these failures mustn't lead to the next for ever.
-                if timeout.successes == self.successes.get() {
-                    self.note_timeout(timeout.error);
-                }
-                return timeout.error;
+            self.expiry.notified().await;
+            let (came, error) = self.expired.get();
+            if is_among(came) {
+                return error;
             }
-            let now = Instant::now();
-            if self.successes.get() != successes {
-                (successes, still_since) = (self.successes.get(), now);
-            }
-            if is_throttled() {
-                self.last_throttled.set(Some(now));
-            } else if now - still_since >= STANDSTILL {
-                self.note_timeout(self.timed_out);
-                return self.timed_out;
-            }
-            // Or lifting the limits would fail the queue that they had built up.
-            let unthrottled_since = self.last_throttled.get().map_or(since, |at| at.max(since));
-            let deadline = unthrottled_since + self.patience + GRACE;
-            if now >= deadline {
-                return self.timed_out;
-            }
-            sleep_until(deadline.min(now + LOOK_EVERY)).await;
         }
+    }
+
+    async fn until_overdue(&self, since: Instant) -> E {
+        sleep_until(since + self.patience).await;
+        while !self.is_overdue(since) {
+            sleep(LOOK_EVERY).await;
+        }
+        // A full cluster goes on serving reads, and its writes must still say why they failed.
+        let cause = self.last_timeout.get().filter(|&(at, _)| at > since);
+        let error = cause.map_or(self.timed_out, |(_, error)| error);
+        // In a long outage no request may get as far as the volume's own limit.
+        self.note_timeout(error);
+        error
+    }
+
+    /// For a request that came at least `patience` ago.
+    fn is_overdue(&self, since: Instant) -> bool {
+        let shows_fault = |timeouts: Option<Timeouts<E>>| timeouts.is_some_and(|it| it.last > since);
+        let limit = if shows_fault(self.timeouts()) || self.standstill() >= STANDSTILL {
+            self.patience
+        } else if self.clock.borrow().is_throttled() {
+            // The clock may yet turn out to have stopped when the limits set in.
+            Duration::MAX
+        } else {
+            self.patience + GRACE
+        };
+        self.waited(since) >= limit || shows_fault(self.out_of_service())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::sleep;
-
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+
+    /// One whose client has been idle for a while.
+    async fn outage() -> Outage<()> {
+        let outage = Outage::new(25 * SECOND, ());
+        sleep(100 * SECOND).await;
+        outage
+    }
 
     /// When a request that came `ago` to a disk with limits fails, if it does in the next 100 s.
     async fn fails_after(outage: &Outage<()>, ago: u32) -> Option<u64> {
@@ -132,17 +200,18 @@ mod tests {
 
     async fn fails_after_if(outage: &Outage<()>, ago: u32, is_throttled: bool) -> Option<u64> {
         let since = Instant::now() - ago * SECOND;
-        let slow = sleep(100 * SECOND);
-        outage
-            .limit(Queued { since, is_throttled: || is_throttled }, slow)
-            .await
-            .err()
-            .map(|()| since.elapsed().as_secs())
+        let slow = async {
+            for _ in 0..100 {
+                outage.note_throttled(is_throttled);
+                sleep(SECOND).await;
+            }
+        };
+        outage.limit(since, slow).await.err().map(|()| since.elapsed().as_secs())
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_counts_only_if_a_request_times_out_after_it_began() {
-        let outage = Outage::new(25 * SECOND, ());
+        let outage = outage().await;
         outage.note_timeout(());
         sleep(30 * SECOND).await;
         assert_eq!(fails_after(&outage, 24).await, None);
@@ -156,26 +225,46 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn overdue_requests_show_an_outage_only_until_one_succeeds() {
-        let outage = Outage::new(25 * SECOND, ());
+        let outage = outage().await;
         outage.note_timeout(());
         assert_eq!(fails_after(&outage, 10).await, Some(25));
         assert_eq!(fails_after(&outage, 10).await, Some(25));
         outage.note_success();
-        assert_eq!(fails_after(&outage, 10).await, Some(25));
         assert_eq!(fails_after(&outage, 10).await, None);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn without_limits_a_standstill_is_an_outage_and_slow_progress_gets_only_a_little_longer() {
-        let new = || Outage::new(25 * SECOND, ());
-        assert_eq!(fails_after_if(&new(), 20, false).await, Some(25));
-        assert!(matches!(fails_after_if(&new(), 24, false).await, Some(27..=28)));
+    async fn an_overdue_request_fails_as_those_in_front_did_though_others_succeed() {
+        let outage = Outage::new(25 * SECOND, "timed out");
+        let meanwhile = async {
+            sleep(SECOND).await;
+            outage.note_timeout("no space");
+            outage.note_success();
+        };
+        let request = outage.limit(Instant::now(), sleep(100 * SECOND));
+        assert_eq!(tokio::join!(request, meanwhile).0, Err("no space"));
+    }
 
-        let outage = new();
+    /// Overdue requests are charged to the limits as they start, which then seem to be at work.
+    #[tokio::test(start_paused = true)]
+    async fn limits_that_set_in_after_a_timeout_excuse_nothing() {
+        let outage = outage().await;
+        outage.note_success();
+        outage.note_timeout(());
+        assert_eq!(fails_after(&outage, 25).await, Some(25));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn without_limits_a_standstill_is_an_outage_and_slow_progress_gets_only_a_little_longer() {
+        assert_eq!(fails_after_if(&outage().await, 20, false).await, Some(25));
+        let outage = outage().await;
+        outage.note_success();
+        assert_eq!(fails_after_if(&outage, 24, false).await, Some(27));
+
         let crawl = async {
             for _ in 0..50 {
-                sleep(2 * SECOND).await;
                 outage.note_success();
+                sleep(2 * SECOND).await;
             }
         };
         assert_eq!(tokio::join!(fails_after_if(&outage, 20, false), crawl).0, Some(27));
@@ -183,9 +272,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_that_the_limits_built_up_is_served_once_they_are_lifted() {
-        let outage = Outage::new(25 * SECOND, ());
-        assert_eq!(fails_after(&outage, 20).await, None);
-        let queued = Queued { since: Instant::now() - 100 * SECOND, is_throttled: || false };
-        assert_eq!(outage.limit(queued, sleep(2 * SECOND)).await, Ok(()));
+        // Even if the disk then stalls.
+        for stall in [2, 20] {
+            let outage = outage().await;
+            let since = Instant::now();
+            assert_eq!(fails_after(&outage, 0).await, None);
+            outage.note_throttled(false);
+            assert_eq!(outage.limit(since, sleep(stall * SECOND)).await, Ok(()));
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
 use kelpie_front::{BLOCK_SIZE, IoError, SECTOR_SIZE, Volume};
-use kelpie_turns::{Outage, Queued, yield_now};
+use kelpie_turns::{Outage, yield_now};
 use tokio::time::Instant;
 use tracing::debug;
 use virtio_bindings::virtio_blk::*;
@@ -57,9 +57,7 @@ impl<V: Volume> Request<V> {
         let result = match self.queued_since {
             None => self.attempt().await,
             Some(since) => {
-                let is_throttled = || volume.as_ref().is_some_and(|volume| volume.is_throttled());
-                let outcome =
-                    Box::pin(self.outage.clone().limit(Queued { since, is_throttled }, self.attempt())).await;
+                let outcome = Box::pin(self.outage.clone().limit(since, self.attempt())).await;
                 outcome.unwrap_or_else(|cause| {
                     volume.inspect(|volume| volume.note_overdue(cause));
                     Err(cause.into())

@@ -9,6 +9,7 @@ mod link;
 mod outages;
 mod overtaking;
 mod requests;
+mod schedules;
 mod tools;
 mod vanishing;
 

@@ -174,6 +174,7 @@ impl<E: Exports> Session<E> {
             if let Some(volume) = self.attachment.volume() {
                 self.size.update(volume.info().size);
             }
+            self.outage.note_throttled(self.attachment.volume().is_some_and(|volume| volume.is_throttled()));
             let now = Instant::now();
             self.rings.iter_mut().for_each(|ring| ring.note_queue(&self.memory.borrow(), now));
             // So that a guest that has gone quiet without a flush can outlive the node.
