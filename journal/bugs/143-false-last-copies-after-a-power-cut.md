@@ -44,3 +44,5 @@ In `crates/sim/tests/sim/stakes.rs`, these try power cuts all through a write-ba
 
 These are the true alarms, which pass with it and without: `a_staged_write_that_was_promoted_only_on_the_hosts_that_leave_is_at_stake`, `a_block_that_has_rotted_on_the_home_that_stays_is_at_stake_unless_the_log_has_it`
 and `a_staged_write_that_no_inode_names_yet_is_at_stake`.
+
+The original case no longer shows: three recorded trials of hosts that die in power cuts, on three to five real nodes, had 18 such losses and no false alarm.
