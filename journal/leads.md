@@ -23,7 +23,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - Writes that wait for memory aren't let in strictly in order (bug 139).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
 - Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).
-- A flattened clone keeps asking its deleted parent to lift a hold, and its commands wait behind that.
 - A node and a copy of its folder that take turns leave a log's move stuck.
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since.

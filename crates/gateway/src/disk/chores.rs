@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use kelpie_catalog::Listing;
+use kelpie_env::race;
 use kelpie_front::PATIENCE;
 use kelpie_holder::Garbage;
 use kelpie_inode::{Action, Op};
@@ -62,9 +63,14 @@ impl Disk {
             session.told.listed.set(as_of);
             session.commanded.notify();
             if let Some(parent) = meta.parent.filter(|_| !meta.needs_parent()) {
-                // Until a checkpoint covers the change, a replay may still read the parent's pages.
-                let settled = rt.timeout(LINGER, session.settle(as_of)).await == Ok(Ok(()));
-                if !settled || self.gateway.release(parent, self.id, rt.now() + PATIENCE).await.is_err() {
+                let release = async {
+                    // Until a checkpoint covers the change, a replay may still read the parent's pages.
+                    rt.timeout(LINGER, session.settle(as_of)).await == Ok(Ok(()))
+                        && self.gateway.release(parent, self.id, rt.now() + PATIENCE).await.is_ok()
+                };
+                // The parent may be long gone, or out of reach. The next command mustn't wait for that.
+                let has_changed = || (session.head.borrow().unlisted != meta.unlisted).then_some(false);
+                if !race(release, session.commanded.until(has_changed)).await {
                     rt.sleep(POLL).await;
                     continue;
                 }

@@ -113,3 +113,30 @@ pub fn clones_fifty_deep() {
 fn clones_fifty_deep_outlive_their_ancestors() {
     clones_fifty_deep();
 }
+
+#[test]
+fn a_flattened_clones_commands_do_not_wait_for_its_former_parent() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        const WRITER: usize = 6;
+        let image = create(&cluster, "image", CacheMode::Writethrough, WRITER).await;
+        write_slots(&image, 1, 1).await;
+        snapshot(&cluster, "image", "s").await;
+        clone(&cluster, "vm", "image").await;
+        // One step copies the slot, and the next finds nothing left.
+        for _ in 0..3 {
+            execute(&cluster, "vm", DiskCommand::Flatten).await;
+        }
+        cluster.sleep(QUIET).await;
+        // Only the parent's writer is slow.
+        drop(open_reserved(&cluster, "vm", 0).await);
+        cluster.machine(WRITER).set_extra_latency(secs(1) / 5);
+
+        let began = cluster.rt().now();
+        for size in 2..12 {
+            let resize = DiskCommand::Resize { size: size * SIZE };
+            assert_eq!(cluster.server(0).execute("vm", resize).await, Ok(()));
+        }
+        let took = cluster.rt().now() - began;
+        assert!(took < secs(2), "ten commands took {took:?}");
+    });
+}
