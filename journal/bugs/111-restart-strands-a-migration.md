@@ -29,9 +29,12 @@ These follow a crash, or a stop in a migration that lasts longer than the wait.
 
 The first can't be served: the pages that the guest lacks are only in the source's QEMU. So this promise gives way to right data.
 
+A Linux guest on ext4 was migrated 161 times under QEMU 7.2 and its load of synced files, with either node stopped or killed at a random moment, on four clusters. All 50 with a clean stop finished. Of the 111 with a kill, 31 finished,
+43 finished once they had been paused and resumed as `disk show` advised, and 37 were reported as stranded and carried on at the source. None hung unreported. The newest files' sums were checked after each, and every file and `e2fsck` at the end.
+
 ## Cost
 
-A clean stop takes up to 10 s longer during a migration, or while a QEMU has yet to start its device.
+A clean stop takes up to 10 s longer during a migration, or while a QEMU's device is stopped.
 
 ## Tests
 

@@ -17,6 +17,7 @@ When it next started the device, the node hung up, since no features had been ag
 ## Fix
 
 - A connection that doesn't begin with a handshake is taken to have had one (`vhost/handshake.rs`). Nothing has to be remembered: the protocol's features only say which messages may come. Each start is judged by the disk's log, as ever.
+- A node that is told to stop first waits, for up to 10 s, until every device has started (`vhost/moving.rs`). So a clean restart during a reboot doesn't meet the fault at all.
 - A QEMU that has been connected for 3 s with no handshake and no ring started is reported in the log and in `disk show` (`silent_at`; `vhost/session/silence.rs`). The advice is to pause and resume the VM, which makes QEMU start the device.
 - Such a QEMU may send a log of pages for rings that the node never started. That log is forgotten when they are stopped, or [bug 26](26-reads-before-the-dirty-log.md) would be back.
 
@@ -35,10 +36,10 @@ Debian's QEMU 7.2.22 and 10.0.2 (from bookworm-backports) were each run with Kel
 
 ## Cost
 
-Format: a new record, and a new field in checkpoints and in `disk show`.
+A clean stop takes 10 s longer if one of the node's VMs is paused. Format: a new record, and a new field in checkpoints and in `disk show`.
 
 ## Tests
 
-`a_guest_that_is_rebooting_outlives_its_nodes_restart`, `a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits` and `a_log_that_qemu_sent_for_rings_that_never_started_is_forgotten_when_they_stop` fail without the fix.
+`a_guest_that_is_rebooting_outlives_its_nodes_restart`, `a_node_sees_a_vhost_guests_reboot_through_before_it_stops`, `a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits` and `a_log_that_qemu_sent_for_rings_that_never_started_is_forgotten_when_they_stop` fail without the fix.
 `a_vhost_guest_that_is_paused_while_its_node_restarts_is_served_or_else_reported` and `a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised` check the report, follow its advice, and check every file.
 `a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back` is expected to fail.

@@ -41,7 +41,7 @@ use tokio::sync::oneshot;
 
 pub use accept::serve_client;
 pub use folder::{Folder, FolderError, socket_path};
-pub use moving::let_migrations_end;
+pub use moving::let_guests_settle;
 pub use note::{note_path, noted_socket};
 
 /// What a socket serves.

@@ -1,6 +1,7 @@
-//! Lets a node that is told to stop first see its guests' migrations through.
+//! Lets a node that is told to stop first see its guests' migrations and reboots through.
 //!
 //! QEMU ends a migration whether or not its back ends are there, and the guest is then stranded or without its disk.
+//! QEMU 7.2 also misses a restart that finds its device stopped (see `handshake`).
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ thread_local! {
     static MOVES: watch::Sender<()> = watch::Sender::new(());
 }
 
-/// Held for as long as a guest needs this node in order to leave or to arrive.
+/// Held for as long as a guest needs this node in order to leave, to arrive or to start its device.
 pub struct Moving {
     _counted: watch::Receiver<()>,
 }
@@ -27,13 +28,15 @@ impl Moving {
 }
 
 /// Waits, for a bounded time. Call it before any guest is dismissed, so that none waits meanwhile.
-pub async fn let_migrations_end() {
+pub async fn let_guests_settle() {
     let moves = MOVES.with(Clone::clone);
     if moves.is_closed() {
         return;
     }
-    info!("putting off the stop, since a vhost-user guest is migrating");
+    info!("putting off the stop, since a vhost-user guest is migrating, rebooting or paused");
     if tokio::time::timeout(STOP_DELAY_MAX, moves.closed()).await.is_err() {
-        warn!("stopping in mid-migration; have this node back before the migration ends");
+        warn!(
+            "stopping all the same; have this node back before that guest's migration, reboot or pause ends"
+        );
     }
 }

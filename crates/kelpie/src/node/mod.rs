@@ -159,7 +159,7 @@ async fn serve_guests(
     };
     let ending = async {
         let ending = ending.await;
-        kelpie_vhost::let_migrations_end().await;
+        kelpie_vhost::let_guests_settle().await;
         ending
     };
     let ending = tokio::select! {

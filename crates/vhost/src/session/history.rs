@@ -104,11 +104,15 @@ impl<E: Exports> Session<E> {
         self.is_undecided() && self.rings.iter().any(|ring| ring.has_been_used(&self.memory.borrow()))
     }
 
-    /// From the end of this, the hand-over or the arrival's application puts off the node's stop.
-    pub(super) fn may_be_migrating(&self) -> bool {
-        let is_leaving = self.memory.borrow().logging && self.rings.iter().any(Ring::is_started);
-        let may_await_guest = self.history.is_new_qemu && !self.history.has_started_rings;
-        is_leaving || may_await_guest
+    /// Whether the guest is leaving, or the device may be about to start: the guest is awaited, or is rebooting.
+    /// A guest that has left or arrived is seen through by its hand-over or its application.
+    pub(super) fn is_moving(&self) -> bool {
+        let is_logging = self.memory.borrow().logging;
+        if self.rings.iter().any(Ring::is_started) {
+            is_logging || self.history.is_starting
+        } else {
+            !is_logging && (self.history.is_new_qemu || self.history.has_started_rings)
+        }
     }
 
     /// A QEMU that asks for the status does so before it starts the first ring, and again after the last.

@@ -72,7 +72,7 @@ struct Session<E: Exports> {
     /// One of those was stamped as it stopped, so no other guest's have that sum. Only a snapshot's need to be.
     are_stopped_rings_unique: bool,
     handover: Option<Handover>,
-    /// While QEMU copies the guest's memory, or may be waiting for a guest.
+    /// While QEMU copies the guest's memory, or may be about to start the device.
     moving: Option<Moving>,
     /// Rings take turns, so that a busy one can't use up the allowance.
     next_ring: usize,
@@ -126,7 +126,7 @@ pub async fn run<E: Exports>(
         while let Some((command, reply)) = session.serve_until(|_, cx| control.poll_message(cx)).await? {
             let answer = session.obey(command).await?;
             session.check_memory()?;
-            session.moving = session.may_be_migrating().then(Moving::begin);
+            session.moving = session.is_moving().then(Moving::begin);
             // If the thread has gone, the next message says so.
             let _ = reply.send(answer);
         }

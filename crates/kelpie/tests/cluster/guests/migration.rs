@@ -257,7 +257,7 @@ fn a_migration_that_never_ends_does_not_keep_its_node_from_stopping() {
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
     source.begin_migration(&destination);
     cluster.stop(0);
-    assert!(cluster.log(0).contains("stopping in mid-migration"));
+    assert!(cluster.log(0).contains("stopping all the same"));
     cluster.revive(&[0]);
     files::await_progress(&source);
     source.finish_migration(&destination);

@@ -65,6 +65,27 @@ fn a_vhost_guest_that_is_paused_while_its_node_restarts_is_served_or_else_report
     files::finish(&cluster, vm);
 }
 
+/// The guest's driver lets go of the device and takes it again, as in a reboot.
+#[test]
+fn a_node_sees_a_vhost_guests_reboot_through_before_it_stops() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
+    vm.run("cd /sys/bus/virtio/drivers/virtio_blk; echo virtio0 >unbind");
+    cluster.ask_to_stop(GATEWAY);
+    let has_heard = |log: &String| log.contains("putting off the stop") || log.contains("stopping, once");
+    until("the node to hear", || cluster.log(GATEWAY), has_heard);
+    vm.run("echo virtio0 >bind &");
+    vm.run("until [ $(($(cat /sys/bus/virtio/devices/virtio0/status) & 4)) = 4 ]; do usleep 50000; done");
+    assert_eq!(cluster.await_exit(GATEWAY).code(), Some(0));
+    cluster.revive(&[GATEWAY]);
+    let is_settled = |disk: &serde_json::Value| disk["attached_to"] == "n0" || disk["silent_at"] == "n0";
+    let disk = until("QEMU to come back", || cluster.run("disk show vm"), is_settled);
+    assert!(disk["silent_at"].is_null(), "QEMU has missed the restart");
+    vm.run("wait; cd /");
+    files::start_load(&vm);
+    files::finish(&cluster, vm);
+}
+
 /// Writes the first block full of one letter, for ever, whatever errors it gets.
 fn scribble(vm: &Vm, letter: char) {
     vm.run(&format!(
