@@ -20,6 +20,8 @@ pub struct Drive {
     state: Cell<DriveState>,
     cause: RefCell<Option<String>>,
     pub is_given_up: Cell<bool>,
+    /// It can't be opened before the node has joined, so the start mustn't wait for it.
+    pub awaits_cluster: Cell<bool>,
     volume: RefCell<Option<Rc<Volume>>>,
     /// Opens it, and then watches it.
     pub task: RefCell<Option<Task>>,
@@ -50,8 +52,16 @@ pub struct Volume {
 impl Drive {
     pub fn new(entry: Entry) -> Rc<Self> {
         let state = if entry.mode == Mode::Removed { DriveState::Removed } else { DriveState::Opening };
-        let (cause, is_given_up, volume, task) = Default::default();
-        Rc::new(Self { entry: entry.into(), state: state.into(), cause, is_given_up, volume, task })
+        let (cause, is_given_up, awaits_cluster, volume, task) = Default::default();
+        Rc::new(Self {
+            entry: entry.into(),
+            state: state.into(),
+            cause,
+            is_given_up,
+            awaits_cluster,
+            volume,
+            task,
+        })
     }
 
     pub fn entry(&self) -> Entry {

@@ -12,7 +12,7 @@ use kelpie_types::ClusterId;
 use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::health::HANGS;
-use crate::label::Label;
+use crate::label::{self, Label};
 use crate::placement::Share;
 use crate::progress::Tracked;
 use crate::registry::Entry;
@@ -54,7 +54,9 @@ impl Drives {
             self.open_data_directory(drive).await?;
             self.serve_data_directory(drive);
         }
-        let is_loading = |drive: &Rc<Drive>| drive.state() == DriveState::Opening && drive.volume().is_none();
+        let is_loading = |drive: &Rc<Drive>| {
+            drive.state() == DriveState::Opening && drive.volume().is_none() && !drive.awaits_cluster.get()
+        };
         let all_tried = || (!others.iter().any(is_loading)).then_some(());
         let one_loaded = || others.iter().find_map(|drive| drive.volume().map(drop)).or_else(all_tried);
         // A drive that misses these joins when it is ready, so that one which hangs doesn't keep the node down.
@@ -144,6 +146,7 @@ impl Drives {
             Some(claimed) => claimed,
             None => self.claim(&drive.entry()).await?,
         };
+        self.refuse_if_foreign(drive, &*folder, label).await?;
         // A store without a label is never opened, so the label comes first.
         let label = match label {
             Some(label) => label,
@@ -179,6 +182,26 @@ impl Drives {
         };
         futures::join!(keep_records, self.label_store(&volume), self.watch(drive, &volume));
         unreachable!("a drive is watched for as long as it is open")
+    }
+
+    /// Opening a store tidies it, so one that may hold another cluster's objects is left alone until this node knows
+    /// its own. The data directory's label says that early, so that a start needn't wait to load its drives.
+    async fn refuse_if_foreign(
+        &self,
+        drive: &Drive,
+        folder: &dyn Folder,
+        label: Option<Label>,
+    ) -> Result<(), Unusable> {
+        let named = [label.and_then(|label| label.cluster), kelpie_store::peek_cluster(folder).await?];
+        let likely = label::cluster_of(&*self.data_folder).await.unwrap_or_default();
+        for named in named.into_iter().flatten().filter(|&it| it.is_established() && Some(it) != likely) {
+            drive.awaits_cluster.set(true);
+            self.changed.notify();
+            if !named.matches(self.changed.until(|| self.cluster.get()).await) {
+                return Err(Unusable::OtherCluster(named));
+            }
+        }
+        Ok(())
     }
 
     fn options(&self) -> Options {

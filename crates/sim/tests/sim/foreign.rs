@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_fake::{Drive, DriveImage, Machine};
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::{CacheMode, ClusterCommand, DriveAction};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -206,6 +206,50 @@ fn another_clusters_store_is_refused_beside_a_drives_good_label() {
         let causes: Vec<_> = status.nodes[2].drives.iter().filter_map(|drive| drive.cause.clone()).collect();
         assert!(causes.iter().any(|cause| cause.contains("another cluster")), "{causes:?}");
     });
+}
+
+#[test]
+fn another_clusters_store_that_is_put_in_a_running_nodes_data_directory_is_not_added() {
+    let folder = &retired_folders(0)[0];
+    Cluster::simulate(0, layout(3, 1), async |cluster| {
+        fill(&cluster).await;
+        let spare = cluster.machine(cluster.add(3)).drive();
+        spare.restore(folder);
+        for (name, bytes) in contents(&spare).into_iter().filter(|(name, _)| name.starts_with("store-")) {
+            cluster.machine(2).drive().write_file(&name, bytes.unwrap().into());
+        }
+        let outcome = cluster.change_drive(2, "/data", DriveAction::Add).await.unwrap();
+        assert!(outcome.is_err_and(|error| error.to_string().contains("another cluster")), "it was added");
+        expect_slots(&cluster.server(2).open("disk").await.unwrap(), SLOTS, 1).await;
+    });
+}
+
+/// Opening a store mends each mirror of its log from the other, and so would change this one.
+#[test]
+fn another_clusters_drive_is_refused_unchanged() {
+    let folder = &retired_folders(1)[1];
+    for (prefix, is_data_directory_new) in [("", false), ("", true), ("store-", false)] {
+        Cluster::simulate(0, layout(5, 1), async |cluster| {
+            fill(&cluster).await;
+            let drive = cluster.machine(2).drives().remove(1);
+            cluster.machine(2).kill();
+            copy_in(&drive, folder, prefix);
+            drive.flip_bit("store-log-a-").unwrap();
+            remove(&drive, "store-head-b");
+            if is_data_directory_new {
+                cluster.machine(2).drive().wipe();
+            }
+            let before = contents(&drive);
+            cluster.start(2);
+            cluster.sleep(secs(30)).await;
+            let drives = cluster.server(0).status().await.unwrap().nodes.remove(2).drives;
+            assert!(
+                drives.iter().flat_map(|it| &it.cause).any(|it| it.contains("another cluster")),
+                "{drives:?}"
+            );
+            assert!(contents(&drive) == before, "the drive was changed");
+        });
+    }
 }
 
 #[test]
