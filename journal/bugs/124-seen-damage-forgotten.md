@@ -27,3 +27,7 @@ Format: `seen-damage` is on the drive that has the copy. If that drive is full o
 ## Tests
 
 `copies::seen_damage_on_drives` in the simulator. The three cases fail without the fix, and the first also without the marking. A fourth, with only an unreadable list, fails if such a list is taken for empty. A unit test in `drives` has a list that is too long.
+`damage_that_was_found_on_a_full_drive_is_saved_once_there_is_room` fails if a failed save isn't tried again.
+
+A copy that a check finds missing needs no such list. Only a reading shows damage, but recovery compares the very indexes that a check asks, after every restart, ruined copy or change of drives. The test is
+`a_copy_that_a_check_finds_missing_keeps_health_from_ok_across_restarts_until_it_is_made`.

@@ -55,6 +55,30 @@ fn damage_that_a_check_has_seen_keeps_health_from_ok_across_restarts_until_it_is
     });
 }
 
+/// Unlike damage, which only a reading shows, this needs no remembering: recovery compares what the homes have.
+#[test]
+fn a_copy_that_a_check_finds_missing_keeps_health_from_ok_across_restarts_until_it_is_made() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let backups: Vec<_> = cluster.nodes().map(|index| cluster.machine(index).drive().copy()).collect();
+        let homes = write_block(&cluster).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        cluster.machine(homes[0]).reboot();
+        cluster.machine(homes[0]).drive().restore(&backups[homes[0]]);
+        for &home in &homes {
+            cluster.machine(home).reboot();
+            cluster.start(home);
+            cluster.sleep(secs(20)).await;
+            assert_eq!(check(&cluster, CheckOptions::PLAIN).await.degraded, 1);
+            for index in cluster.nodes() {
+                assert_ne!(cluster.server(index).status().await.unwrap().health, Health::Ok);
+            }
+        }
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
 #[test]
 fn a_block_with_no_good_copy_keeps_health_from_ok_until_it_is_overwritten() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {

@@ -11,6 +11,11 @@ const LIST: &str = "seen-damage";
 
 /// Has a check find a block rotten on one home, and then runs `script` with that home and the drive.
 fn after_finding_rot(script: impl AsyncFn(&Cluster, usize, Drive)) {
+    after_finding_rot_on(|_| (), script);
+}
+
+/// The same, on a drive that is first given some `fault`.
+fn after_finding_rot_on(fault: fn(&Drive), script: impl AsyncFn(&Cluster, usize, Drive)) {
     for seed in 0..3 {
         Cluster::simulate(
             seed,
@@ -24,6 +29,7 @@ fn after_finding_rot(script: impl AsyncFn(&Cluster, usize, Drive)) {
                 };
                 let (drive, page) = cluster.machine(home).drives().into_iter().find_map(find).unwrap();
                 drive.flip_bit_at("store-data-0", (page * BLOCK) as u64);
+                fault(&drive);
                 assert_eq!(check(&cluster, CheckOptions::PLAIN).await.degraded, 1);
                 script(&cluster, home, drive).await;
             },
@@ -93,4 +99,20 @@ fn damage_is_still_known_when_the_data_directory_has_been_replaced() {
         cluster.sleep(secs(30)).await;
         expect_advice_that_works(cluster).await;
     });
+}
+
+#[test]
+fn damage_that_was_found_on_a_full_drive_is_saved_once_there_is_room() {
+    after_finding_rot_on(
+        |drive| drive.set_capacity(0),
+        async |cluster, home, drive| {
+            assert!(drive.read_file(LIST).is_none());
+            drive.mend();
+            cluster.sleep(secs(10)).await;
+            cluster.machine(home).reboot();
+            cluster.start(home);
+            cluster.sleep(secs(20)).await;
+            expect_advice_that_works(cluster).await;
+        },
+    );
 }
