@@ -4,12 +4,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Lost or wrong data
 
-- The log's takeover may have bug 136's hole: a removed keeper on an older copy of its folder, beside two that were rolled back.
 - Bug 137's refusal of a removed node depends on the keepers having the new epoch.
 - A gateway that gets an epoch during one `status` call could let health say `ok` just before the holders compare.
-- A plain `check` has damaged copies remembered, but not missing ones.
-- `create` adopts a log that has its id already, should an id ever be used twice. Refusing alone would be worse, since the abandoned id's tombstone frees the other disk.
-- A foreign drive's store is opened, and may be tidied, before it is refused.
 - A full file system might tear the note of who has used a VM's socket (bug 27).
 
 ## Stops and needless errors

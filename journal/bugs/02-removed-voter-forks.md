@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: removed hosts that are started again can still bring an old cluster back in two rare cases, which are bugs 90 and 136.
+Known issue: removed hosts that are started again can still bring an old cluster back in one rare case, which is bug 136: three folders are lost, and one of them goes back to a snapshot of its volume.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ What this left within two losses is [bug 90](90-two-of-three-cut-off-and-given-u
 
 ## Cost
 
-Availability: a cluster with three or four voters serves nothing after a power cut, or after two folders are emptied or rolled back at once, until an operator gives one command ([bug 135](135-power-cut-needs-an-operator.md)). Five voters are unaffected.
+Availability: a cluster with three or four voters serves nothing after a power cut, or after two folders are emptied or rolled back at once, until an operator gives one command ([bug 135](135-power-cut-needs-an-operator.md)). Five voters wait only if three are evidently copies or gone.
 Protocol: `ConfirmVoters` names several incarnations, and a keeper's answer says whether the epoch lists it. A newcomer that has waited asks all the voters at once.
 
 ## Tests
@@ -41,5 +41,5 @@ In the original case the three now wait, and the removed node stops when the lat
 ## Attack
 
 A review ran five voters of which three were replaced one by one, and whose last folders start beside two that are emptied or rolled back. They make no epoch
-(`three_that_were_replaced_one_by_one_make_no_epoch_with_two_that_are_lost`). With one of the three on an older copy or an empty folder they do, which is bug 136. It also found that `kelpie up` no longer brought
+(`three_that_were_replaced_one_by_one_make_no_epoch_with_two_that_are_lost`). With one of the three on an older copy or an empty folder they did, which is bug 136. Now they do only if some folder goes back without a sign. It also found that `kelpie up` no longer brought
 three or four nodes back after a reboot, and mended that (bug 135).

@@ -1,8 +1,8 @@
 # Bug 130: after two rollbacks, removing a long-gone node a second time brings the old cluster back
 
-Status: open.
+Status: partly fixed.
 
-Known issue: If two of five voters are restored from old backups and two others have been off since then, and no newer host answers, `status` can advise removing a node that was removed long ago. Doing so needs no `--yes`, and disks then read as of the backups. Check first that `status` lists every host that has joined.
+Known issue: If two of five voters are restored from old backups, of which one is a snapshot of the volume or is on a file system with no birth times, and two others have been off since then, and no newer host answers, `status` can advise removing a node that was removed long ago. Doing so needs no `--yes`, and disks then read as of the backups. Check first that `status` lists every host that has joined.
 
 ## How it showed
 
@@ -11,16 +11,32 @@ The disk waited, rightly. But `status` advised removing the third node, the remo
 
 ## Cause
 
-The four have an epoch that lacks every node which knows better. Their folders are just what they would be after a power cut, on the day of the backups, from which one host never returned.
+The four have an epoch that lacks every node which knows better. They took their folders for those of a power cut, on the day of the backups, from which one host never returned.
+
+## Fix
+
+A node can tell that it is [on a copy of its folder](136-five-voters-rolled-back-with-former-ones.md). If such voters make three with those that are absent or to be removed, the removal isn't harmless (`node/src/stakes/mod.rs`).
+Without `--yes` it changes nothing, names those voters, and says that every disk may go back to the time of their copies. `--yes` goes on, since the copies may be fresh, and only the operator knows.
+
+## What is left, and why
+
+Take two histories of n0 to n4, which are the same until the power fails at time T. In the first, n2 never returns, the other four are started, and the operator removes n2. That is one loss. In the second, the volumes of n0 and n1 are snapshotted at T,
+and n3 and n4 stay off. Others join, n2 dies and is removed, health is `ok`, and guests write. Then the power fails, the two volumes go back, the same four are started while the others are late, and the operator removes n2.
+Two folders were rolled back, and a third was destroyed and made up for long before.
+
+The four have the same bits in both, and get the same command, so they do the same. C8 requires the first to go through without `--yes`, and the second is then stale. If one of the two goes back by copying files, the first history copies it at T, and has two losses.
+The only difference is what the operator knows: that `status` lists a node which was removed, and lacks some that joined. The advice asks for that check, which is a warning and no fix.
 
 ## What was tried
 
-No rule on the nodes can tell those two cases apart, and in the second one removal without `--yes` is promised to be enough. Only the operator knows which it is. So the advice now asks, for any number of voters, that the list of nodes be checked first. That is a warning, and no fix.
+Requiring `--yes` for any removal while the voters wait was built. The expected failure's removal is then refused. But so is every removal of a dead voter after a plain power cut, against C8, and nine other tests of the simulator fail.
+An operator who has to add `--yes` each time is told nothing by it, so it wasn't kept. Making five voters [wait after every power cut](136-five-voters-rolled-back-with-former-ones.md#what-was-tried) doesn't close this.
 
 ## Cost
 
-None.
+A removal takes `--yes` if it makes three with voters that are on copies, even fresh ones. The stakes have one more field, `restored`.
 
 ## Tests
 
-`old_sets::a_node_that_was_removed_long_ago_is_not_given_up_again_on_an_old_epoch` is expected to fail, in the simulator. In its control, `keepers_whose_epoch_lacks_the_nodes_that_have_the_log_wait_for_them`, the newcomers start instead, and both writes are there.
+In the simulator's `old_sets`, `giving_up_a_voter_beside_two_that_are_on_copies_is_not_harmless` fails without the fix. `a_voter_that_is_gone_can_be_removed_beside_copies_that_are_up_to_date` follows the advice, and needs no `--yes` beside one copy.
+`a_node_that_was_removed_long_ago_is_not_given_up_again_on_an_old_epoch` uses snapshots, and is expected to fail. In its control, `keepers_whose_epoch_lacks_the_nodes_that_have_the_log_wait_for_them`, the newcomers start instead, and both writes are there.

@@ -197,6 +197,11 @@ impl Catalog {
         self.change(disk, Change::Abandon(disk), deadline).await
     }
 
+    /// Ends a reservation whose id some log has already. That disk is then one of those that have lost their names.
+    pub async fn doubt(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Doubt(disk), deadline).await
+    }
+
     /// Passes on a change that the disk's log has committed.
     pub async fn update(&self, disk: DiskId, listing: Listing, deadline: Instant) -> Result<(), Unanswered> {
         self.change(disk, Change::Update(disk, listing), deadline).await

@@ -62,6 +62,8 @@ pub(crate) enum Change {
         seen: u64,
     },
     Abandon(DiskId),
+    /// The reserved id turns out to be another disk's, which the shard has forgotten.
+    Doubt(DiskId),
     Update(DiskId, Listing),
     Bury(DiskId),
     Forget(DiskId),

@@ -103,6 +103,10 @@ impl File for Tracked<dyn File> {
         self.inner.size()
     }
 
+    fn birth_time(&self) -> Option<u64> {
+        self.inner.birth_time()
+    }
+
     fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {
         self.reading(self.inner.read(offset, length))
     }

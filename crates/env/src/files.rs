@@ -24,6 +24,8 @@ pub enum FileError {
 /// Operations that are under way together may take effect in any order.
 pub trait File {
     fn size(&self) -> u64;
+    /// When it was created, in nanoseconds, if the file system says. A copy of it has another, and a renaming keeps it.
+    fn birth_time(&self) -> Option<u64>;
     /// Holes, and whatever lies past the end, read as zeros.
     ///
     /// The answer may come from the page cache, which keeps what a failed sync never stored, and what a bad read

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ALIGNMENT, FileError, Folder};
+use crate::{ALIGNMENT, File, FileError, Folder};
 
 /// `None` if there is no such file. Wrong bytes are an error, since the next read may be fine.
 pub async fn load(folder: &dyn Folder, name: &str) -> Result<Option<Bytes>, FileError> {
@@ -18,11 +18,23 @@ pub async fn load(folder: &dyn Folder, name: &str) -> Result<Option<Bytes>, File
 
 /// A crash leaves the old contents or the new. Saves of one name must not overlap.
 pub async fn save(folder: &dyn Folder, name: &str, body: &[u8]) -> Result<(), FileError> {
+    save_with(folder, name, |_| body.to_vec()).await
+}
+
+/// The same, with contents that depend on the new file itself.
+pub async fn save_with(
+    folder: &dyn Folder,
+    name: &str,
+    body: impl FnOnce(&dyn File) -> Vec<u8>,
+) -> Result<(), FileError> {
+    let draft = format!("{name}.new");
+    let file = folder.open(&draft).await?;
+    let body = &body(&*file)[..];
     let length = u32::try_from(body.len()).expect("a small file is far smaller than 4 GiB");
     let mut bytes = [&xxh3_64(body).to_le_bytes()[..], &length.to_le_bytes(), body].concat();
     bytes.resize(bytes.len().next_multiple_of(ALIGNMENT), 0);
-    let draft = format!("{name}.new");
-    folder.open(&draft).await?.write_synced(0, vec![bytes.into()]).await?;
+    file.write_synced(0, vec![bytes.into()]).await?;
+    drop(file);
     folder.rename(&draft, name).await?;
     folder.sync().await
 }

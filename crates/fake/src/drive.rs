@@ -90,9 +90,9 @@ impl Device {
     }
 }
 
-/// A copy of a folder, as `cp` would have seen it.
+/// A copy of a folder's files, as `cp` would have seen them, each with its birth time.
 #[derive(Clone, Default)]
-pub struct DriveImage(BTreeMap<String, Contents>);
+pub struct DriveImage(BTreeMap<String, (Contents, u64)>);
 
 /// A handle on a drive that holds one folder. It starts empty and healthy, with room for 1 TiB.
 #[derive(Clone)]
@@ -173,13 +173,33 @@ impl Drive {
     pub fn copy(&self) -> DriveImage {
         let directory = self.0.directory.borrow();
         let files = directory.cached.iter().map(|(name, inode)| (name.clone(), inode.borrow()));
-        DriveImage(files.map(|(name, inode)| (name, inode.cached.clone())).collect())
+        DriveImage(files.map(|(name, inode)| (name, (inode.cached.clone(), inode.birth_time))).collect())
     }
 
-    /// Replaces the folder, durably, and leaves no sign of it on the drive. Kill the process first.
+    /// Replaces the folder, durably, and leaves no sign of it on the drive, like going back to a snapshot of the
+    /// volume. Kill the process first.
     pub fn restore(&self, image: &DriveImage) {
-        let names: Names =
-            image.0.iter().map(|(name, contents)| (name.clone(), Inode::shared(contents.clone()))).collect();
+        self.replace_files(image, |_, birth_time| birth_time);
+    }
+
+    /// The same by copying the files into an empty folder, so that they are born anew.
+    pub fn restore_files(&self, image: &DriveImage) {
+        self.replace_files(image, |_, _| self.0.executor.serial());
+    }
+
+    /// The same by copying them over those that are there, which keep their own birth times.
+    pub fn restore_files_in_place(&self, image: &DriveImage) {
+        let present = self.copy().0;
+        self.replace_files(image, |name, _| {
+            present.get(name).map_or_else(|| self.0.executor.serial(), |it| it.1)
+        });
+    }
+
+    fn replace_files(&self, image: &DriveImage, birth_time: impl Fn(&str, u64) -> u64) {
+        let file = |(name, (contents, born)): (&String, &(Contents, u64))| {
+            (name.clone(), Inode::shared(contents.clone(), birth_time(name, *born)))
+        };
+        let names: Names = image.0.iter().map(file).collect();
         self.wipe();
         self.0.directory.replace(Directory::holding(names));
     }
@@ -198,7 +218,7 @@ impl Drive {
     /// Creates or replaces a file, durably, padding it with zeros to a whole number of pages.
     pub fn write_file(&self, name: &str, mut bytes: Vec<u8>) {
         bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
-        let inode = Inode::shared(Contents::default());
+        let inode = Inode::shared(Contents::default(), self.0.executor.serial());
         inode.borrow_mut().edit(0, Edit::write(0, vec![bytes.into()]));
         inode.borrow_mut().sync_before(1);
         self.0

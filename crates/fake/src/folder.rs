@@ -150,7 +150,7 @@ impl Folder for Mount {
         self.perform(0, move |mount, _| {
             let inode = mount.find(&name).or_else(|_| {
                 mount.lock.check_names()?;
-                let inode = Inode::shared(Contents::default());
+                let inode = Inode::shared(Contents::default(), mount.device.executor.serial());
                 mount.change(Renaming { from: None, to: Some((name, inode.clone())) });
                 Ok(inode)
             })?;
@@ -246,6 +246,10 @@ impl OpenFile {
 impl File for OpenFile {
     fn size(&self) -> u64 {
         self.opened.inode.borrow().cached.size
+    }
+
+    fn birth_time(&self) -> Option<u64> {
+        Some(self.opened.inode.borrow().birth_time)
     }
 
     fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {

@@ -21,6 +21,7 @@ struct Pending {
 
 pub(crate) struct Inode {
     pub cached: Contents,
+    pub birth_time: u64,
     /// Whether a test, and not the process, has removed or replaced it.
     pub is_unlinked: bool,
     durable: Contents,
@@ -32,10 +33,16 @@ pub(crate) struct Inode {
 }
 
 impl Inode {
-    pub fn shared(contents: Contents) -> SharedInode {
+    pub fn shared(contents: Contents, birth_time: u64) -> SharedInode {
         let (pending, resident) = Default::default();
-        let inode =
-            Self { cached: contents.clone(), is_unlinked: false, durable: contents, pending, resident };
+        let inode = Self {
+            cached: contents.clone(),
+            birth_time,
+            is_unlinked: false,
+            durable: contents,
+            pending,
+            resident,
+        };
         Rc::new(RefCell::new(inode))
     }
 

@@ -34,6 +34,9 @@ pub struct Stakes {
     pub unexamined: Vec<DiskRef>,
     /// Disks that are attached or reserved at one of the nodes.
     pub in_use: Vec<DiskRef>,
+    /// Voters that run on copies of their folders, if they make three with those that are absent. If the copies are
+    /// old, so may the list of members be, and then every disk would go back to their time.
+    pub restored: Vec<String>,
     /// The other nodes that don't answer. Bringing them back may shorten the lists.
     pub silent: Vec<String>,
     /// Those of the nodes that still answer.
@@ -43,7 +46,9 @@ pub struct Stakes {
 impl Stakes {
     pub fn risks_data(&self) -> bool {
         let disks = [&self.last_copies, &self.latest_writes, &self.unexamined];
-        disks.iter().any(|disks| !disks.is_empty()) || !self.catalog_shards.is_empty()
+        disks.iter().any(|disks| !disks.is_empty())
+            || !self.catalog_shards.is_empty()
+            || !self.restored.is_empty()
     }
 
     pub fn is_harmless(&self) -> bool {

@@ -130,7 +130,17 @@ impl Answers {
     /// that. The voters wait for an operator then, and list the new incarnations only on the operator's word.
     fn is_epoch_in_doubt(&self) -> bool {
         let unlisted = self.by_node.values().filter(|standing| standing.is_unlisted).count();
-        may_be_superseded(self.view.voters.len(), unlisted)
+        may_be_superseded(self.view.voters.len(), unlisted) || self.may_all_have_forgotten_a_move()
+    }
+
+    /// Whether three of a set are lost or evidently on copies. Those may be the three that stored a move, and then only
+    /// an epoch that is newer than the copies can show that the roster is old.
+    fn may_all_have_forgotten_a_move(&self) -> bool {
+        let may_have_forgotten = |seat: Seat| match self.trust(seat) {
+            Trust::Unproven => self.by_node[&seat.node].is_on_copy,
+            trust => trust == Trust::Lost,
+        };
+        self.roster.as_ref().is_some_and(|roster| !roster.survives(may_have_forgotten))
     }
 
     /// Whether a weak takeover would go on without some keeper. That one may have destroyed the log, even if it

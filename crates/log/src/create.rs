@@ -7,28 +7,41 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_types::{COPIES, LogId, NodeId};
 
-use crate::messages::{Authority, Brief, Dismiss, Install};
+use crate::messages::{Authority, Brief, Dismiss, Install, Refusal};
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Stamp};
-use crate::{Logs, PATIENCE, Unavailable};
+use crate::{Logs, PATIENCE};
 
 /// Longer than usual, because there can be no second try.
 const CREATE_PATIENCE: Duration = PATIENCE.saturating_mul(3);
 /// Once three keepers have answered, how much longer the other two are waited for.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CreateError {
+    #[error("too few of the log's keepers answered")]
+    Unavailable,
+    #[error("another log has that id")]
+    Exists,
+}
+
 impl Logs {
     /// Creates a log with no records and the given state.
     ///
     /// This must be called at most once for an id, even after a failure: two tries could seat two
     /// sets of keepers that know nothing of each other.
-    pub async fn create(&self, log: LogId, state: Bytes) -> Result<(), Unavailable> {
+    pub async fn create(&self, log: LogId, state: Bytes) -> Result<(), CreateError> {
         let (peers, generation) = (self.peers(), self.next_generation());
         let nodes = peers.view().keepers(log.partition());
         let installs = nodes.iter().map(|&node| {
             peers.call(
                 node,
-                Install { log, stamp: Stamp { generation, serial: 0 }, optional_move: None },
+                Install {
+                    log,
+                    stamp: Stamp { generation, serial: 0 },
+                    is_creation: true,
+                    optional_move: None,
+                },
                 CREATE_PATIENCE,
             )
         });
@@ -53,20 +66,24 @@ impl Logs {
     }
 
     /// At least three successes, and those that come soon after.
-    async fn gather<T, A, B>(
+    async fn gather<T, E>(
         &self,
-        calls: impl Iterator<Item = impl Future<Output = Result<Result<T, A>, B>>>,
+        calls: impl Iterator<Item = impl Future<Output = Result<Result<T, Refusal>, E>>>,
         wait_for_fourth: Duration,
-    ) -> Result<Vec<T>, Unavailable> {
+    ) -> Result<Vec<T>, CreateError> {
+        let success = |reply: Result<_, E>| match reply {
+            Ok(Err(Refusal::Exists)) => Err(CreateError::Exists),
+            reply => Ok(reply.ok().and_then(Result::ok)),
+        };
         let mut calls: FuturesUnordered<_> = calls.collect();
         let mut successes = Vec::new();
         while successes.len() < COPIES {
-            successes.extend(calls.next().await.ok_or(Unavailable)?.ok().and_then(Result::ok));
+            successes.extend(success(calls.next().await.ok_or(CreateError::Unavailable)?)?);
         }
         let now = self.rt().now();
         let deadline = |count| now + if count > COPIES { STRAGGLER_WAIT } else { wait_for_fourth };
         while let Ok(Some(reply)) = self.rt().deadline(deadline(successes.len()), calls.next()).await {
-            successes.extend(reply.ok().and_then(Result::ok));
+            successes.extend(success(reply)?);
         }
         Ok(successes)
     }

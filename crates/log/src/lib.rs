@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use appender::Appender;
 use confirmer::Confirmer;
+pub use create::CreateError;
 use hints::Hints;
 use incumbent::Writers;
 pub use keeper::{Keeper, KeeperReport, KeptLog, KnownRoster, Tenure};

@@ -47,6 +47,8 @@ pub(crate) enum Refusal {
     Busy,
     /// It can't accept the records again without their payloads.
     NeedsPayloads,
+    /// The log is to be created, and the keeper knows of one with its id.
+    Exists,
 }
 
 /// A probe, or with a generation a fence.
@@ -69,6 +71,8 @@ pub(crate) struct Standing {
     pub epoch: u64,
     /// That epoch doesn't list it in its present incarnation.
     pub is_unlisted: bool,
+    /// And it evidently started on a copy of its folder.
+    pub is_on_copy: bool,
     /// The node that it made that promise to, unless that has given the log up.
     pub writer: Option<NodeId>,
     /// How many bytes of guests' writes its drive has room for.
@@ -119,6 +123,7 @@ pub(crate) struct Install {
     pub log: LogId,
     /// Of the writer's present roster.
     pub stamp: Stamp,
+    pub is_creation: bool,
     pub optional_move: Option<OptionalMove>,
 }
 

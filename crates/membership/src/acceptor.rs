@@ -84,6 +84,7 @@ impl Node {
         self.saver.settled().await;
         Answer::Vote {
             incarnation: self.saver.incarnation(),
+            is_on_copy: self.is_on_copy(),
             promised: state.promised,
             accepted: state.accepted.filter(|_| matches!(step, Step::Prepare(_))),
         }

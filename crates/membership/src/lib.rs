@@ -17,6 +17,7 @@ mod incarnation;
 mod ledger;
 mod node;
 mod operator;
+mod origin;
 mod petition;
 mod probes;
 mod quorum;
@@ -120,6 +121,12 @@ impl Membership {
 
     pub fn identity(&self) -> &Identity {
         &self.0.identity
+    }
+
+    /// Whether the node evidently started on a copy of its folder, which may be an old one, and no epoch has listed
+    /// it since.
+    pub fn is_on_copy(&self) -> bool {
+        self.0.is_on_copy()
     }
 
     /// An empty epoch 0 until [`join`](Self::join) has ended. The numbers only grow.

@@ -44,6 +44,7 @@ pub struct Node {
     pub env: Env,
     pub config: Config,
     pub identity: Identity,
+    pub started_on_copy: bool,
     pub phase: Cell<Phase>,
     pub keeper_incarnation: Cell<kelpie_types::Incarnation>,
     /// The bytes of objects that its drives can hold.

@@ -6,7 +6,8 @@
 //!
 //! With fewer than five voters, a decision that gives some up is stored by fewer than three, who may all be lost
 //! once the cluster has grown again. Those that were given up know nothing of it. So there a quorum of everybody
-//! may need an operator's word too.
+//! may need an operator's word too. So it does among any number, if three are evidently copies or gone: those may
+//! be the very three that stored a decision.
 
 use kelpie_epoch::may_be_superseded;
 use kelpie_types::COPIES;
@@ -20,6 +21,8 @@ pub enum Vote {
     Seated,
     /// Granted by another incarnation. The host was rebooted, and may have been rolled back.
     Unproven,
+    /// The same, on a folder that is evidently a copy.
+    Copied,
     /// An empty folder answers under its name, or an operator has given it up.
     Gone,
     Silent,
@@ -38,7 +41,9 @@ pub fn could_be_quorum(votes: &[Vote]) -> bool {
 pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
     let seated = count(votes, Vote::Seated);
     let everybody_answered = count(votes, Vote::Silent) == 0 && could_be_quorum(votes);
-    let is_in_doubt = !is_confirmed && may_be_superseded(votes.len(), votes.len() - seated);
+    let is_beyond_two_losses = count(votes, Vote::Copied) + count(votes, Vote::Gone) >= QUORUM;
+    let is_in_doubt =
+        !is_confirmed && (is_beyond_two_losses || may_be_superseded(votes.len(), votes.len() - seated));
     seated >= QUORUM || (everybody_answered && !is_in_doubt)
 }
 
@@ -66,6 +71,15 @@ mod tests {
             &[Gone],
         ];
         too_few.iter().for_each(|votes| assert!(!is_quorum(votes, true), "{votes:?}"));
+    }
+
+    #[test]
+    fn five_need_confirmation_if_three_are_copies_or_gone() {
+        for third in [Copied, Gone] {
+            assert!(is_quorum(&[Unproven, Unproven, Unproven, Copied, third], false));
+            let votes = [Seated, Seated, Copied, Copied, third];
+            assert!(is_quorum(&votes, true) && !is_quorum(&votes, false), "{votes:?}");
+        }
     }
 
     #[test]

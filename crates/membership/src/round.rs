@@ -46,7 +46,10 @@ pub enum RoundError {
 /// Who spoke for a voter.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Speaker {
-    Itself(Incarnation),
+    Itself {
+        incarnation: Incarnation,
+        is_on_copy: bool,
+    },
     /// A new folder under its name.
     Successor(NodeId),
 }
@@ -86,8 +89,11 @@ impl Voter {
         // were lost. Otherwise a slow round could collect three losses, each repaired before the next.
         let was_met = self.met.contains(&speaker);
         self.vote = match speaker {
-            Speaker::Itself(incarnation) if incarnation == self.member.voter_incarnation => Vote::Seated,
-            Speaker::Itself(_) if was_met => Vote::Unproven,
+            Speaker::Itself { incarnation, .. } if incarnation == self.member.voter_incarnation => {
+                Vote::Seated
+            }
+            Speaker::Itself { is_on_copy: true, .. } if was_met => Vote::Copied,
+            Speaker::Itself { .. } if was_met => Vote::Unproven,
             Speaker::Successor(_) if was_met && self.vote == Vote::Silent => Vote::Gone,
             _ => self.vote,
         };
@@ -150,7 +156,7 @@ impl Round {
     fn incarnations(&self) -> Vec<(NodeId, Incarnation)> {
         let met = self.voters.iter().flat_map(|voter| voter.met.iter().map(|it| (voter.member.id, *it)));
         let own = |(node, speaker)| match speaker {
-            Speaker::Itself(incarnation) => Some((node, incarnation)),
+            Speaker::Itself { incarnation, .. } => Some((node, incarnation)),
             Speaker::Successor(_) => None,
         };
         met.filter_map(own).collect()
@@ -251,10 +257,14 @@ impl Node {
             (reply.from, reply.body)
         };
         match answer {
-            Answer::Vote { incarnation, promised, accepted } if from.node == voter.id => {
+            Answer::Vote { incarnation, is_on_copy, promised, accepted } if from.node == voter.id => {
                 let state = Acceptor { promised, accepted };
                 let is_sound = state.is_possible(ledger) && step.ballot() <= Some(promised);
-                if is_sound { Reply::From(Speaker::Itself(incarnation), state) } else { Reply::Silent }
+                if is_sound {
+                    Reply::From(Speaker::Itself { incarnation, is_on_copy }, state)
+                } else {
+                    Reply::Silent
+                }
             }
             _ if self.is_ours(&from) && from.stamp.number > epoch.number => Reply::NewerEpoch,
             // A folder that had the name before says nothing of the one that has it now.

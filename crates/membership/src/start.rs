@@ -19,6 +19,7 @@ use crate::folder::Record;
 use crate::heartbeats::Heartbeats;
 use crate::ledger::Ledger;
 use crate::node::{CALL_LIMIT, Node, Phase};
+use crate::origin;
 use crate::refounding::open_folder;
 use crate::wire::{Answer, Ask, Sender, Wish};
 
@@ -121,6 +122,12 @@ impl Node {
             config.join.push(address.clone());
             config.bootstrap = false;
         }
+        let started_on_copy = origin::is_copy(&*env.folder).await;
+        if started_on_copy {
+            tracing::warn!(
+                "the data folder is a copy, so it counts as a loss until an epoch lists this start"
+            );
+        }
         let life = Life(env.rt.random());
         let identity = Identity { node, life };
         let (heartbeats, plan, inbox) = Heartbeats::new(&identity, config.address.clone());
@@ -130,6 +137,7 @@ impl Node {
             env,
             config,
             identity,
+            started_on_copy,
             phase: Cell::new(Phase::Joining),
             keeper_incarnation: Cell::default(),
             capacity: Default::default(),
@@ -189,6 +197,7 @@ impl Node {
         self.env.rt.spawn(self.clone().announce_address());
         self.env.rt.spawn(self.clone().greet_absent_members());
         self.env.rt.spawn(self.clone().chair());
+        self.env.rt.spawn(self.clone().note_origin());
         Ok(())
     }
 

@@ -112,6 +112,7 @@ pub enum Answer {
     Refused(String),
     Vote {
         incarnation: Incarnation,
+        is_on_copy: bool,
         /// After the step, which was refused if this is above its ballot.
         promised: Ballot,
         /// Only in answer to a prepare.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use kelpie_env::Instant;
 use kelpie_front::{CacheMode, DiskSummary, Error, Parent, Refusal, Ticket, check_size};
 use kelpie_inode::{Action, Meta};
+use kelpie_log::CreateError;
+use kelpie_membership::Request;
 use kelpie_types::{DiskId, codec};
 
 use crate::Node;
@@ -96,6 +98,15 @@ impl Node {
         if is_done { Ok(()) } else { outcome }
     }
 
+    /// The catalog has forgotten a disk, which takes three losses. The survey gives it a name again.
+    async fn leave_id_to_its_disk(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
+        tracing::warn!(id = disk.0, "the catalog has lost a disk, and handed its id out again");
+        self.catalog.doubt(disk, deadline).await.map_err(|_| Error::Unavailable)?;
+        // If the voters can't be had, health isn't ok anyway.
+        let _ = self.membership.request(Request::ReportLoss).await;
+        Ok(())
+    }
+
     /// One try, under an id of its own: a log must never be created twice. `false` means try again.
     async fn try_to_make(
         &self,
@@ -110,11 +121,18 @@ impl Node {
         let disk = self.catalog.reserve(draft.clone(), deadline).await?;
         let created = async {
             let state = codec::encode(&prepare(disk).await?);
-            self.logs.create(disk.into(), state).await.map_err(|_| Error::Unavailable)
+            Ok(self.logs.create(disk.into(), state).await)
         };
-        let Err(error) = created.await else {
-            let published = self.catalog.publish(disk, &draft.name, ticket, deadline).await;
-            return published.unwrap_or(Err(Error::Unknown));
+        let error = match created.await {
+            Ok(Ok(())) => {
+                let published = self.catalog.publish(disk, &draft.name, ticket, deadline).await;
+                return published.unwrap_or(Err(Error::Unknown));
+            }
+            Ok(Err(CreateError::Exists)) => {
+                return self.leave_id_to_its_disk(disk, deadline).await.map(|()| false);
+            }
+            Ok(Err(CreateError::Unavailable)) => Error::Unavailable,
+            Err(error) => error,
         };
         let _ = self.catalog.abandon(disk, deadline).await;
         match error {

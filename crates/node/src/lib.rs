@@ -167,7 +167,13 @@ impl Node {
         let logs = Logs::new(peers.clone(), identity.life);
         let catalog = Catalog::start(peers.clone(), logs.clone());
         let node = Rc::new(Self {
-            keeper: Keeper::start(peers.clone(), identity.life, wal.clone(), recovered),
+            keeper: Keeper::start(
+                peers.clone(),
+                identity.life,
+                wal.clone(),
+                recovered,
+                membership.is_on_copy(),
+            ),
             folder: env.folder.clone(),
             wal,
             holder,

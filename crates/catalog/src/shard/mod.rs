@@ -163,6 +163,7 @@ impl Shard {
             }
             Change::Salvaged { number } => self.skip_ids(number),
             Change::Abandon(disk) => self.abandon(disk),
+            Change::Doubt(disk) => self.doubt(disk),
             Change::Update(disk, ref listing) => self.update(disk, listing),
             Change::Bury(disk) => self.bury(disk),
             Change::Forget(disk) => self.forget(disk),
@@ -245,6 +246,14 @@ impl Shard {
     fn abandon(&mut self, disk: DiskId) {
         if self.phase(disk) == Some(Phase::Creating) {
             self.bury(disk);
+        }
+    }
+
+    /// Ends a reservation without a tombstone, which would free the other disk.
+    fn doubt(&mut self, disk: DiskId) {
+        if self.phase(disk) == Some(Phase::Creating) {
+            self.entries.remove(&disk);
+            self.in_doubt.push(disk..DiskId(disk.0 + 1));
         }
     }
 

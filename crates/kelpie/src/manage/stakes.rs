@@ -19,6 +19,11 @@ pub fn describe(stakes: &Stakes) -> Vec<String> {
              recovered-ID-N afterwards:",
             &shards,
         ),
+        list(
+            "These voters run on copies of their data folders. If those are old, every disk may go back to their \
+             time. Check that `kelpie status` lists no node that was removed or replaced, and every one that has joined:",
+            &stakes.restored,
+        ),
         list("These disks could not be looked over in time, and may lose data too:", &stakes.unexamined),
         list("These disks are attached or reserved there, and their VMs lose them:", &stakes.in_use),
     ]

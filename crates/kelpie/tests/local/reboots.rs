@@ -93,3 +93,16 @@ fn up_does_not_confirm_voters_that_lack_one_of_its_nodes() {
     up.wait().unwrap();
     assert!(verdict.is_some_and(|line| line.contains("kelpie cluster confirm-voter")));
 }
+
+/// Five voters ask too, since a copy of a folder may be an old one.
+#[test]
+fn up_brings_back_five_whose_folders_were_copied() {
+    let cluster = Cluster::with_a_disk(5);
+    cluster.reboot(0..5);
+    let line = "mkdir old && mv n0 n1 n2 n3 n4 old && cp -a old/* .";
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-c", line]).current_dir(cluster.folder("")).status().unwrap().success());
+    cluster.expect_back("up --detach");
+    cluster.reboot(0..5);
+    assert!(!cluster.run(0, "up --detach").contains("Confirmed the voters"));
+}

@@ -54,6 +54,7 @@ impl Keeper {
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
             epoch,
             is_unlisted,
+            is_on_copy: is_unlisted && self.started_on_copy,
             writer: kept.duty.writer,
             room,
             holdings,
@@ -67,6 +68,9 @@ impl Keeper {
                 return Err(Refusal::NoRoom);
             }
             let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log));
+            if install.is_creation && kept.duty.roster.is_some() {
+                return Err(Refusal::Exists);
+            }
             if install.stamp.generation < kept.duty.promised {
                 return Err(Refusal::Fenced(kept.duty.promised));
             }

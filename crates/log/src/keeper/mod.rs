@@ -34,6 +34,7 @@ pub struct Keeper {
     peers: Peers,
     life: Life,
     incarnation: Incarnation,
+    started_on_copy: bool,
     /// Part of every seat's tenure. Drawing a new one says of all logs at once that some of each may be lost.
     damage_id: u64,
     wal: Wal,
@@ -47,7 +48,13 @@ pub struct Keeper {
 
 impl Keeper {
     /// Loads what the file held, and starts answering.
-    pub fn start(peers: Peers, life: Life, wal: Wal, recovered: Recovered) -> Rc<Self> {
+    pub fn start(
+        peers: Peers,
+        life: Life,
+        wal: Wal,
+        recovered: Recovered,
+        started_on_copy: bool,
+    ) -> Rc<Self> {
         let incarnation = recovered.incarnation;
         let Loaded { logs, damage_id } = loading::load(peers.rt(), &wal, recovered);
         let keeper = Rc::new(Self {
@@ -55,6 +62,7 @@ impl Keeper {
             peers: peers.clone(),
             life,
             incarnation,
+            started_on_copy,
             damage_id,
             wal,
             bulk_limit: BulkLimit::default(),

@@ -134,7 +134,12 @@ impl Shared {
         if !self.state.borrow().invited.contains(&node) {
             self.state.borrow_mut().invited.push(node);
         }
-        let install = Install { log: self.log, stamp, optional_move: self.state.borrow().optional_move };
+        let install = Install {
+            log: self.log,
+            stamp,
+            is_creation: false,
+            optional_move: self.state.borrow().optional_move,
+        };
         let reply = self.logs.call_synced(node, install, PATIENCE).await.ok()?;
         if let Err(Refusal::Fenced(by)) = reply {
             self.logs.saw(by);

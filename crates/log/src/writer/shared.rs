@@ -122,7 +122,7 @@ impl Shared {
                 self.resign_without_quorum();
                 self.seating.notify();
             }
-            Refusal::NoRoom | Refusal::Busy | Refusal::NeedsPayloads => {}
+            Refusal::NoRoom | Refusal::Busy | Refusal::NeedsPayloads | Refusal::Exists => {}
         }
     }
 

@@ -57,6 +57,8 @@ enum Answer {
     Seated,
     /// Granted by another incarnation.
     Unproven,
+    /// The same, on a data directory that is evidently a copy.
+    Copied,
     Gone,
 }
 
@@ -70,7 +72,8 @@ struct Host {
     accepted: Option<Ballot>,
     directory: Directory,
     is_retired: bool,
-    /// It stays a loss until it catches up, so it can't be retired, which leaves out bug 136.
+    /// It stays a loss until it catches up, so it can't be retired. That leaves out bug 136, where
+    /// rollbacks don't show.
     /// Noted only where hosts can be.
     is_rolled_back: bool,
     /// If it is lost, the first epoch in which it has forgotten nothing.
@@ -95,6 +98,7 @@ enum Round {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Tally {
     seated: u8,
+    copied: u8,
     gone: u8,
 }
 
@@ -223,15 +227,18 @@ impl Model for Epochs {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        let Scenario { reboots, rollbacks, departures, .. } = self.scenario;
+        let Scenario { reboots, rollbacks, departures, copies, .. } = self.scenario;
         for round in self.rounds().filter(|&round| self.epoch_of(round) <= state.newest_epoch().into()) {
+            if copies && round > 0 && state.newest_epoch() == 0 {
+                continue;
+            }
             let (epoch, is_unstarted) =
                 (self.scenario.rounds[round], state.rounds[round] == Round::Unstarted);
             let has_proposed =
                 |&it: &usize| self.scenario.rounds[it] == epoch && state.rounds[it].value().is_some();
             let pasts = self.rounds().filter(has_proposed).map(|it| Some(it as Ballot)).chain([None]);
             // Under all the rules, a later fault only silences the host, as far as this round goes.
-            let may_strike = is_unstarted || self.without.is_some();
+            let may_strike = is_unstarted || (self.without.is_some() && !copies);
             actions.extend(is_unstarted.then_some(Probe { round }));
             for host in (0..HOSTS).filter(|&host| state.hosts[host].is_voter[usize::from(epoch)]) {
                 if !is_unstarted && !state.hosts[host].is_counted[round] {
@@ -243,7 +250,7 @@ impl Model for Epochs {
                 if may_strike {
                     actions.extend(reboots.then_some(Reboot { host }));
                     actions.extend(departures.then_some(Depart { host }));
-                    let pasts = pasts.clone().filter(|_| rollbacks);
+                    let pasts = pasts.clone().filter(|_| rollbacks && (round > 0 || !copies));
                     actions.extend(pasts.map(|accepted| RollBack { host, epoch, accepted }));
                 }
             }

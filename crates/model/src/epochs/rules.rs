@@ -16,6 +16,8 @@ pub enum Rule {
     FewVotersNeedConfirmation,
     /// Three voters need that word only if two of them aren't seated, as four do.
     OneOfThreeNeedsConfirmation,
+    /// Five voters are "everybody" without an operator's word, although three are evidently copies or gone.
+    ThreeCopiesNeedConfirmation,
     /// Any number of voters may be excused for being emptied or removed.
     AtMostTwoGone,
     /// Answers count from incarnations, and empty data directories, that began after the round did.

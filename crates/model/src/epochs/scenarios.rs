@@ -17,6 +17,9 @@ pub struct Scenario {
     pub departures: bool,
     /// How many hosts that were removed or replaced may go on voting after the others have made up for them.
     pub retirements: usize,
+    /// Whether every rollback is made by copying files, which shows. Then retired hosts may be lost at no cost.
+    /// To keep that small, rollbacks and later rounds come only after the first decision.
+    pub copies: bool,
 }
 
 const THREE: Scenario = Scenario {
@@ -28,6 +31,7 @@ const THREE: Scenario = Scenario {
     rollbacks: true,
     departures: true,
     retirements: 0,
+    copies: false,
 };
 const FOUR: Scenario = Scenario { name: "four_voters", voters: [0b1111, 0], ..THREE };
 const FIVE: Scenario = Scenario { name: "five_voters", voters: [0b11111, 0], ..THREE };
@@ -73,6 +77,9 @@ const FOUR_EMPTIED_TWO_RETIRED: Scenario =
 /// Five need no operator's word.
 const FIVE_TWO_RETIRED: Scenario =
     Scenario { name: "five_voters_two_retired", retirements: 2, reboots: false, ..FIVE };
+/// A retired host starts on a backup or on an empty data directory, beside two members that do.
+const FIVE_COPIED: Scenario =
+    Scenario { name: "five_voters_copied", retirements: 1, copies: true, reboots: false, ..FIVE };
 
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
@@ -85,6 +92,7 @@ pub const QUICK: &[Scenario] = &[
     NEW_VOTERS_ROLLED_BACK,
     THREE_TWO_RETIRED,
     FOUR_EMPTIED_TWO_RETIRED,
+    FIVE_COPIED,
 ];
 
 pub const DEEP: &[Scenario] = &[
@@ -110,6 +118,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::FewVotersNeedConfirmation, THREE_TWO_RETIRED),
     (Rule::FewVotersNeedConfirmation, FOUR_EMPTIED_TWO_RETIRED),
     (Rule::OneOfThreeNeedsConfirmation, THREE_TWO_RETIRED),
+    (Rule::ThreeCopiesNeedConfirmation, FIVE_COPIED),
     (Rule::AtMostTwoGone, THREE_GONE),
     (Rule::OnlyProbedIncarnations, THREE),
     (Rule::VoteOnlyInOwnEpoch, THREE),

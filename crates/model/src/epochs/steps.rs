@@ -71,7 +71,9 @@ impl Epochs {
                 (host.directory, host.repaired_in, host.is_retired) = (Directory::Intact, 0, true);
             }
         }
-        let lost = state.hosts.iter().filter(|host| host.directory != Directory::Intact).count();
+        let is_borne = |host: &&Host| !(host.is_retired && self.scenario.copies);
+        let lost =
+            state.hosts.iter().filter(is_borne).filter(|host| host.directory != Directory::Intact).count();
         (lost <= self.scenario.losses).then_some(())
     }
 
@@ -103,7 +105,12 @@ impl Epochs {
             voter.accepted = ballot;
         }
         let is_seated = voter.is_seated[usize::from(epoch)] || !self.keeps(Rule::OnlySeatedIncarnations);
-        self.count(state, host, round, if is_seated { Answer::Seated } else { Answer::Unproven });
+        let answer = match (is_seated, voter.is_rolled_back && self.scenario.copies) {
+            (true, _) => Answer::Seated,
+            (false, true) => Answer::Copied,
+            (false, false) => Answer::Unproven,
+        };
+        self.count(state, host, round, answer);
         Some(())
     }
 
@@ -112,7 +119,7 @@ impl Epochs {
         let voter = &mut state.hosts[host];
         let was_probed = match answer {
             Answer::Seated => true,
-            Answer::Unproven => voter.was_met[round],
+            Answer::Unproven | Answer::Copied => voter.was_met[round],
             Answer::Gone => voter.was_gone[round],
         };
         let is_over = matches!(state.rounds[round], Round::Decided { .. });
@@ -121,6 +128,7 @@ impl Epochs {
         }
         voter.is_counted[round] = true;
         state.tallies[round].seated += u8::from(answer == Answer::Seated);
+        state.tallies[round].copied += u8::from(answer == Answer::Copied);
         state.tallies[round].gone += u8::from(answer == Answer::Gone);
         if self.is_quorum(state, round) {
             self.end_phase(state, round);
@@ -134,7 +142,7 @@ impl Epochs {
 
     /// The one rule for both phases: three seated incarnations, or everybody who isn't gone.
     fn is_quorum(&self, state: &State, round: usize) -> bool {
-        let Tally { seated, gone } = state.tallies[round];
+        let Tally { seated, copied, gone } = state.tallies[round];
         let voters = self.voter_count(self.epoch_of(round));
         if voters == 1 && self.keeps(Rule::SoleVoterMustBeSeated) {
             return seated == 1;
@@ -147,6 +155,11 @@ impl Epochs {
         // All but two of the voters can have been the only ones to store a decision.
         let stored_by = if voters == 3 && self.keeps(Rule::OneOfThreeNeedsConfirmation) { 1 } else { 2 };
         let may_be_superseded = (3..5).contains(&voters) && voters - seated >= stored_by;
+        let is_beyond_two_losses = copied > 0 && copied + gone >= QUORUM;
+        if is_beyond_two_losses && !state.is_confirmed[round] && self.keeps(Rule::ThreeCopiesNeedConfirmation)
+        {
+            return seated >= needed;
+        }
         let is_confirmed = state.is_confirmed[round] || !self.keeps(Rule::FewVotersNeedConfirmation);
         seated >= needed || (everybody_answered && few_are_gone && (is_confirmed || !may_be_superseded))
     }

@@ -40,6 +40,7 @@ pub(super) struct Holdings {
     pub in_use: Vec<DiskRef>,
     /// In some way that the epoch's losses don't show.
     pub may_have_lost_copies: bool,
+    pub is_on_copy: bool,
 }
 
 impl Holdings {
@@ -98,6 +99,7 @@ impl Node {
                 || !holder.all_drives_serve
                 || holder.damaged + holder.seen_damaged > 0
                 || self.is_unreported(ruined_copies),
+            is_on_copy: self.membership.is_on_copy(),
         }
     }
 

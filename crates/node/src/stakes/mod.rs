@@ -77,6 +77,15 @@ impl Answers<'_> {
         self.leaving.contains(&member.id) || !self.holdings.contains_key(&member.id)
     }
 
+    /// The voters that are evidently on copies of their folders, if they make three with the absent ones. Those may be
+    /// the three that stored a later epoch, and giving one up would bring this one back, and every log as it was then.
+    fn voters_that_may_hide_an_epoch(&self) -> Vec<&Member> {
+        let voters = self.view.voters.iter().filter_map(|&voter| self.view.member(voter));
+        let (absent, mut copied): (Vec<_>, Vec<_>) = voters.partition(|voter| self.is_absent(voter));
+        copied.retain(|voter| self.holdings[&voter.id].is_on_copy);
+        if absent.len() + copied.len() >= COPIES { copied } else { Vec::new() }
+    }
+
     /// Everything was on three hosts when the epoch's losses were last emptied, so it takes three to lose any.
     fn may_lose_data(&self) -> bool {
         let is_empty = |node| self.holdings.get(node).is_some_and(Holdings::is_empty);
@@ -146,6 +155,8 @@ impl Node {
             listed.iter().filter(|(_, disk)| disk.reserved_at.iter().any(|node| names.contains(node)));
         stakes.in_use = attached.cloned().chain(reserved.map(|(&disk, _)| refer(disk))).collect();
         stakes.catalog_shards = unread_shards;
+        stakes.restored = answers.voters_that_may_hide_an_epoch().iter().map(|it| it.name.clone()).collect();
+        stakes.restored.sort();
         if answers.may_lose_data() {
             let is_at_risk = |log| logs.get(&log).is_none_or(|left| left.may_lack_records(view));
             let is_in_doubt =

@@ -119,6 +119,9 @@ impl Node {
         problems.extend(roll.absences());
         problems.extend(roll.awaited_drives());
         problems.extend(roll.shortcomings());
+        if scope == Scope::Everything && problems.is_empty() {
+            problems.extend(roll.unrecorded_repair());
+        }
         Status {
             health: match (is_unavailable, problems.is_empty()) {
                 (true, _) => Health::Unavailable,

@@ -48,7 +48,7 @@ impl RollCall<'_> {
         let voters = self.awaited.as_ref()?.unconfirmed.as_ref()?;
         let names = name_some(voters.iter().filter_map(|&(voter, _)| self.view.member(voter)))?;
         Some(format!(
-            "agreement on epochs and the disks wait: after reboots or lost folders, {names} can't tell whether the \
+            "agreement on epochs and the disks wait: after reboots, or lost or copied folders, {names} can't tell whether the \
              cluster has since gone on with other members. If {LIST_IS_CURRENT}, run `kelpie cluster confirm-voter`. \
              If not, stop the nodes that had left, and start those that are missing"
         ))
@@ -84,6 +84,14 @@ impl RollCall<'_> {
                 "some data may have no copy left; every disk is looked over once recovery has ended".into()
             }
         }
+    }
+
+    /// Once health is ok without a node that is out, its folder is no longer one of the two losses. So the epoch must
+    /// show that first, or a roster that the node brings back wouldn't be known to be old.
+    pub fn unrecorded_repair(&self) -> Option<String> {
+        let listed = self.view.losses.folders.keys().filter_map(|&node| self.view.member(node));
+        name_some(listed)
+            .map(|names| format!("the epoch is yet to record that all is repaired without {names}"))
     }
 
     pub fn absences(&self) -> Vec<String> {

@@ -80,6 +80,10 @@ impl File for DataFile {
         self.stored.size()
     }
 
+    fn birth_time(&self) -> Option<u64> {
+        self.stored.birth_time
+    }
+
     fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {
         check_alignment(offset, length);
         if let Some(ring) = &self.ring {

@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, FileError};
@@ -25,6 +26,7 @@ const FOLIO_SIZE_MAX: u64 = 2 << 20;
 pub struct Stored {
     file: fs::File,
     pub direct: bool,
+    pub birth_time: Option<u64>,
     /// If it isn't direct, the same file opened for direct reads, unless its file system refuses those.
     bypass: Option<fs::File>,
     syncs: Syncs,
@@ -55,14 +57,17 @@ impl Stored {
         rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
         // Neighbouring blocks belong to other objects, so reading ahead would be waste.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-        let size = file.metadata()?.len().into();
+        let metadata = file.metadata()?;
+        let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         Ok(Self {
             file,
             direct,
+            // Some file systems say zero for a time that they don't know.
+            birth_time: birth.map(|since| since.as_nanos() as u64).filter(|&time| time > 0),
             bypass,
             syncs: Syncs::default(),
             is_disowned: false.into(),
-            size,
+            size: metadata.len().into(),
             _folder_lock: folder_lock,
         })
     }

@@ -1,10 +1,13 @@
 //! A takeover finds a log's newest roster, or waits: rollbacks must not bring back a set of keepers that was left.
 
-use kelpie_fake::DriveImage;
-use kelpie_front::{CacheMode, ClusterCommand, Control, Health, NodeState};
+use kelpie_fake::{Drive, DriveImage};
+use kelpie_front::{CacheMode, ClusterCommand, Control, Health, NodeState, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
+
+/// By a snapshot of the volume, which leaves no sign, or by copying files.
+type Restore = fn(&Drive, &DriveImage);
 
 fn layout(nodes: usize, hosts: usize) -> Layout {
     Layout { hosts, repair_after: secs(60), ..Layout::of(nodes) }
@@ -42,8 +45,12 @@ async fn pause_until_out(cluster: &Cluster, paused: &[usize], asked: usize) {
 }
 
 fn restore(cluster: &Cluster, index: usize, backup: &DriveImage) {
+    restore_by(Drive::restore, cluster, index, backup);
+}
+
+fn restore_by(how: Restore, cluster: &Cluster, index: usize, backup: &DriveImage) {
     cluster.machine(index).reboot();
-    cluster.machine(index).drive().restore(backup);
+    how(&cluster.machine(index).drive(), backup);
     cluster.start(index);
 }
 
@@ -155,13 +162,13 @@ fn a_saved_write_survives_one_rollback_and_the_return_of_two_keepers_that_slept_
 
 /// Two of five keepers sleep through a move. A third is then restored from a backup and left switched off, and
 /// the cluster makes up for that too. Gives backups of the two that are still running.
-async fn leave_a_restored_keeper_out(cluster: &Cluster, keepers: &[usize]) -> Vec<DriveImage> {
+async fn leave_a_restored_keeper_out(cluster: &Cluster, keepers: &[usize], how: Restore) -> Vec<DriveImage> {
     let mut backups: Vec<_> = keepers[..3].iter().map(|&it| cluster.machine(it).drive().copy()).collect();
     keepers[3..].iter().for_each(|&index| cluster.machine(index).power_cut());
     cluster.sleep(secs(90)).await;
     cluster.until_healthy(RECOVERY).await;
     cluster.machine(keepers[2]).power_cut();
-    cluster.machine(keepers[2]).drive().restore(&backups.pop().unwrap());
+    how(&cluster.machine(keepers[2]).drive(), &backups.pop().unwrap());
     cluster.sleep(secs(90)).await;
     cluster.until_healthy(RECOVERY).await;
     backups
@@ -172,7 +179,7 @@ fn a_saved_write_survives_two_rollbacks_and_the_return_of_a_keeper_that_was_rest
     for seed in 0..2 {
         Cluster::simulate(seed, layout(16, 16), async |cluster| {
             let keepers = begin(&cluster).await;
-            let backups = leave_a_restored_keeper_out(&cluster, &keepers).await;
+            let backups = leave_a_restored_keeper_out(&cluster, &keepers, Drive::restore).await;
             save_second_write(&cluster, keepers[0]).await;
 
             let mut paused = locate(&cluster, "disk").await.0;
@@ -187,35 +194,149 @@ fn a_saved_write_survives_two_rollbacks_and_the_return_of_a_keeper_that_was_rest
 }
 
 /// The same five start first after a power cut, and so have only the epoch of the backups.
-// Known issue: bug 127.
-#[test]
-#[should_panic(expected = "the first keepers served the disk as of their backups")]
-fn keepers_that_hear_of_no_later_epoch_do_not_serve_a_log_that_has_left_them() {
+fn start_the_first_keepers_alone(how: Restore) {
     Cluster::simulate(0, layout(16, 16), async |cluster| {
         let keepers = begin(&cluster).await;
         let gateway = keepers[0];
         let export = reserve_at(&cluster, "disk", gateway).await;
         cluster.sleep(4 * QUIET).await;
-        let backups = leave_a_restored_keeper_out(&cluster, &keepers).await;
+        let backups = leave_a_restored_keeper_out(&cluster, &keepers, how).await;
         cluster.server(gateway).open(&export).await.unwrap().write(SLOT, block(2)).await.unwrap();
         cluster.sleep(4 * QUIET).await;
         cluster.until_healthy(RECOVERY).await;
 
         cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
-        keepers.iter().zip(&backups).for_each(|(&index, backup)| restore(&cluster, index, backup));
+        keepers.iter().zip(&backups).for_each(|(&index, backup)| restore_by(how, &cluster, index, backup));
         keepers[2..].iter().for_each(|&index| cluster.start(index));
         cluster.sleep(secs(30)).await;
         if let Ok(guest) = cluster.server(gateway).open(&export).await {
             let number = read_number(&guest, SLOT).await;
             assert_eq!(number, 2, "the first keepers served the disk as of their backups");
         }
+        cluster.nodes().filter(|index| !keepers.contains(index)).for_each(|index| cluster.start(index));
+        cluster.until_healthy(RECOVERY).await;
+        let guest = cluster.server(gateway).open(&export).await.unwrap();
+        assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT).await), (1, 2), "wrong answer");
+    });
+}
+
+#[test]
+fn three_keepers_on_copies_wait_for_an_epoch_that_is_newer_than_those() {
+    start_the_first_keepers_alone(Drive::restore_files);
+    start_the_first_keepers_alone(Drive::restore_files_in_place);
+}
+
+// Known issue: bug 127.
+#[test]
+#[should_panic(expected = "the first keepers served the disk as of their backups")]
+fn keepers_that_hear_of_no_later_epoch_do_not_serve_a_log_that_has_left_them() {
+    start_the_first_keepers_alone(Drive::restore);
+}
+
+async fn until_the_moment_of_health(cluster: &Cluster, asked: usize) {
+    let deadline = cluster.rt().now() + 2 * RECOVERY;
+    while let Some(status) = cluster.server(asked).status().await.filter(|it| it.health != Health::Ok) {
+        assert!(cluster.rt().now() < deadline, "{:?}", status.problems);
+        cluster.sleep(secs(1) / 10).await;
+    }
+}
+
+/// A log leaves its four homes for its gateway, and one of them sleeps through that. Another is then restored and left off.
+/// The moment that health is ok without the two, they start, the other two are restored, and the log's keepers are paused.
+fn return_just_as_health_is_ok(seed: u64) {
+    Cluster::simulate(seed, Layout { repair_after: secs(100), ..layout(16, 4) }, async |cluster| {
+        let homes = begin(&cluster).await;
+        let backups: Vec<_> = homes.iter().map(|&index| cluster.machine(index).drive().copy()).collect();
+        cluster.machine(homes[3]).power_cut();
+        let (mut guest, mut keepers) = (None, homes.clone());
+        for gateway in cluster.nodes().filter(|index| !homes.contains(index)) {
+            if keepers.iter().any(|it| homes.contains(it)) {
+                drop(guest.take());
+                let attached = guest.insert(cluster.server(gateway).open("disk").await.unwrap());
+                keepers = draw_log(&cluster, "disk", attached, 2 * SLOT).await;
+            }
+        }
+        assert!(keepers.iter().all(|it| !homes.contains(it)), "{homes:?}, {keepers:?}");
+        write_block(guest.as_ref().unwrap(), SLOT, 2).await;
+        until_the_moment_of_health(&cluster, homes[0]).await;
+        cluster.machine(homes[2]).power_cut();
+        cluster.machine(homes[2]).drive().restore(&backups[2]);
+        until_the_moment_of_health(&cluster, homes[0]).await;
+
+        (0..2).for_each(|nth| restore(&cluster, homes[nth], &backups[nth]));
+        homes[2..].iter().for_each(|&index| cluster.start(index));
+        keepers.iter().for_each(|&index| cluster.server(index).process.pause());
+        cluster.sleep(secs(30)).await;
+        if let Ok(guest) = cluster.server(homes[0]).open("disk").await {
+            panic!("wrong answer: the disk is served, with write {}", read_number(&guest, SLOT).await);
+        }
+        drop(guest);
+        keepers.iter().for_each(|&index| cluster.machine(index).process().unwrap().resume());
+        expect_both_writes(&cluster).await;
+    });
+}
+
+#[test]
+fn a_keeper_that_returns_just_as_health_is_ok_without_it_brings_no_old_roster_back() {
+    (1..=2).for_each(return_just_as_health_is_ok);
+}
+
+/// Of five nodes, two are switched off and removed, and later a third. Three others join. After a power cut the two
+/// that stayed and the third are restored by copying files, and the first five start while the others are late.
+#[test]
+fn a_removed_keeper_on_a_copy_serves_nothing_stale_beside_two_other_copies() {
+    Cluster::simulate(1, layout(5, 5), async |cluster| {
+        begin(&cluster).await;
+        let export = reserve_at(&cluster, "disk", 0).await;
+        cluster.sleep(4 * QUIET).await;
+        let backups = [0, 1, 2].map(|index| cluster.machine(index).drive().copy());
+        for leavers in [&[3, 4][..], &[2]] {
+            leavers.iter().for_each(|&index| cluster.machine(index).power_cut());
+            cluster.sleep(secs(10)).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, leavers), yes: false })
+                .await;
+            leavers.iter().for_each(|_| cluster.start(cluster.add(cluster.size())));
+            cluster.sleep(secs(10)).await;
+            cluster.until_healthy(RECOVERY).await;
+        }
+        write_block(&cluster.server(0).open(&export).await.unwrap(), SLOT, 2).await;
+
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        (0..3).for_each(|index| restore_by(Drive::restore_files, &cluster, index, &backups[index]));
+        (3..5).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(30)).await;
+        if let Ok(guest) = cluster.server(0).open(&export).await {
+            panic!("wrong answer: the disk is served, with write {}", read_number(&guest, SLOT).await);
+        }
+        expect_refusal(&cluster, "run `kelpie cluster confirm-voter`", 0).await;
+
+        (2..5).for_each(|index| cluster.machine(index).power_cut());
+        (5..8).for_each(|index| cluster.start(index));
+        cluster.until_healthy(RECOVERY).await;
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT).await), (1, 2), "wrong answer");
+    });
+}
+
+#[test]
+fn a_cluster_whose_folders_were_all_copied_serves_on_the_operators_word() {
+    Cluster::simulate(1, layout(7, 7), async |cluster| {
+        begin(&cluster).await;
+        save_second_write(&cluster, 0).await;
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        for index in cluster.nodes() {
+            restore_by(Drive::restore_files, &cluster, index, &cluster.machine(index).drive().copy());
+        }
+        expect_refusal(&cluster, "run `kelpie cluster confirm-voter`", 0).await;
+        administer(&cluster, ClusterCommand::ConfirmVoter).await;
+        expect_both_writes(&cluster).await;
     });
 }
 
 /// Five nodes become eight. Two of the five sleep from then on, and a third dies and is removed. After a power cut
 /// the other two are restored from backups and the sleepers are switched on, while the three newcomers are late.
 /// So the epoch of those that run lacks every node that knows better.
-async fn go_back_to_before_the_cluster_grew(cluster: &Cluster) {
+async fn go_back_to_before_the_cluster_grew(cluster: &Cluster, how: Restore) {
     begin(cluster).await;
     let backups = [0, 1].map(|index| cluster.machine(index).drive().copy());
     [3, 4].into_iter().for_each(|index| cluster.machine(index).power_cut());
@@ -229,7 +350,7 @@ async fn go_back_to_before_the_cluster_grew(cluster: &Cluster) {
     save_second_write(cluster, 0).await;
 
     cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
-    backups.iter().enumerate().for_each(|(index, backup)| restore(cluster, index, backup));
+    backups.iter().enumerate().for_each(|(index, backup)| restore_by(how, cluster, index, backup));
     [3, 4].into_iter().for_each(|index| cluster.start(index));
     expect_wait(cluster, &[2], 0).await;
 }
@@ -237,11 +358,47 @@ async fn go_back_to_before_the_cluster_grew(cluster: &Cluster) {
 #[test]
 fn keepers_whose_epoch_lacks_the_nodes_that_have_the_log_wait_for_them() {
     Cluster::simulate(1, layout(5, 5), async |cluster| {
-        go_back_to_before_the_cluster_grew(&cluster).await;
+        go_back_to_before_the_cluster_grew(&cluster, Drive::restore).await;
         (5..8).for_each(|index| cluster.start(index));
         cluster.sleep(secs(10)).await;
         expect_both_writes(&cluster).await;
     });
+}
+
+#[test]
+fn giving_up_a_voter_beside_two_that_are_on_copies_is_not_harmless() {
+    Cluster::simulate(1, layout(5, 5), async |cluster| {
+        go_back_to_before_the_cluster_grew(&cluster, Drive::restore_files).await;
+        let nodes = names(&cluster, &[2]);
+        let outcome =
+            cluster.server(0).administer(ClusterCommand::Remove { nodes: nodes.clone(), yes: false }).await;
+        assert_eq!(outcome, Some(Err(Refusal::Unconfirmed.into())));
+        let stakes = cluster.server(0).call(async move |node| node.stakes(&nodes).await).await;
+        assert_eq!(stakes.unwrap().unwrap().restored, names(&cluster, &[0, 1]));
+        (5..8).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(10)).await;
+        expect_both_writes(&cluster).await;
+    });
+}
+
+/// After a power cut one voter is gone for good. Beside one copy that is two losses, and beside two it takes `--yes`.
+#[test]
+fn a_voter_that_is_gone_can_be_removed_beside_copies_that_are_up_to_date() {
+    for copies in 1..=2 {
+        Cluster::simulate(1, layout(5, 5), async |cluster| {
+            begin(&cluster).await;
+            save_second_write(&cluster, 0).await;
+            cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+            for index in 0..copies {
+                restore_by(Drive::restore_files, &cluster, index, &cluster.machine(index).drive().copy());
+            }
+            (copies..4).for_each(|index| cluster.start(index));
+            expect_wait(&cluster, &[4], 0).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[4]), yes: copies == 2 })
+                .await;
+            expect_both_writes(&cluster).await;
+        });
+    }
 }
 
 // Known issue: bug 130.
@@ -249,7 +406,7 @@ fn keepers_whose_epoch_lacks_the_nodes_that_have_the_log_wait_for_them() {
 #[should_panic(expected = "removing a node a second time brought the old cluster back")]
 fn a_node_that_was_removed_long_ago_is_not_given_up_again_on_an_old_epoch() {
     Cluster::simulate(1, layout(5, 5), async |cluster| {
-        go_back_to_before_the_cluster_grew(&cluster).await;
+        go_back_to_before_the_cluster_grew(&cluster, Drive::restore).await;
         let remove = ClusterCommand::Remove { nodes: names(&cluster, &[2]), yes: false };
         if cluster.server(0).administer(remove).await == Some(Ok(())) {
             let number = read_number(&open(&cluster, "disk").await, SLOT).await;
@@ -317,4 +474,41 @@ fn one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out() {
             expect_both_writes(&cluster).await;
         });
     }
+}
+
+/// All but a disk's keepers and one holder go back to snapshots from before it was made. Says whether that left the
+/// catalog with no record of it, which nothing can tell, so that its id is handed out again.
+fn create_again_after_rollbacks(name: &'static str) -> bool {
+    Cluster::simulate(1, layout(40, 40), async |cluster| {
+        cluster.sleep(4 * QUIET).await;
+        let backups: Vec<_> = cluster.nodes().map(|index| cluster.machine(index).drive().copy()).collect();
+        write_block(&create(&cluster, name, CacheMode::Writethrough, 0).await, 0, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        let (keepers, holders) = locate(&cluster, name).await;
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        for index in cluster.nodes() {
+            match keepers.contains(&index) || index == holders[0] {
+                true => cluster.start(index),
+                false => restore(&cluster, index, &backups[index]),
+            }
+        }
+        cluster.sleep(secs(30)).await;
+        let list = async || cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+        if !list().await.is_empty() {
+            return false;
+        }
+
+        let guest = create(&cluster, name, CacheMode::Writethrough, 0).await;
+        assert_eq!(read_number(&guest, 0).await, 0, "wrong answer: a new disk has another's data");
+        cluster.until_healthy(RECOVERY).await;
+        let recovered = list().await.into_iter().find(|disk| disk.name.starts_with("recovered-"));
+        assert_eq!(read_number(&open(&cluster, &recovered.expect("it has a name").name).await, 0).await, 1);
+        true
+    })
+}
+
+#[test]
+fn a_new_disk_does_not_take_over_the_log_of_one_that_the_catalog_has_forgotten() {
+    let names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p"];
+    assert!(names.into_iter().any(create_again_after_rollbacks), "the catalog has forgotten nothing");
 }

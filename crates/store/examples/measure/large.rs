@@ -134,6 +134,9 @@ impl File for StandIn<Rc<dyn File>> {
     fn size(&self) -> u64 {
         self.real.size()
     }
+    fn birth_time(&self) -> Option<u64> {
+        self.real.birth_time()
+    }
     fn read(&self, offset: u64, length: usize) -> Done<Bytes> {
         self.fill_in(offset, length, self.real.read(offset, length))
     }

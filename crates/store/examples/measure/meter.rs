@@ -166,6 +166,9 @@ impl File for Metered<Rc<dyn File>> {
     fn size(&self) -> u64 {
         self.0.size()
     }
+    fn birth_time(&self) -> Option<u64> {
+        self.0.birth_time()
+    }
     fn read(&self, offset: u64, length: usize) -> Done<Bytes> {
         self.metered(length, self.0.read(offset, length))
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_fake::{Conditions, Filter};
+use kelpie_fake::{Conditions, Drive, Filter};
 use kelpie_front::ClusterCommand;
 
 use super::Nemesis;
@@ -33,7 +33,7 @@ pub enum Fault {
     Destroy,
     /// One folder goes back to a copy. Unless its host is rebooted too, it can tell.
     OlderCopy,
-    /// The same, always with a reboot.
+    /// The same by a snapshot, which leaves no sign on the drive, and always with a reboot.
     OlderVolume,
     Rot,
     Join,
@@ -163,7 +163,8 @@ impl Nemesis {
             machine.kill();
         }
         for (path, drive) in self.drives_of(index) {
-            backup.get(&path).inspect(|image| drive.restore(image));
+            let restore = if always_reboots { Drive::restore } else { Drive::restore_files };
+            backup.get(&path).inspect(|image| restore(&drive, image));
         }
         self.start(index);
     }

@@ -1,0 +1,56 @@
+//! Telling that the data folder was put together from copies of its files, as by a restore from a backup.
+//!
+//! A small file holds its own birth time, which no tool that copies files can set. It is made afresh in every
+//! epoch, so an older one is told even if it was copied over the present one in place.
+//!
+//! A snapshot of the volume keeps birth times, and some file systems have none. So finding no sign proves nothing,
+//! and a sign only ever makes a node count for less. Inode and device numbers aren't used, since a reboot may change
+//! them, and nor are change times, since `chown` does.
+
+use std::rc::Rc;
+
+use kelpie_env::{FileError, Folder, small_file};
+use kelpie_types::codec;
+
+use crate::ledger::Ledger;
+use crate::node::Node;
+
+const NAME: &str = "origin";
+
+/// Changes nothing. A file that can't be read is no sign, or a bad read could keep a cluster from starting.
+pub async fn is_copy(folder: &dyn Folder) -> bool {
+    let births = async {
+        let noted: Option<u64> = codec::decode(&small_file::load(folder, NAME).await.ok()??).ok()?;
+        noted.zip(folder.open(NAME).await.ok()?.birth_time())
+    };
+    births.await.is_some_and(|(noted, actual)| noted != actual)
+}
+
+async fn renew(folder: &dyn Folder) -> Result<(), FileError> {
+    small_file::save_with(folder, NAME, |file| codec::encode(&file.birth_time()).to_vec()).await
+}
+
+impl Node {
+    /// Whether it started on a copy of its folder, and has seen no epoch that was decided since.
+    pub fn is_on_copy(&self) -> bool {
+        self.started_on_copy && !self.is_listed(&self.ledger())
+    }
+
+    /// Leaves the file alone until an epoch that lists this life is stored, so that the sign outlasts restarts.
+    pub async fn note_origin(self: Rc<Self>) {
+        let (folder, mut noted) = (&*self.env.folder, 0);
+        loop {
+            let is_news = |ledger: &Rc<Ledger>| self.is_listed(ledger) && ledger.number > noted;
+            let epoch = self.changed.until(|| Some(self.ledger()).filter(is_news)).await.number;
+            self.saver.settled().await;
+            // The sign must go even if the drive has no room for another file.
+            if self.started_on_copy && noted == 0 && folder.remove(NAME).await.is_ok() {
+                let _ = folder.sync().await;
+            }
+            if let Err(error) = renew(folder).await {
+                tracing::debug!(%error, "can't note the folder's origin");
+            }
+            noted = epoch;
+        }
+    }
+}
