@@ -16,6 +16,7 @@
 | | 600 TLS greetings at a time; forged heartbeats | the peer port |
 
 The node is then killed, and another takes every log over while it serves the neighbour. The test fails if the neighbour or the operator gets an error, if a node ends, or if one passes its [bound](../docs/bounds.md#memory), which is 528 MiB there.
+With bug 108's fix undone, the node's thread stuck in a close, and the test was still hanging when it was killed after 270 s.
 Bug 41 needs the node to be away, and has [its own test](bugs/41-dashboard-secret.md#tests). [Bug 175](bugs/175-qemu-fills-holes.md) is open, and is left out.
 
     KELPIE_HOSTILE_SECONDS=300 cargo test -p kelpie --test cluster every_attack -- --nocapture

@@ -32,4 +32,5 @@ One more descriptor for each mapping. VMs that share a user share its 24 TiB, in
 
 `memory_in_a_shared_file_is_served`, `huge_pages_are_taken_and_the_node_outlives_an_empty_pool`, `a_request_whose_memory_has_gone_is_neither_carried_out_nor_answered`,
 `whatever_is_taken_from_under_the_node_ends_only_that_connection` and `a_vm_with_many_disks_gets_only_a_share_of_the_nodes_address_space`.
+The first was the expected failure, but its file is now in RAM. The second and fourth die of SIGBUS without the handler, the third finds zeros on the disk without the check after reading, and the last fails without the limit.
 The machine had no huge pages in its pool, so no guest has yet run on them. `memory_in_a_file_on_a_drive_is_served` is expected to fail.

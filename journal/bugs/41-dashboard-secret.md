@@ -27,7 +27,7 @@ The packaged ports change from 7400 to 7402, and the node has one capability. A 
 
 `the_dashboards_key_can_look_and_do_nothing_else` fails if the key is taken for more than GET. `the_dashboard_shows_a_running_cluster_in_a_browser` now uses that key.
 `no_local_user_can_take_a_packaged_nodes_port_while_it_is_away` has a real user try each packaged port, before the node's start and after its death, and runs the node with the unit's user and capabilities.
-It replaces an expected failure whose stranger was root, on a port of the test's own. A real systemd hasn't been tried.
+It fails with the old ports. It replaces an expected failure whose stranger was root, on a port of the test's own. A real systemd hasn't been tried.
 
 ## Attack
 

@@ -47,6 +47,13 @@ pub fn have_the_node_fill_holes(path: &Path, size: usize) -> usize {
 /// Where sockets that linger are connected to. Closing one takes until this has gone.
 struct Deaf(TcpListener);
 
+/// A program that is being started has a copy of every socket. It could be stuck on one that lingers, with this still open.
+impl Drop for Deaf {
+    fn drop(&mut self) {
+        let _ = rustix::net::shutdown(&self.0, rustix::net::Shutdown::Both);
+    }
+}
+
 impl Deaf {
     fn new() -> Self {
         Self(TcpListener::bind("127.0.0.1:0").unwrap())
