@@ -6,7 +6,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 - Bug 137's refusal of a removed node depends on the keepers having the new epoch.
 - A gateway that gets an epoch during one `status` call could let health say `ok` just before the holders compare.
-- A full file system might tear the note of who has used a VM's socket (bug 27).
+- A full file system might tear the note of who has used a VM's socket (bug 27). By reading it can: `Note::store` overwrites in place, and `load` takes a torn note for none. Growing the file first would prevent that.
 
 ## Stops and needless errors
 
@@ -22,6 +22,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - A node and a copy of its folder that take turns leave a log's move stuck.
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since.
+- In one of about 650 seeds with `--fill`, `status` still said that writes through a node were held up two minutes after there was room. `Disk::lacks_space` also looks at a session that has ended. It wasn't traced.
 
 ## The checks
 

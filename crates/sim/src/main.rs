@@ -27,6 +27,9 @@ struct Arguments {
     /// Replay one seed, with its logs.
     #[arg(long)]
     seed: Option<u64>,
+    /// End each seed with guests that fill the drives.
+    #[arg(long)]
+    fill: bool,
     /// How much a replay logs: `trace` shows every request.
     #[arg(long, default_value = "debug")]
     log: Level,
@@ -41,24 +44,27 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     match (arguments.seed, arguments.seeds) {
-        (Some(seed), _) => replay(seed, arguments.log),
-        (None, seeds) => run_all(seeds.unwrap_or_default(), arguments.jobs.unwrap_or_else(cores)),
+        (Some(seed), _) => replay(seed, arguments.log, arguments.fill),
+        (None, seeds) => {
+            run_all(seeds.unwrap_or_default(), arguments.jobs.unwrap_or_else(cores), arguments.fill)
+        }
     }
 }
 
-fn replay(seed: u64, level: Level) -> ExitCode {
+fn replay(seed: u64, level: Level, fill: bool) -> ExitCode {
     std::thread::spawn(|| {
         std::thread::sleep(SEED_TIME_MAX);
         eprintln!("still running after {SEED_TIME_MAX:?} of real time");
         std::process::exit(1);
     });
     kelpie_sim::print_logs(level);
-    println!("{:?}", kelpie_sim::run_seed(seed));
+    let run = if fill { kelpie_sim::run_seed_and_fill } else { kelpie_sim::run_seed };
+    println!("{:?}", run(seed));
     ExitCode::SUCCESS
 }
 
 /// Each seed gets a process of its own, because a node that panics aborts.
-fn run_all(seeds: Range<u64>, jobs: usize) -> ExitCode {
+fn run_all(seeds: Range<u64>, jobs: usize, fill: bool) -> ExitCode {
     let program = std::env::current_exe().expect("this program has a path");
     let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
     let work = || {
@@ -67,6 +73,7 @@ fn run_all(seeds: Range<u64>, jobs: usize) -> ExitCode {
         {
             let mut child = Command::new(&program);
             child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
+            child.args(fill.then_some("--fill"));
             let output = child.output().expect("this program can be run again");
             if !output.status.success() {
                 failed.fetch_add(1, Ordering::Relaxed);

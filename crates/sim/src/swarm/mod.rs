@@ -17,7 +17,7 @@ pub use bounds::scaled_bounds;
 use futures::future::join_all;
 use kelpie_env::{Bound, BoundCounts};
 use kelpie_front::{CheckOptions, Control};
-use nemesis::Nemesis;
+use nemesis::{Filling, Nemesis};
 pub use plan::Extras;
 use plan::Plan;
 pub use stage::Work;
@@ -45,7 +45,18 @@ pub struct Summary {
 /// # Panics
 /// If a promise is broken, a node panics, or too little work got done.
 pub fn run_seed(seed: u64) -> Summary {
-    let plan = Plan::draw(seed);
+    run(seed, Plan::draw(seed))
+}
+
+/// The same seed, ending with drives that fill and stay full. A few in a thousand fail, as by bug 167.
+///
+/// # Panics
+/// As [`run_seed`] does.
+pub fn run_seed_and_fill(seed: u64) -> Summary {
+    run(seed, Plan { filling: Some(Filling::draw(seed)), ..Plan::draw(seed) })
+}
+
+fn run(seed: u64, plan: Plan) -> Summary {
     tracing::info!("{plan:?}");
     Cluster::simulate(seed, plan.layout.clone(), async |cluster| {
         let stage = Rc::new(Stage::new(cluster.clone(), plan));

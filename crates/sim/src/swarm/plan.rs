@@ -8,7 +8,7 @@ use kelpie_fake::{Conditions, Random};
 use kelpie_node::StagingPolicy;
 use strum::VariantArray;
 
-use super::nemesis::{DriveFault, Fault};
+use super::nemesis::{DriveFault, Fault, Filling};
 use super::scaled_bounds;
 use super::tenant::Deed;
 use crate::Layout;
@@ -41,6 +41,8 @@ pub struct Plan {
     /// None unless the nodes have drives for objects.
     pub drive_faults: Vec<DriveFault>,
     pub episodes: u64,
+    /// It comes after the last episode.
+    pub filling: Option<Filling>,
     pub lasting_cut: Option<LastingCut>,
     /// How the network is between faults.
     pub weather: Conditions,
@@ -157,6 +159,7 @@ impl Plan {
             } else {
                 Vec::new()
             },
+            filling: None,
             lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),

@@ -31,6 +31,8 @@ pub struct Work {
     /// Clocks that were stopped, or set to run at a wrong rate.
     pub clock_faults: u64,
     pub drive_faults: u64,
+    /// Times that a guest wrote until full drives stopped it.
+    pub fillings: u64,
     /// Attempts to attach beside a healthy client, which were duly refused.
     pub refusals: u64,
     pub at_rest: AtRest,

@@ -1,6 +1,6 @@
 //! A sample of seeds. `kelpie-sim --seeds` runs thousands.
 
-use kelpie_sim::{Extras, run_seed};
+use kelpie_sim::{Extras, run_seed, run_seed_and_fill};
 
 #[test]
 fn a_seed_replays_exactly() {
@@ -93,4 +93,9 @@ fn reserved_disks_meet_restarts_replacements_migrations_losses_and_intruders() {
 #[test]
 fn seeds_give_nodes_several_drives_and_lose_some() {
     assert!((0..100).any(|seed| run_seed(seed).work.drive_faults >= 3));
+}
+
+#[test]
+fn disks_that_fill_the_drives_can_be_read_and_deleted() {
+    assert!((0..40).filter(|&seed| run_seed_and_fill(seed).work.fillings > 0).take(3).count() == 3);
 }

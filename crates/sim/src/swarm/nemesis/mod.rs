@@ -6,6 +6,7 @@
 mod budget;
 mod drives;
 mod faults;
+mod filling;
 mod operator;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use std::time::Duration;
 use budget::Budget;
 pub use drives::DriveFault;
 pub use faults::Fault;
+pub use filling::Filling;
 use kelpie_env::Task;
 use kelpie_fake::{Drive, DriveImage, Process};
 use operator::{Disturbed, Doubts};
@@ -90,6 +92,9 @@ impl Nemesis {
             }
         }
         self.until_healthy().await;
+        if let Some(filling) = plan.filling {
+            self.fill_up(filling).await;
+        }
         // What was held up on the network arrives, and what has given up on it tries again.
         cluster.sleep(plan.weather.straggle_max).await;
         self.has_rotted

@@ -222,3 +222,48 @@ fn a_disk_can_be_opened_any_number_of_times_while_the_drives_are_full() {
 fn a_disk_can_be_opened_a_few_times_while_the_drives_are_full() {
     assert!(opens_after_many_clients(4));
 }
+
+/// Half of an object is on its homes, and half on stand-ins. Says whether the older half can be read.
+fn reads_an_object_in_two_pieces(is_full: bool) -> bool {
+    Cluster::simulate(1, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(12) }, async |cluster| {
+        let (_, homes) = {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            guest.write(0, block(1).repeat(512)).await.unwrap();
+            cluster.sleep(QUIET).await;
+            locate(&cluster, "disk").await
+        };
+        let drive = |node: usize| cluster.machine(node).mounted("/drives/0").unwrap();
+        homes.iter().for_each(|&node| drive(node).freeze());
+        let others: Vec<_> = cluster.nodes().filter(|node| !homes.contains(node)).collect();
+        let guest = cluster.server(others[0]).open("disk").await.unwrap();
+        for nth in 0..128 {
+            guest.write(SLOT / 2 + nth * 4 * BLOCK as u64, block(2).repeat(4)).await.unwrap();
+        }
+        homes.iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sleep(3 * QUIET).await;
+        drop(guest);
+        homes.iter().for_each(|&node| drive(node).mend());
+        for drive in cluster.nodes().map(drive).filter(|_| is_full) {
+            drive.set_capacity(drive.used_space());
+        }
+        homes.iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(QUIET).await;
+        let guest = cluster.server(others[1]).open("disk").await.unwrap();
+        let is_read = guest.read(0, BLOCK).await.is_ok_and(|bytes| bytes == block(1));
+        cluster.nodes().for_each(|node| drive(node).mend());
+        assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT / 2).await), (1, 2));
+        is_read
+    })
+}
+
+// Known issue: bug 167.
+#[test]
+#[should_panic(expected = "a read waits for room to join an object")]
+fn an_object_that_is_in_two_pieces_can_be_read_while_the_drives_are_full() {
+    assert!(reads_an_object_in_two_pieces(true), "a read waits for room to join an object");
+}
+
+#[test]
+fn an_object_that_is_in_two_pieces_can_be_read() {
+    assert!(reads_an_object_in_two_pieces(false));
+}
