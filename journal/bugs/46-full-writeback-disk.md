@@ -32,3 +32,5 @@ In `full_vms`: `a_writeback_disk_that_fills_the_cluster_can_be_deleted`, `cached
 
 The first was an expected failure that wanted a detach without `--force` to succeed. That would lose answered writes while their gateway lives, so it now checks the refusal, and follows its advice.
 `answered_writes_are_not_given_up_for_a_delete_that_never_happens` relied on the delete hanging, and now requires its refusal.
+
+The original case, on five real processes with a reserved `writeback` disk, now gets ENOSPC, and can then be shown, opened, read, detached and deleted. That one run left no cached write unsaved, so it needed no `--force`.
