@@ -1,31 +1,37 @@
 # Bug 48: one keeper whose syncs take 1.1 s stops every takeover that needs it
 
-Status: partly fixed.
-
-Known issue: A keeper whose syncs take over about 4 s, but which isn't marked down, still stops the takeovers that need it, as after a power cut.
+Status: fixed.
 
 ## How it showed
 
 After a power cut on five hosts, no disk opened while one drive was slow, though every node was `up`. On three hosts a closed disk couldn't be opened again, with health `ok`.
+A first fix raised the limit to 8 s, which moved the trouble to syncs of 5 s.
 
 ## Cause
 
-A fence got a flat second, and must sync. Every retry had a new generation, and so needed a new sync. Installs, briefs and pointers had like limits.
+Fences, briefs, appends, the steps of a takeover or a move, and votes each had a fixed time limit, and every retry needed new syncs. So for each limit there was a drive that was never heard.
+Marking the node down is no way out where its answer is needed, as on three hosts or after a power cut.
 
 ## Fix
 
-Those calls now wait up to 8 s, for as long as the node answers pings and isn't marked sick (`Logs::call_synced`). A weak takeover allows as long for its roster to be stored.
-That is enough for syncs of 3.8 s, and not for 5 s. A call may wait for two syncs, and appends, the steps of a move and votes have shorter limits of their own.
+No limit on a wait for another node's drive is fixed any more.
+
+- **Logs** (`log/slow_drives.rs`). A keeper times its drive. A node that finds it late asks for that time, and adds three times as much to every limit that depends on it. Only operations that have ended count, so a dead node or a hung drive is given up as soon as before.
+- **Votes** (`Round::take_synced_step`). A step is repeated, with the same ballot and so with no new sync, while the voters that it lacks say that they are saving. Other voters leave it the floor meanwhile, and an operator's order outlives the wait.
+- **Takeovers** outlive the request that began them (`gateway/disk/takeover.rs`). An open is four syncs in a row, so with syncs of 7 s every request gave up first, and the next began again.
+- **Moves** count on a keeper that is marked down, if the old set has no quorum without it (`writer/copying.rs`). The swarm found a log that stayed stuck for that.
+
+Both questions go by the probe lane. The swarm showed why: with small bounds, the calls that wait for the drive fill the control lane, and the node then seems silent.
+A slow node that isn't needed is gone round, and `status` names it, as before. A request still fails after 25 s, as promised, so where a keeper with syncs of 7 s is needed only a later try opens the disk.
+What is left is [bug 186](186-slow-keeper-fills-its-lane.md).
 
 ## Cost
 
-A poll that needs a dead node gives up after about 1.25 s instead of 1 s. One that needs a keeper whose drive has just hung takes 8 s, until that is marked sick.
+Two new messages, and a flag in votes: the protocol changes. A keeper reads the clock twice more for each sync. A keeper that has been slow, and then hangs, is waited for three of its syncs longer, where it is needed.
 
 ## Tests
 
-`slow_keepers::disks_open_after_a_power_cut_with_one_slow_drive_of_five` and `disks_open_with_one_slow_drive_of_three`, in the simulator, with syncs of 1.1 and 3.8 s. Both failed without the fix, and the control passed.
-`disks_open_after_a_power_cut_with_a_drive_that_is_almost_slow_enough_to_be_marked_down` is expected to fail. The original case had no script.
-
-## Attack
-
-By reading only. The longer wait decides only when a poll gives up, and a keeper that hasn't answered is still silent, never lost. Nothing new was found.
+`slow_keepers`, in the simulator: disks open after a power cut with syncs of 1.1, 3.8, 5 and 12 s, and on three hosts with up to 6 s; a host joins with a needed voter's syncs at 3, 5 and 12 s; a drain ends beside a slow keeper; a log moves off one that is out; and a later try opens a disk with syncs of 7 and 10 s.
+The power cut with 5 s was an expected failure before, and three hosts with 7 s failed until takeovers outlived their callers. The others weren't run without the fix.
+The power cut was also run once with syncs of 3 to 20 s. At 28 s the slow node still didn't answer ten minutes after its start, which is about a hundred operations, and `status` said that it was waited for.
+The swarm's `SlowSyncs` leaves a slow drive in place until every log has been taken over. The original case had no script.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use kelpie_peers::{Call, CallError};
 use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::messages::{Authority, Brief, Dismiss, Install, Refusal};
@@ -34,16 +35,8 @@ impl Logs {
         let (peers, generation) = (self.peers(), self.next_generation());
         let nodes = peers.view().keepers(log.partition());
         let installs = nodes.iter().map(|&node| {
-            peers.call(
-                node,
-                Install {
-                    log,
-                    stamp: Stamp { generation, serial: 0 },
-                    is_creation: true,
-                    optional_move: None,
-                },
-                CREATE_PATIENCE,
-            )
+            let stamp = Stamp { generation, serial: 0 };
+            self.call_once(node, Install { log, stamp, is_creation: true, optional_move: None })
         });
         // A set of three stops with the first silent keeper, so a fourth that is up is worth waiting for.
         let up = nodes.iter().filter(|&&node| peers.view().is_up(node)).count();
@@ -54,15 +47,23 @@ impl Logs {
         let mark = Mark { head: MarkHead::default(), state };
         let briefs = roster.seats.iter().map(|&seat| {
             let authority = Authority { log, generation, seat };
-            peers.call(
+            self.call_once(
                 seat.node,
                 Brief { authority, roster: roster.clone(), mark: Some(mark.clone()), optional_move: None },
-                CREATE_PATIENCE,
             )
         });
         let briefed = self.gather(briefs, STRAGGLER_WAIT).await;
         drop(self.dismiss(&nodes, Dismiss::Release(log, generation)));
         briefed.map(drop)
+    }
+
+    fn call_once<C: Call>(
+        &self,
+        node: NodeId,
+        request: C,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> {
+        let call = self.peers().call(node, request, CREATE_PATIENCE + self.allowance(&[node]));
+        self.0.slow_drives.observe(node, call)
     }
 
     /// At least three successes, and those that come soon after.

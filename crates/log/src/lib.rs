@@ -18,6 +18,7 @@ mod recalls;
 mod record;
 mod roster;
 mod salvage;
+mod slow_drives;
 mod stopped;
 mod takeover;
 #[cfg(test)]
@@ -43,6 +44,7 @@ use recalls::Recalls;
 use record::Generation;
 pub use record::{Mark, Payload};
 pub use salvage::Salvage;
+use slow_drives::SlowDrives;
 pub use stopped::{Stopped, Unreplayable};
 use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};
@@ -51,7 +53,7 @@ pub use writer::{Deposed, Writer};
 
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long a keeper that is alive gets for an answer that follows a sync.
+/// How long a keeper that is alive gets for an answer that follows a sync, unless its drive is known to be slow.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(8);
 /// How many of a node's logs move to its own keepers at once. Each such move copies a tail.
 const FOLLOWS_AT_ONCE: usize = 2;
@@ -75,6 +77,7 @@ struct Inner {
     abandoned: Hints<Abandonment>,
     writers: Writers,
     stopped: stopped::StoppedLogs,
+    slow_drives: Rc<SlowDrives>,
     appender: Appender,
     confirmer: Rc<Confirmer>,
     recalls: Recalls,
@@ -87,6 +90,7 @@ impl Logs {
     pub fn new(peers: Peers, life: Life) -> Self {
         let inner = Rc::new(Inner {
             appender: Appender::start(&peers),
+            slow_drives: SlowDrives::new(&peers),
             confirmer: Confirmer::start(&peers),
             writers: Writers::default(),
             stopped: Default::default(),
@@ -129,17 +133,43 @@ impl Logs {
     }
 
     /// For a call that is answered after a sync. A slow drive is waited for, since another try would only need
-    /// another sync. A node that answers nothing, or is known to be sick, is given up after `patience`.
+    /// another sync. A node that answers nothing, or is sick and finishes no syncs, is given up after `patience`.
     fn call_synced<C: Call>(
         &self,
         node: NodeId,
         request: C,
         patience: Duration,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
-        let peers = self.peers().clone();
-        let limit = if peers.view().sickness(node).is_some() { patience } else { SYNC_TIMEOUT };
-        let call = peers.call_reliably(node, request, limit);
-        race(call, Box::pin(async move { Err(peers.until_silent(node, patience).await) }))
+        let limit = if self.peers().view().sickness(node).is_some() { patience } else { SYNC_TIMEOUT };
+        self.call_drive(node, request, limit, patience)
+    }
+
+    /// For a call that needs the node's drive. It has `limit`, and more if that is slow, unless the node answers
+    /// nothing at all for `silence`.
+    fn call_drive<C: Call>(
+        &self,
+        node: NodeId,
+        request: C,
+        limit: Duration,
+        silence: Duration,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
+        let (peers, slow_drives) = (self.peers().clone(), self.0.slow_drives.clone());
+        let call = peers.call_reliably(node, request, limit + slow_drives.allowance(node));
+        let silent = async move {
+            loop {
+                let error = peers.until_silent(node, silence).await;
+                // Pings may queue behind calls that wait for a slow drive, whose node is then heard by another lane.
+                if slow_drives.allowance(node).is_zero() {
+                    return Err(error);
+                }
+            }
+        };
+        self.0.slow_drives.observe(node, race(call, Box::pin(silent)))
+    }
+
+    /// How much longer than usual to wait for something that may need the drives of all these nodes.
+    fn allowance(&self, nodes: &[NodeId]) -> Duration {
+        nodes.iter().map(|&node| self.0.slow_drives.allowance(node)).max().unwrap_or_default()
     }
 
     fn saw(&self, generation: Generation) {

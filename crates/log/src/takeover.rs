@@ -212,8 +212,11 @@ impl Logs {
     async fn fetch_mark(&self, log: LogId, answers: &Answers) -> Result<Mark, TakeoverError> {
         let marks = answers.by_node.iter().filter_map(|(&node, s)| Some((node, s.holdings.as_ref()?.mark?)));
         let highest = marks.clone().map(|(_, through)| through).max().ok_or(TakeoverError::Unavailable)?;
-        for (node, _) in marks.filter(|&(_, through)| through == highest) {
-            if let Ok(Some(mark)) = self.peers().call(node, ReadMark(log), PATIENCE).await
+        let mut sources: Nodes =
+            marks.filter(|&(_, through)| through == highest).map(|(node, _)| node).collect();
+        sources.sort_by_key(|&node| self.allowance(&[node]));
+        for node in sources {
+            if let Ok(Some(mark)) = self.call_drive(node, ReadMark(log), PATIENCE, PATIENCE).await
                 && mark.through() >= highest
                 && is_storable_mark(&mark)
             {
@@ -275,7 +278,9 @@ impl Logs {
                     let recall = Recall { log, positions: had.map(|wanted| wanted.held.position).collect() };
                     recalls.push(async move {
                         let _permit = permit;
-                        self.peers().call_while_alive(source, recall, RECALL_PATIENCE, PATIENCE).await
+                        let limit = RECALL_PATIENCE + self.allowance(&[source]);
+                        let call = self.peers().call_while_alive(source, recall, limit, PATIENCE);
+                        self.0.slow_drives.observe(source, call).await
                     });
                     continue;
                 }

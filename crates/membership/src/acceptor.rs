@@ -97,6 +97,7 @@ impl Node {
         epoch: Stamp,
         voter: NodeId,
         step: Step,
+        is_repeat: bool,
     ) -> Answer {
         if epoch.number > self.ledger().number {
             self.fetch(from).await;
@@ -106,7 +107,7 @@ impl Node {
         }
         let is_news = |ballot: &Ballot| *ballot >= self.acceptor.borrow().promised;
         if let Some(ballot) = step.ballot().filter(|it| epoch == self.ledger().stamp() && is_news(it)) {
-            self.stand_back(ballot.round);
+            if is_repeat { self.leave_floor_to_slow_round() } else { self.stand_back(ballot.round) }
         }
         self.vote(epoch, &step).await
     }

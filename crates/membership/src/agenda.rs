@@ -92,6 +92,12 @@ impl Agenda {
         self.petitions.insert((from.node, order), Petition { seen: from.stamp.number, wish, at });
     }
 
+    /// A round that began with this order has been so slow that its sender may have stopped asking.
+    pub fn renew_order(&mut self, id: u64, now: Instant) {
+        let orders = self.petitions.iter_mut().filter(|((_, order), _)| *order == Some(id));
+        orders.for_each(|(_, petition)| petition.at = now);
+    }
+
     fn expire(&mut self, now: Instant) {
         self.reports.retain(|_, report| now - report.at < REPORT_KEPT);
         self.petitions.retain(|_, petition| now - petition.at < WISH_KEPT);

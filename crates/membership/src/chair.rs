@@ -14,8 +14,8 @@ use kelpie_types::NodeId;
 use crate::acceptor::Ballot;
 use crate::draft::Draft;
 use crate::ledger::{Delta, Ledger};
-use crate::node::Node;
-use crate::round::{Round, RoundError};
+use crate::node::{CALL_LIMIT, Node};
+use crate::round::{Round, RoundError, SYNC_TIMEOUT};
 use crate::wire::{Answer, Sender, Wish};
 
 /// How long a voter holds a wish's call, so that the reply can bring news of the epoch that grants it.
@@ -62,6 +62,11 @@ impl Node {
         self.agenda.borrow_mut().quiet_until = self.now() + pause;
     }
 
+    /// A rival would only make the slow voter start its sync again. The pause lasts until the step's next repeat.
+    pub fn leave_floor_to_slow_round(&self) {
+        self.agenda.borrow_mut().quiet_until = self.now() + SYNC_TIMEOUT + CALL_LIMIT;
+    }
+
     /// Runs a round whenever there is something to decide, and it is this voter's turn.
     pub async fn chair(self: Rc<Self>) {
         let rt = &self.env.rt;
@@ -79,8 +84,13 @@ impl Node {
             if epoch != ledger.number {
                 (epoch, outbid) = (ledger.number, Ballot::default());
             }
-            let order = self.agenda.borrow().next_order(&ledger).map(|(_, request)| request.clone());
-            let draft = |met: &[_]| self.agenda.borrow_mut().propose(&ledger, rt.now(), met).delta;
+            let (id, order) =
+                self.agenda.borrow().next_order(&ledger).map(|(id, it)| (id, it.clone())).unzip();
+            let draft = |met: &[_]| {
+                let mut agenda = self.agenda.borrow_mut();
+                id.inspect(|&id| agenda.renew_order(id, rt.now()));
+                agenda.propose(&ledger, rt.now(), met).delta
+            };
             // A round may wait seconds for calls that were lost, while the next epoch's wishes come here.
             let overtaken = async {
                 self.changed.until(|| (self.ledger().number > ledger.number).then_some(())).await;

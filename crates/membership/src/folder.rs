@@ -210,6 +210,10 @@ impl Saver {
         self.progress.notify();
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.saved.get() < self.requested.get()
+    }
+
     /// Waits until all that was requested so far is durable.
     pub async fn settled(&self) {
         let wanted = self.requested.get();

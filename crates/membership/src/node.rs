@@ -238,8 +238,11 @@ impl Node {
             Ask::Probe { call_back, .. } => {
                 Answer::Probed(!call_back || self.send_probe(from.node, &from.address, false).await)
             }
+            Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,
-            Ask::Vote { epoch, voter, step } => self.take_step(&from.address, epoch, voter, step).await,
+            Ask::Vote { epoch, voter, step, is_repeat } => {
+                self.take_step(&from.address, epoch, voter, step, is_repeat).await
+            }
         }
     }
 }

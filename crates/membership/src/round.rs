@@ -2,12 +2,14 @@
 //!
 //! `crates/model/src/epochs` has the same rules, and shows what goes wrong without each.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use kelpie_env::Address;
+use kelpie_env::{Address, race};
 use kelpie_epoch::Member;
 use kelpie_types::{Incarnation, NodeId};
 
@@ -19,7 +21,7 @@ use crate::quorum::{Vote, could_be_quorum, is_quorum};
 use crate::wire::{Answer, Ask, Envelope};
 
 /// For calls that wait for a sync.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(4);
+pub const SYNC_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often a step is sent to a voter that doesn't answer. All the copies fit in the shortest step.
 const COPIES_MAX: u32 = 4;
 const RESEND_INTERVAL: Duration = CALL_LIMIT.checked_div(COPIES_MAX).unwrap();
@@ -67,6 +69,8 @@ struct Voter {
     is_given_up: bool,
     /// Who answered the probe.
     met: Vec<Speaker>,
+    /// What that answer counted as.
+    probed: Vote,
     vote: Vote,
 }
 
@@ -97,6 +101,9 @@ impl Voter {
             Speaker::Successor(_) if was_met && self.vote == Vote::Silent => Vote::Gone,
             _ => self.vote,
         };
+        if matches!(step, Step::Probe) {
+            self.probed = self.vote;
+        }
     }
 }
 
@@ -115,6 +122,7 @@ impl Round {
                 addresses,
                 is_given_up: given_up.contains(&id),
                 met: Vec::new(),
+                probed: Vote::Silent,
                 vote: Vote::Silent,
             }
         };
@@ -129,7 +137,7 @@ impl Round {
 
     /// Whether the voters could decide something now. Any node may ask.
     pub async fn probe(&mut self) -> Result<(), RoundError> {
-        self.ask_voters(&Step::Probe, CALL_LIMIT).await
+        self.ask_voters(&Step::Probe, CALL_LIMIT, false).await
     }
 
     /// Gives the decision, which is an earlier round's proposal if that may have been decided.
@@ -143,13 +151,13 @@ impl Round {
         self.probe().await?;
         let round = self.highest_promised.max(outbid).round + 1;
         let ballot = Ballot { round, nonce: self.node.env.rt.random() };
-        self.ask_voters(&Step::Prepare(ballot), SYNC_TIMEOUT).await?;
+        self.take_synced_step(&Step::Prepare(ballot)).await?;
         let delta = match self.highest_accepted.take() {
             Some(earlier) => earlier.delta,
             None => Rc::new(draft(&self.incarnations())),
         };
         assert_eq!(delta.parent, self.ledger.stamp(), "a proposal was made for another epoch");
-        self.ask_voters(&Step::Accept(Proposal { ballot, delta: delta.clone() }), SYNC_TIMEOUT).await?;
+        self.take_synced_step(&Step::Accept(Proposal { ballot, delta: delta.clone() })).await?;
         Ok(delta)
     }
 
@@ -174,14 +182,49 @@ impl Round {
         !self.ledger.is_established || is_one_given_up || are_all_confirmed
     }
 
+    /// A new round would need new syncs, which a slow drive would again be too late with. So the step is repeated,
+    /// which needs none, for as long as it lacks only voters that say they are waiting for their drives.
+    async fn take_synced_step(&mut self, step: &Step) -> Result<(), RoundError> {
+        let (node, ledger) = (self.node.clone(), self.ledger.clone());
+        let mut is_repeat = false;
+        loop {
+            let saving = RefCell::new(Vec::new());
+            let inquiry = async {
+                node.env.rt.sleep(SYNC_TIMEOUT - CALL_LIMIT).await;
+                let inquiries = ledger.voters.iter().filter_map(|&id| ledger.member(id)).map(async |voter| {
+                    if node.is_saving(voter).await {
+                        saving.borrow_mut().push(voter.id);
+                    }
+                });
+                join_all(inquiries).await;
+                std::future::pending().await
+            };
+            let outcome = race(self.ask_voters(step, SYNC_TIMEOUT, is_repeat), inquiry).await;
+            let is_on_its_way = |voter: &Voter| saving.borrow().contains(&voter.member.id);
+            let expected = self.voters.iter().map(|it| if is_on_its_way(it) { it.probed } else { it.vote });
+            is_repeat = matches!(outcome, Err(RoundError::NoQuorum(_)))
+                && is_quorum(&expected.collect::<Vec<_>>(), self.is_confirmed());
+            if !is_repeat {
+                return outcome;
+            }
+        }
+    }
+
     /// Ends at the first quorum. The timeout only ever ends a round without one.
-    async fn ask_voters(&mut self, step: &Step, timeout: Duration) -> Result<(), RoundError> {
+    async fn ask_voters(
+        &mut self,
+        step: &Step,
+        timeout: Duration,
+        is_repeat: bool,
+    ) -> Result<(), RoundError> {
         let mut calls = FuturesUnordered::new();
         for (index, voter) in self.voters.iter_mut().enumerate() {
             voter.vote = if voter.is_given_up { Vote::Gone } else { Vote::Silent };
             for address in voter.addresses.clone() {
                 let (node, ledger, member) = (self.node.clone(), self.ledger.clone(), voter.member.clone());
-                calls.push(async move { (index, node.call_voter(&ledger, &member, &address, step).await) });
+                calls.push(async move {
+                    (index, node.call_voter(&ledger, &member, &address, step, is_repeat).await)
+                });
             }
         }
         let rt = self.node.env.rt.clone();
@@ -228,6 +271,15 @@ impl Round {
 }
 
 impl Node {
+    /// Whether the voter answers, and is waiting for its drive.
+    async fn is_saving(self: &Rc<Self>, voter: &Member) -> bool {
+        if voter.id == self.identity.node {
+            return self.saver.is_busy();
+        }
+        let reply = self.ask_repeatedly(&self.address_of(voter), Ask::IsSaving).await;
+        reply.is_some_and(|reply| reply.from.node == voter.id && matches!(reply.body, Answer::Saving(true)))
+    }
+
     /// A round may need every voter's answer to each of its steps, so one lost message mustn't end it.
     async fn ask_repeatedly(self: &Rc<Self>, at: &Address, ask: Ask) -> Option<Envelope<Answer>> {
         let mut copies = FuturesUnordered::new();
@@ -246,13 +298,14 @@ impl Node {
         voter: &Member,
         at: &Address,
         step: &Step,
+        is_repeat: bool,
     ) -> Reply {
         let epoch = ledger.stamp();
         let (from, answer) = if voter.id == self.identity.node {
             let answer = self.vote(epoch, step).await;
             (self.sender(), answer)
         } else {
-            let ask = Ask::Vote { epoch, voter: voter.id, step: step.clone() };
+            let ask = Ask::Vote { epoch, voter: voter.id, step: step.clone(), is_repeat };
             let Some(reply) = self.ask_repeatedly(at, ask).await else { return Reply::Silent };
             (reply.from, reply.body)
         };

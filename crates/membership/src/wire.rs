@@ -60,17 +60,22 @@ pub enum Ask {
         epoch: Stamp,
         voter: NodeId,
         step: Step,
+        /// The proposer is going through the step again, for the sake of a voter with a slow drive.
+        is_repeat: bool,
     },
+    /// To a voter that is late with a step.
+    IsSaving,
 }
 
 impl Ask {
     /// The others say something about the direct link, or about the sender's side of a partition.
     pub fn may_be_relayed(&self) -> bool {
-        matches!(self, Self::Fetch | Self::Wish(_) | Self::Vote { .. })
+        matches!(self, Self::Fetch | Self::Wish(_) | Self::Vote { .. } | Self::IsSaving)
     }
 
     pub fn lane(&self) -> Lane {
-        if matches!(self, Self::Probe { .. }) { Lane::Probe } else { Lane::Control }
+        // Votes that wait for a slow drive may fill the control lane.
+        if matches!(self, Self::Probe { .. } | Self::IsSaving) { Lane::Probe } else { Lane::Control }
     }
 }
 
@@ -110,6 +115,8 @@ pub enum Answer {
     /// The encoded reply, if the relay got one.
     Relayed(Option<Bytes>),
     Refused(String),
+    /// Whether it is waiting for its drive.
+    Saving(bool),
     Vote {
         incarnation: Incarnation,
         is_on_copy: bool,

@@ -28,6 +28,7 @@ pub enum Kind {
     Point = 18,
     IsWriting = 19,
     ListRecords = 28,
+    DriveTime = 24,
 
     Read = 30,
     Merge = 31,

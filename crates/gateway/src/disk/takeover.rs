@@ -49,7 +49,22 @@ impl Disk {
         self.acquire_by(Takeover::Ordinary)
     }
 
+    /// A takeover outlives its caller. With a slow keeper it may take longer than any caller waits, and each
+    /// would otherwise start it again.
     async fn acquire_by(self: &Rc<Self>, takeover: Takeover) -> Result<Rc<Session>, TakeoverError> {
+        if let Some(session) = self.live_session() {
+            return Ok(session);
+        }
+        // One that finds a takeover under way begins none, and so needs no task.
+        if takeover == Takeover::Ordinary && self.takeover.try_lock().is_err() {
+            return self.take_over(takeover).await;
+        }
+        let (this, (sender, outcome)) = (self.clone(), futures::channel::oneshot::channel());
+        self.gateway.rt().spawn(async move { _ = sender.send(this.take_over(takeover).await) });
+        outcome.await.unwrap_or(Err(TakeoverError::Unavailable))
+    }
+
+    async fn take_over(self: &Rc<Self>, takeover: Takeover) -> Result<Rc<Session>, TakeoverError> {
         if let Some(session) = self.live_session() {
             return Ok(session);
         }

@@ -27,7 +27,7 @@ impl Keeper {
             standing.promised.round = u64::MAX;
         }
         if ask.durable || standing.holdings.is_some() {
-            self.wal.sync().await;
+            self.sync().await;
         }
         standing
     }
@@ -83,7 +83,7 @@ impl Keeper {
             tenure
         };
         self.touch(install.log);
-        self.wal.sync().await;
+        self.sync().await;
         Ok(self.seat(tenure))
     }
 
@@ -128,7 +128,7 @@ impl Keeper {
             kept.store_roster(&self.wal, roster);
         })?;
         self.touch(authority.log);
-        self.wal.sync().await;
+        self.sync().await;
         Ok(())
     }
 
@@ -136,7 +136,7 @@ impl Keeper {
         let _permit = self.bulk_limit.admit(&append, self.peers.rt()).await;
         let replies: Vec<_> = append.logs.into_iter().map(|log| self.accept(from, log)).collect();
         if replies.iter().any(Result::is_ok) {
-            self.wal.sync().await;
+            self.sync().await;
         }
         replies
     }

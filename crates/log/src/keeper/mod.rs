@@ -20,14 +20,16 @@ use bytes::Bytes;
 pub use contents::{KeptLog, KnownRoster, Tenure};
 use kelpie_env::Instant;
 use kelpie_peers::Peers;
-use kelpie_types::{Incarnation, Life, LogId, Position};
+use kelpie_types::{Incarnation, Life, LogId, NodeId, Position};
 use kelpie_wal::{Recovered, Wal};
 use kept::Kept;
 use loading::Loaded;
 pub use report::KeeperReport;
 
+use crate::messages::AskDriveTime;
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Seat, Stamp};
+use crate::slow_drives::DriveTime;
 
 /// Answers writers for as long as it lives.
 pub struct Keeper {
@@ -38,6 +40,7 @@ pub struct Keeper {
     /// Part of every seat's tenure. Drawing a new one says of all logs at once that some of each may be lost.
     damage_id: u64,
     wal: Wal,
+    drive_time: DriveTime,
     bulk_limit: BulkLimit,
     started: Instant,
     logs: RefCell<BTreeMap<LogId, Kept>>,
@@ -65,6 +68,7 @@ impl Keeper {
             started_on_copy,
             damage_id,
             wal,
+            drive_time: DriveTime::default(),
             bulk_limit: BulkLimit::default(),
             to_examine: RefCell::new(logs.keys().copied().collect()),
             logs: RefCell::new(logs),
@@ -80,6 +84,7 @@ impl Keeper {
         peers.serve(&keeper, Self::list_records);
         peers.serve(&keeper, Self::point);
         peers.serve(&keeper, Self::dismiss);
+        peers.serve(&keeper, Self::tell_drive_time);
         keeper
     }
 
@@ -102,6 +107,14 @@ impl Keeper {
         if self.logs.borrow_mut().remove(&log).is_some() {
             self.wal.remove(log, Position::ZERO..=Position(u64::MAX));
         }
+    }
+
+    async fn sync(&self) {
+        self.drive_time.measure(self.peers.rt(), self.wal.sync()).await;
+    }
+
+    async fn tell_drive_time(self: Rc<Self>, _: NodeId, _: AskDriveTime) -> u32 {
+        self.drive_time.lately(self.peers.rt().now()).as_millis().try_into().unwrap_or(u32::MAX)
     }
 
     fn seat(&self, tenure: u64) -> Seat {

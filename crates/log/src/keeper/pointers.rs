@@ -58,7 +58,7 @@ impl Keeper {
             self.retire(log, roster);
         }
         let known = self.logs.borrow().get(&log).and_then(|kept| Some(kept.duty.roster.as_ref()?.stamp));
-        self.wal.sync().await;
+        self.sync().await;
         known >= Some(version)
     }
 

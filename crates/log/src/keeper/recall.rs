@@ -25,7 +25,7 @@ impl Keeper {
         });
         let (positions, stubs): (Vec<_>, Vec<_>) =
             fitting.filter_map(|&position| Some((position, stub_at(position)?))).unzip();
-        let bodies = self.wal.read_all(log, &positions).await;
+        let bodies = self.drive_time.measure(self.peers.rt(), self.wal.read_all(log, &positions)).await;
         let records = positions.into_iter().zip(stubs).zip(bodies).filter_map(|((position, stub), body)| {
             let payload = Payload { head: stub.head, body: self.check(Key { log, position }, body)? };
             // The body may be of a record that replaced this one during the read.
@@ -40,7 +40,8 @@ impl Keeper {
         loop {
             let mut head = head_now()?;
             let key = Key { log, position: MARK };
-            let state = self.check(key, self.wal.read(key).await)?;
+            let state =
+                self.check(key, self.drive_time.measure(self.peers.rt(), self.wal.read(key)).await)?;
             if head_now()?.through == head.through {
                 if broken(Rule::ReportLastPosition) {
                     head.through.0 = u64::MAX;

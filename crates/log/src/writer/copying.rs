@@ -18,7 +18,7 @@ impl Shared {
     pub(super) async fn restore_copies(self: &Rc<Self>) -> Result<bool, Deposed> {
         let mut next = 0;
         loop {
-            let usable = self.state.borrow().members.those(Member::is_usable);
+            let usable = self.state.borrow().counted_on();
             let Some(step) = self.state.borrow().next_to_copy(next, usable) else { return Ok(true) };
             self.send(step.clone(), Errand::Copy, |entry| entry.held & usable);
             let is_awaited = |state: &State, at| {
@@ -34,6 +34,14 @@ impl Shared {
 }
 
 impl State {
+    /// The members that are up. A move that can't be finished without one that is down counts on that one too, since
+    /// it may only have a slow drive.
+    fn counted_on(&self) -> Bits {
+        let up = self.members.those(Member::is_usable);
+        let needs_more = self.quorum.alone.is_some() && !self.quorum.is_met(up, &self.members);
+        if needs_more { self.members.those(|member| !member.gone) } else { up }
+    }
+
     /// A record that has been trimmed lacks nothing.
     fn lacks_copies(&self, position: u64, usable: Bits) -> bool {
         let entry = self.tail.get(Position(position));

@@ -156,6 +156,6 @@ impl Writer {
         limit: Duration,
         step: impl Future<Output = Result<(), Deposed>>,
     ) -> Result<(), Deposed> {
-        self.shared.rt().timeout(limit, step).await.unwrap_or(Err(Deposed))
+        self.shared.within(limit, step).await.unwrap_or(Err(Deposed))
     }
 }

@@ -266,7 +266,7 @@ impl Shared {
     /// Waits a limited time for `condition`, and says whether it came true.
     async fn step(&self, condition: impl Fn(&State) -> bool) -> Result<bool, Deposed> {
         let either = race(self.until(&self.seating, &condition), self.until(&self.progress, &condition));
-        self.rt().timeout(STEP_MAX, either).await.map_or(Ok(false), |result| result.map(|()| true))
+        self.within(STEP_MAX, either).await.map_or(Ok(false), |result| result.map(|()| true))
     }
 }
 

@@ -1,7 +1,9 @@
 //! What a writer's handle and tasks have in common, and how its turn ends.
 
 use std::cell::{OnceCell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_env::{Rt, Signal};
 use kelpie_epoch::{Nodes, View};
@@ -13,10 +15,14 @@ use super::following::Pointer;
 use super::members::{Member, Members, Quorum};
 use super::tail::Tail;
 use super::waiters::Waiters;
-use crate::Logs;
 use crate::messages::{Authority, Dismiss, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
 use crate::roster::{Roster, Seat, quorum_size};
+use crate::slow_drives::SlowDrives;
+use crate::{Logs, PATIENCE};
+
+/// The most calls in a row that a step waits for. START may need a newcomer to be installed, briefed and sent it.
+const CALLS_PER_STEP: u32 = 3;
 
 pub(crate) struct Shared {
     pub(super) logs: Logs,
@@ -100,6 +106,24 @@ impl Shared {
             if condition(&state) { Some(Ok(())) } else { state.deposed.then_some(Err(Deposed)) }
         })
         .await
+    }
+
+    pub(crate) fn slow_drives(&self) -> Rc<SlowDrives> {
+        self.logs.0.slow_drives.clone()
+    }
+
+    /// Gives a step that needs the keepers' drives `limit`, and more for as long as one of them is known to be slow.
+    pub(super) async fn within<T>(&self, limit: Duration, step: impl Future<Output = T>) -> Option<T> {
+        let (began, mut step) = (self.rt().now(), pin!(step));
+        let mut wait = limit;
+        while !wait.is_zero() {
+            if let Ok(outcome) = self.rt().timeout(wait, step.as_mut()).await {
+                return Some(outcome);
+            }
+            let allowance = CALLS_PER_STEP * self.logs.allowance(&self.state.borrow().roster.nodes());
+            wait = (limit + allowance).saturating_sub(self.rt().now() - began).min(PATIENCE);
+        }
+        None
     }
 
     pub(super) fn append(&self, kind: RecordKind, payload: Payload) -> Position {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use kelpie_env::{Bounds, race};
 use kelpie_fake::Filter;
-use kelpie_front::CacheMode;
+use kelpie_front::{CacheMode, ClusterCommand, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -61,11 +62,120 @@ fn disks_open_with_one_slow_drive_of_three() {
     on_three_hosts(SYNCS_IN_3800_MS);
 }
 
-// Known issue: bug 48.
 #[test]
-#[should_panic(expected = "no disk opens: [Up, Up, Up, Up, Up]")]
 fn disks_open_after_a_power_cut_with_a_drive_that_is_almost_slow_enough_to_be_marked_down() {
     after_a_power_cut(SYNCS_IN_5000_MS);
+}
+
+#[test]
+fn disks_open_after_a_power_cut_with_a_drive_that_is_slow_enough_to_be_marked_down() {
+    after_a_power_cut(secs(6));
+}
+
+#[test]
+fn three_hosts_write_and_open_with_syncs_of_many_seconds() {
+    [4, 5, 6].into_iter().for_each(|sync_seconds| on_three_hosts(secs(sync_seconds) / 2));
+}
+
+#[test]
+fn a_takeover_that_needs_longer_than_a_request_may_wait_serves_the_next_try() {
+    for sync_seconds in [7, 10] {
+        Cluster::simulate(1, Layout::of(3), async |cluster| {
+            write_block(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 0, 1).await;
+            cluster.sleep(2 * QUIET).await;
+            let latency = secs(sync_seconds) / 2;
+            cluster.machine(2).drive().set_latency(latency..=latency);
+            for _ in 0..6 {
+                if let Ok(guest) = cluster.server(1).open("disk").await {
+                    return assert_eq!(read_number(&guest, 0).await, 1, "wrong answer");
+                }
+            }
+            panic!("no disk opens with syncs of {sync_seconds} s");
+        });
+    }
+}
+
+/// Of the log's four keepers one is emptied, so its old set has no quorum without the one that is out.
+#[test]
+fn a_log_moves_off_a_slow_keeper_that_it_needs_and_that_is_out() {
+    Cluster::simulate(1, Layout { repair_after: secs(8), ..Layout::of(4) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let writing = async {
+            loop {
+                let _ = guest.write(0, block(1)).await;
+                cluster.sleep(Duration::from_millis(200)).await;
+            }
+        };
+        let trouble = async {
+            cluster.machine(2).drive().set_latency(secs(5)..=secs(5));
+            while cluster.server(0).status().await.unwrap().nodes[2].state == NodeState::Up {
+                cluster.sleep(Duration::from_millis(200)).await;
+            }
+            cluster.destroy(3);
+            cluster.start(3);
+            cluster.sleep(2 * RECOVERY).await;
+            assert_eq!(cluster.server(0).status().await.unwrap().problems, [""; 0]);
+        };
+        race(trouble, writing).await;
+        assert_eq!(read_number(&guest, 0).await, 1);
+    });
+}
+
+/// Asks for the status once a second, while a restart has every log taken over beside a slow keeper.
+fn watch_takeovers_beside_a_slow_keeper(bounds: Bounds) {
+    Cluster::simulate(1, Layout { bounds, ..Layout::of(3) }, async |cluster| {
+        cluster.machine(2).drive().set_latency(SYNCS_IN_5000_MS..=SYNCS_IN_5000_MS);
+        (0..2).for_each(|index| cluster.start(index));
+        for _ in 0..90 {
+            cluster.sleep(secs(1)).await;
+            let Some(server) = cluster.try_server(0) else { continue };
+            let status = server.status().await.unwrap();
+            assert!(status.nodes[2].reporting, "a slow node seems silent: {:?}", status.problems);
+        }
+    });
+}
+
+// Known issue: bug 186.
+#[test]
+#[should_panic(expected = "a slow node seems silent")]
+fn a_slow_keeper_still_reports_with_more_logs_than_its_lane_has_places() {
+    watch_takeovers_beside_a_slow_keeper(Bounds { requests_per_peer: 8, long_calls: 1, ..Bounds::STANDARD });
+}
+
+#[test]
+fn control_with_the_standard_lane() {
+    watch_takeovers_beside_a_slow_keeper(Bounds::STANDARD);
+}
+
+/// Every epoch needs all three votes, and a newcomer's is the only way in.
+#[test]
+fn a_host_joins_three_of_which_one_has_a_slow_drive() {
+    for sync_seconds in [3, 5, 12] {
+        Cluster::simulate(1, Layout::of(3), async |cluster| {
+            let latency = secs(sync_seconds) / 2;
+            cluster.machine(2).drive().set_latency(latency..=latency);
+            cluster.start(cluster.add(3));
+            cluster.sleep(secs(20 * sync_seconds)).await;
+            let status = cluster.server(0).status().await.unwrap();
+            assert_eq!(status.nodes.len(), 4, "syncs of {sync_seconds} s: {:?}", status.problems);
+        });
+    }
+}
+
+/// Its logs can move only with the slow keeper's help, since they have no others but the one that is leaving.
+#[test]
+fn a_host_is_drained_beside_one_with_a_slow_drive() {
+    Cluster::simulate(1, Layout::of(4), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        cluster.machine(2).drive().set_latency(SYNCS_IN_3800_MS..=SYNCS_IN_3800_MS);
+        let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
+        assert_eq!(cluster.server(0).administer(drain).await, Some(Ok(())));
+        cluster.sleep(secs(120)).await;
+        let status = cluster.server(0).status().await.unwrap();
+        assert_eq!(status.nodes[3].logs, 0, "{:?}", status.problems);
+        assert_eq!(read_number(&guest, 0).await, 1);
+    });
 }
 
 #[test]

@@ -1,0 +1,97 @@
+//! Time limits that grow with the time that a keeper's drive takes.
+//!
+//! Each try of a fence, an append or a move needs new syncs, so under any fixed limit there is a drive that is just
+//! too slow ever to be heard. So a keeper times its drive, and whoever finds it late asks for that time, and allows
+//! for it. Only operations that have ended count: a dead node, or a hung drive, is given up as soon as ever.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{Instant, Rt};
+use kelpie_peers::Peers;
+use kelpie_types::{Map, NodeId};
+
+use crate::PATIENCE;
+use crate::messages::AskDriveTime;
+
+/// Every fixed limit has room for a few operations that are quicker than this.
+const SLOW: Duration = Duration::from_millis(250);
+/// A call may wait for the sync that is under way, and then for its own, and neither need be as quick as the last.
+const OPERATIONS_ALLOWED: u32 = 3;
+/// An operation is remembered for this many times as long as it took.
+const MEMORY_FACTOR: u32 = 4;
+const ASK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The longest that a keeper has lately waited for its drive.
+#[derive(Default)]
+pub(crate) struct DriveTime {
+    longest: Cell<Duration>,
+    remembered_until: Cell<Instant>,
+}
+
+impl DriveTime {
+    pub async fn measure<T>(&self, rt: &Rt, operation: impl Future<Output = T>) -> T {
+        let began = rt.now();
+        let outcome = operation.await;
+        let now = rt.now();
+        let took = now - began;
+        if took >= SLOW.max(self.lately(now) / 2) {
+            self.longest.set(took);
+            self.remembered_until.set(now + took * MEMORY_FACTOR);
+        }
+        outcome
+    }
+
+    pub fn lately(&self, now: Instant) -> Duration {
+        if now < self.remembered_until.get() { self.longest.get() } else { Duration::ZERO }
+    }
+}
+
+/// What this node has heard from the keepers that it has found late.
+pub(crate) struct SlowDrives {
+    peers: Peers,
+    /// Each is asked again and again, until it is quick or silent.
+    times: RefCell<Map<NodeId, Duration>>,
+}
+
+impl SlowDrives {
+    pub fn new(peers: &Peers) -> Rc<Self> {
+        Rc::new(Self { peers: peers.clone(), times: RefCell::default() })
+    }
+
+    /// How much longer than usual to wait for something that needs this node's drive.
+    pub fn allowance(&self, node: NodeId) -> Duration {
+        self.times.borrow().get(&node).map_or(Duration::ZERO, |&time| time * OPERATIONS_ALLOWED)
+    }
+
+    /// Waits for a call that needs the node's drive, and asks after that drive if the call was late.
+    pub fn observe<F: Future>(
+        self: &Rc<Self>,
+        node: NodeId,
+        call: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        let (this, began) = (self.clone(), self.peers.rt().now());
+        async move {
+            let outcome = call.await;
+            this.note_call(node, this.peers.rt().now() - began);
+            outcome
+        }
+    }
+
+    /// The same, for a call that has ended.
+    pub fn note_call(self: &Rc<Self>, node: NodeId, took: Duration) {
+        if took >= PATIENCE && !self.times.borrow().contains_key(&node) {
+            self.times.borrow_mut().insert(node, Duration::ZERO);
+            self.peers.rt().spawn(self.clone().follow(node));
+        }
+    }
+
+    async fn follow(self: Rc<Self>, node: NodeId) {
+        while let Ok(millis @ 1..) = self.peers.call_untimed(node, AskDriveTime, 2 * PATIENCE).await {
+            self.times.borrow_mut().insert(node, Duration::from_millis(millis.into()));
+            self.peers.rt().sleep(ASK_INTERVAL).await;
+        }
+        self.times.borrow_mut().remove(&node);
+    }
+}

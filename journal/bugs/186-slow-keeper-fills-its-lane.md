@@ -1,0 +1,25 @@
+# Bug 186: a slow keeper with very many logs being taken over seems silent
+
+Status: open.
+
+Known issue: if more calls wait for one node's slow drive than its control lane has places (1,024 from each peer), it seems silent, its logs' takeovers may keep failing, and `status` may advise removing it. Check its drive before you do.
+
+## How it showed
+
+In the swarm's seeds with scaled-down bounds, where a lane has 8 to 32 places, and one drive's syncs take 5 s. For five minutes shards had no owner, and `status` said "not answering" of a node that ran. It hasn't been seen with the standard bounds.
+
+## Cause
+
+Fences, briefs, installs and votes keep their places in the control lane until their syncs end. Pings, reports and the first step of a takeover queue behind them, and time out.
+
+## What was tried
+
+The questions that [bug 48](48-slow-keeper.md) added were moved to the probe lane, and a node that answers those is no longer given up for unanswered pings. That wasn't enough. Calls that wait for a drive need a lane, or a share of one, of their own.
+
+## Cost
+
+None.
+
+## Tests
+
+`slow_keepers::a_slow_keeper_still_reports_with_more_logs_than_its_lane_has_places` is expected to fail, and has a control. In seeds with scaled-down bounds the swarm mends a slow drive with the episode's other faults, and doesn't wait for service first.
