@@ -194,3 +194,10 @@ After a power cut, every disk then waited for them. The scenarios can't find thi
 
 Other probes found what the documents say. `check` read each copy once though two clones shared it, and `--quick` read nothing. Flipped bits on two hosts failed a check, and `--repair` mended them.
 With the drives of three hosts emptied, `status` named the harmed disks, and an export failed rather than give zeros.
+
+## Cached writes in every trial
+
+Once only reservations cached writes, just three scenarios of the short pass met any. Every trial that has no reserved disks of its own now gets two more disks, reserved and `writeback` (`--caching`).
+
+At 6fbfada `casualties` in mode `chores` with `--reserved 3`, seed 610003, blamed a refused `detach` without `--force` on a node that was gone for good. That refusal is right, so the scheduler now forces such a detach
+at once, and the checker is unchanged. The seed doesn't fix the timing, and in one run each it passed both before and after the change.

@@ -144,7 +144,7 @@ fn record(options: Record) -> Result<bool> {
     };
     let binary = std::fs::canonicalize(&options.kelpie).map_err(at(&options.kelpie))?;
     let kelpie = Kelpie { binary, secret_file, members: nodes.into() };
-    let wants_reservations = options.load.reserved > 0;
+    let wants_reservations = options.load.reserved + options.load.caching > 0;
     let recorder = Recorder::new(Journal::create(&options.history)?, kelpie, options.load);
     if wants_reservations {
         recorder.journal.log(Event::Needed("disk attach".into()));

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::batch::Options;
 use crate::record::UNLIMITED_RATE;
 
+const CACHING_DISKS: usize = 2;
+
 /// In all but the first, guests use both front ends.
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -82,6 +84,10 @@ impl Mode {
             Mode::Residents => (load.disks, load.stay, load.rate) = (8, 14, 500),
             Mode::Bulk => (load.large_share, load.depth, load.rate) = (33, 16, 400),
             Mode::Snapshots => (load.snapshots, load.disk_mib) = (12, 12),
+        }
+        // So that every fault meets cached writes. They come on top, since bare names need their share too.
+        if load.reserved + load.caching == 0 {
+            (load.disks, load.caching) = (load.disks + CACHING_DISKS, CACHING_DISKS);
         }
     }
 

@@ -38,6 +38,9 @@ pub struct Load {
     /// How many of the disks are reserved for VMs, which reconnect, migrate and are replaced.
     #[arg(long, default_value_t = 0)]
     pub reserved: usize,
+    /// How many of the last of the disks are reserved too, and all writeback. Only a reservation's writes are cached.
+    #[arg(long, default_value_t = 0)]
+    pub caching: usize,
     /// Crowd the guests onto this many nodes.
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     pub gateways: Option<u32>,

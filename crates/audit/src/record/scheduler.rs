@@ -175,7 +175,9 @@ impl Scheduler<'_, '_> {
     /// Whether the VM's part has ended. The VM is either switched off first, or left to try its luck.
     fn detach(&mut self, volume: &Volume, vm: &Arc<Vm>) -> bool {
         let line = format!("disk detach {} --node {}", volume.name, vm.node.name);
-        let is_gentle = self.rng.bool();
+        // A node that is gone for good can't say that its VM has left, so that takes force however calm things are.
+        let is_member = self.recorder.kelpie.members().iter().any(|node| node.name == vm.node.name);
+        let is_gentle = self.rng.bool() && is_member;
         if is_gentle {
             self.switch_off(vm);
         }

@@ -69,7 +69,12 @@ impl Lane {
     /// Whether its guests are VMs with reservations.
     pub fn is_reserved(&self) -> bool {
         let load = &self.recorder.load;
-        (load.deserters..load.deserters + load.reserved).contains(&self.index)
+        (load.deserters..load.deserters + load.reserved).contains(&self.index) || self.always_caches()
+    }
+
+    fn always_caches(&self) -> bool {
+        let load = &self.recorder.load;
+        (load.disks.saturating_sub(load.caching)..load.disks).contains(&self.index)
     }
 
     /// The volume to work on, which is created if there is none.
@@ -184,7 +189,11 @@ impl Lane {
     }
 
     fn cache_mode(&self) -> (bool, &'static str) {
-        if self.index % 2 == 1 { (true, "writeback") } else { (false, "writethrough") }
+        if self.index % 2 == 1 || self.always_caches() {
+            (true, "writeback")
+        } else {
+            (false, "writethrough")
+        }
     }
 
     fn create(&self, name: String, rng: &mut Rng) {
