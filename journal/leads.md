@@ -4,22 +4,17 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Lost or wrong data
 
-- Bug 137's refusal of a removed node depends on the keepers having the new epoch.
-- A gateway that gets an epoch during one `status` call could let health say `ok` just before the holders compare.
 - A full file system might tear the note of who has used a VM's socket (bug 27). By reading it can: `Note::store` overwrites in place, and `load` takes a torn note for none. Growing the file first would prevent that.
 
 ## Stops and needless errors
 
 - One block map that was unreadable on all three homes stalled all three nodes, and so a cluster of five. It was seen once, in a test that wasn't kept.
 - A whole copy that can't be read, on a far node, may keep far pieces from being joined (bug 70).
-- After a change of `--host`, a removed node may count as a host of its own (bug 62).
-- Bug 60 can recur if the voter, too, can't reach the node whose name is being taken.
 - A merge that is answered `Interrupted`, and lands after its drive returns, may strand a patch as bug 63 did.
 - A discard that had only queued for 25 s behind its own disk's others failed with "too few nodes answered", though all were up ([the hostile run](hostile.md#a-longer-run)).
 - Writes that wait for memory aren't let in strictly in order (bug 139).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
 - Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).
-- A node and a copy of its folder that take turns leave a log's move stuck.
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since.
 - In one of about 650 seeds with `--fill`, `status` still said that writes through a node were held up two minutes after there was room. `Disk::lacks_space` also looks at a session that has ended. It wasn't traced.

@@ -34,4 +34,4 @@ A review found bug 125, a moment of `ok` just after the report. It also ran two 
 
 It read, and didn't run, two more. An epoch that comes between write-back and its checkpoint makes the holders compare. A report that is lost with a restart is made up for by the new life, which has the same effects. The model's old scenarios are unchanged, since without clearings it counts losses as before.
 
-Not shown either way: a status is no snapshot, so a gateway that both ends a write-back and gets the epoch during one may leave the holders comparing just after an `ok`.
+A status is no snapshot, so a gateway that both ends a write-back and gets the epoch during one could leave the holders comparing just after an `ok`: [bug 152](152-ok-on-reports-from-before-the-epoch.md).

@@ -22,3 +22,5 @@ One more field in the stored epoch.
 ## Tests
 
 `a_removed_node_that_wakes_writes_nothing_to_the_disk_of_one_that_took_its_name`, which fails without the fix. `a_replaced_node_that_wakes_writes_nothing_to_its_successors_disk` is the control.
+
+That refusal rests on the keepers' having the new epoch: see [bug 151](151-former-node-writes-through-unaware-keepers.md).

@@ -1,8 +1,6 @@
 # Bug 140: `status` calls an emptied, running node "not answering", and advises removing it
 
-Status: open.
-
-Known issue: if one host is gone for good and another has been emptied and runs, as after a power cut, `status` may call the running one "not answering" and advise removing both. Removing only the dead one is enough, and neither command loses data.
+Status: fixed.
 
 ## How it showed
 
@@ -11,16 +9,17 @@ Both that command and `member remove` of the dead host alone brought back every 
 
 ## Cause
 
-By reading: the emptied node has a new id, and can't take its old one's place while agreement on epochs waits. `status` asks and pings members by id, so the old id is silent, and it is reported under the name that the running node still has.
+The emptied node has a new id, and can't take its old one's place while agreement on epochs waits. `status` asks and pings members by id, so the old id is silent, and it is reported under the name that the running node still has.
 
-## What was tried
+## Fix
 
-No fix yet. `status` would have to learn that an empty folder answers at that member's address, say so, and leave the name out of the command when removing the others is enough.
+`status` greets the members that sent no report at their addresses. One for which a new folder answers is listed as "running on an empty folder, and waiting to be admitted", and is left out of the command: it takes its old place as soon as the voters can decide.
+The exception is a [sole voter](65-sole-voter-lost.md), whose old folder has to be given up first. `status` says that the empty one joins afterwards.
 
 ## Cost
 
-None.
+One more small call for each silent member, beside the ping that it already got.
 
 ## Tests
 
-`status_advises_removing_only_the_dead_host_beside_an_emptied_one` is expected to fail. Its control, `removing_only_the_dead_host_is_enough_beside_an_emptied_one`, passes.
+`status_advises_removing_only_the_dead_host_beside_an_emptied_one` follows the advice and reads the data, on 3, 4, 5 and 20 hosts. Its case of five failed without the fix. `removing_only_the_dead_host_is_enough_beside_an_emptied_one` is the control.

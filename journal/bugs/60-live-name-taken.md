@@ -24,4 +24,4 @@ One more call when a node is replaced. If the old address swallows it, admission
 
 ## Attack
 
-A review read the fix, and ran nothing new. Only the voter that takes the wish calls the holder, so a holder that both it and the newcomer can't reach may still be replaced. It then stops, and no data is at risk.
+A review read the fix, and ran nothing new. Only the voter that takes the wish calls the holder, so a holder that both it and the newcomer can't reach could still be replaced: [bug 154](154-replaced-though-other-voters-reach-it.md).

@@ -25,4 +25,5 @@ The original case, on real processes, now returns to `ok` each time.
 
 ## Attack
 
-By reading only. The hosts are worked out before commits are counted in each epoch. A removed node has no host any more, and so counts as one of its own, which matters only if a new label had put two of a set on one host. That was not run.
+By reading only. The hosts are worked out before commits are counted in each epoch. A removed node had no host any more, and so counted as one of its own, which matters only if a new label had put two of a set on one host.
+It now keeps the host that the epoch's losses have for it (`View::same_host`), which they do until every log has left it. The unit test `a_removed_keeper_still_counts_as_part_of_its_host` failed without that.

@@ -305,8 +305,10 @@ impl View {
         self.table.racks > 1
     }
 
+    /// A node that was removed or replaced keeps its host, until everything has been moved off it.
     pub fn same_host(&self, a: NodeId, b: NodeId) -> bool {
-        a == b || self.member(a).zip(self.member(b)).is_some_and(|(a, b)| a.host == b.host)
+        let host = |id| self.member(id).map(|member| &member.host).or_else(|| self.losses.folders.get(&id));
+        a == b || host(a).zip(host(b)).is_some_and(|(a, b)| a == b)
     }
 }
 

@@ -253,10 +253,10 @@ impl Meta {
                     }
                 }
             }
-            &Op::Attach { id, gateway, life, part } => {
+            &Op::Attach { id, gateway, life, epoch, part } => {
                 self.end_attachment();
                 if let Some((reservation, part)) = self.reservation.as_mut().zip(part) {
-                    reservation.note_server(part, life);
+                    reservation.note_server(part, life, epoch);
                 }
                 self.attached =
                     Some(Attached { id, gateway, serial: 0, position, part, unflushed_since: None });

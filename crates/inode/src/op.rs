@@ -25,6 +25,8 @@ pub enum Op {
         id: u64,
         gateway: NodeId,
         life: Life,
+        /// The gateway's newest.
+        epoch: u64,
         /// Its part in the disk's reservation, unless it came by the bare name.
         part: Option<Position>,
     },

@@ -38,6 +38,8 @@ pub struct Part {
     /// The VM's newest write through this node. A node that lost the log learns here what it got in.
     pub last_write: Option<LastWrite>,
     pub server: Server,
+    /// The newest epoch in which it has been served. In an older one, its name may be another node's.
+    pub served_in: u64,
 }
 
 /// The process that last attached through a part. Two can run under one name, if the first was only paused.
@@ -116,9 +118,10 @@ impl Reservation {
         }
     }
 
-    pub(crate) fn note_server(&mut self, id: Position, life: Life) {
+    pub(crate) fn note_server(&mut self, id: Position, life: Life, epoch: u64) {
         let part = self.parts.iter_mut().find(|part| part.id == id).expect("an attachment has its part");
         part.server = part.server.succeeded_by(life);
+        part.served_in = part.served_in.max(epoch);
     }
 
     pub(crate) fn note_write(&mut self, id: Position, write: LastWrite) {
@@ -138,6 +141,7 @@ impl Reservation {
                 socket,
                 last_write: None,
                 server: Server::default(),
+                served_in: 0,
             }),
         }
         assert!(self.parts.len() <= 2, "a third part is refused before it is appended");

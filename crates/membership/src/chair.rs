@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::race;
-use kelpie_epoch::State;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kelpie_env::{Address, race};
+use kelpie_epoch::{Member, State};
 use kelpie_types::NodeId;
 
 use crate::acceptor::Ballot;
@@ -43,10 +45,10 @@ impl Node {
         {
             return Answer::Refused(objection.to_string());
         }
-        // The newcomer has asked too, but may be the only node that can't reach the member.
+        // The newcomer has asked too, but may be unable to reach the member, and so may this voter.
         if let Wish::Announce(entry) = &wish
             && let Some(holder) = ledger.named(&entry.name).filter(|holder| holder.id != entry.id)
-            && !self.roll_call([holder.id]).await.is_empty()
+            && self.is_still_running(holder, &entry.address).await
         {
             return Answer::Refused(format!("{} still answers", holder.name));
         }
@@ -54,6 +56,21 @@ impl Node {
         self.agenda_grew.notify();
         self.await_epoch_after(from.stamp.number, WISH_HELD).await;
         Answer::Noted
+    }
+
+    /// Whether any voter can reach the member, whose name is wanted by a node at the address `claimant`.
+    async fn is_still_running(self: &Rc<Self>, member: &Member, claimant: &Address) -> bool {
+        let (ledger, address) = (self.ledger(), self.address_of(member));
+        let is_other = |voter: &&Member| voter.id != member.id && voter.id != self.identity.node;
+        let others = ledger.voters.iter().filter_map(|&voter| ledger.member(voter)).filter(is_other);
+        // Where the claimant has the member's own address, nobody else would find any more there.
+        let relays = others.filter(|_| address != *claimant).map(|voter| Some(self.address_of(voter)));
+        let greet = async |relay: Option<Address>| match relay {
+            Some(relay) => self.greet_by_way_of(&relay, &address).await,
+            None => self.greet(&address).await.ok(),
+        };
+        let answers: FuturesUnordered<_> = relays.chain([None]).map(greet).collect();
+        answers.any(|peer| std::future::ready(peer.is_some_and(|peer| peer.node == member.id))).await
     }
 
     /// Leaves the floor to others for a while.

@@ -170,6 +170,12 @@ impl Membership {
         self.0.awaited_voters(None).await
     }
 
+    /// Whether a new folder answers under the member's name within `limit`. It takes the member's place as soon as the
+    /// voters can decide.
+    pub async fn is_emptied(&self, node: NodeId, limit: Duration) -> bool {
+        self.0.is_emptied(node, limit).await
+    }
+
     /// Where the node was last met, if that isn't its address in the epoch. It may have left again.
     pub fn moved_to(&self, node: NodeId) -> Option<Address> {
         self.0.moved.borrow().get(&node).cloned()

@@ -132,6 +132,14 @@ impl Node {
         self.moved.borrow().get(&member.id).unwrap_or(&member.address).clone()
     }
 
+    /// Where the member may answer, and where a folder that wants its name may.
+    pub fn addresses_for_name(&self, member: &Member) -> Vec<Address> {
+        let mut addresses = vec![self.address_of(member)];
+        addresses.extend(self.agenda.borrow().claimant(member));
+        addresses.dedup();
+        addresses
+    }
+
     pub fn sender(&self) -> Sender {
         let ledger = self.ledger();
         let visible = ledger.number > 0 && self.phase.get() != Phase::Founding;
@@ -185,6 +193,16 @@ impl Node {
             (peer.node == member.id).then_some(member.id)
         });
         futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    pub async fn is_emptied(self: &Rc<Self>, node: NodeId, limit: Duration) -> bool {
+        let ledger = self.ledger();
+        let Some(member) = ledger.member(node) else { return false };
+        let calls = self.addresses_for_name(member).into_iter().map(async |address| {
+            let reply = self.ask(&address, Ask::Hello, limit).await;
+            reply.is_ok_and(|reply| reply.from.is_successor_of(member, &ledger))
+        });
+        futures::future::join_all(calls).await.contains(&true)
     }
 
     fn met(self: &Rc<Self>, peer: &Sender) {

@@ -34,7 +34,8 @@ pub enum Request {
     },
     /// For good: those folders are never admitted again. Each node must be silent, draining, down or out.
     ///
-    /// The voters don't wait for the nodes that it names, if those and the emptied ones are two at most.
+    /// The voters don't wait for the nodes that it names, if those and the emptied ones are two at most. A sole
+    /// voter that it names is done without, if every other member answers.
     Remove {
         nodes: Vec<NodeId>,
     },
@@ -122,7 +123,12 @@ impl Node {
         let id = self.env.rt.random();
         match &request {
             Request::AcceptLoss { lost } => return self.accept_loss(id, seen, lost).await,
-            Request::Remove { .. } => self.check_removal(&request).await?,
+            Request::Remove { nodes } => {
+                if self.remove_sole_voter(id, seen, nodes).await? {
+                    return Ok(());
+                }
+                self.check_removal(&request).await?
+            }
             // Asked before an order is sent, since afterwards nobody could say that it had no effect.
             _ => match self.awaited_voters(Some(&request)).await {
                 Some(Awaited { unconfirmed: Some(_), .. }) => return Err(unconfirmed()),
@@ -151,7 +157,8 @@ impl Node {
             (None, Some(Awaited { unconfirmed: Some(_), .. })) => return Err(unconfirmed()),
             (None, Some(Awaited { voters, can_be_removed: true, .. })) => format!(
                 "the voters also wait for {}; bring them back, or remove them in the same command",
-                names(&ledger, &voters)
+                // A sole voter is waited for even if an empty folder answers for it.
+                names(&ledger, if voters.is_empty() { &ledger.voters } else { &voters })
             ),
             (None, Some(_)) => {
                 "too few voters would be left; bring nodes back, or see `kelpie cluster accept-loss`".into()
@@ -159,6 +166,47 @@ impl Node {
             (None, None) => return Ok(()),
         };
         Err(RequestError::Refused(reason))
+    }
+
+    /// Forces an epoch if `nodes` include the only voter, and that doesn't answer. Says whether it did.
+    ///
+    /// Any member may be the only one to have heard of the voter's last epoch, so all the rest must answer. That the
+    /// voter had admitted nobody else is the operator's word, as with any removal of voters that are waited for.
+    async fn remove_sole_voter(
+        self: &Rc<Self>,
+        id: u64,
+        seen: u64,
+        nodes: &[NodeId],
+    ) -> Result<bool, RequestError> {
+        let names_sole_voter =
+            |ledger: &Ledger| matches!(ledger.voters[..], [voter] if nodes.contains(&voter));
+        if !names_sole_voter(&self.ledger()) {
+            return Ok(false);
+        }
+        let (mut present, ledger) = (self.census(nodes).await, self.ledger());
+        present.push(self.identity.node);
+        if !names_sole_voter(&ledger) || present.contains(&ledger.voters[0]) {
+            return Ok(false);
+        }
+        let members = ledger.members.iter().map(|member| member.id);
+        let (answering, silent): (Vec<_>, Vec<_>) = members
+            .filter(|node| nodes.contains(node) == present.contains(node))
+            .partition(|it| present.contains(it));
+        if !answering.is_empty() {
+            let reason = format!(
+                "{} still answers; remove it once there is a voter again",
+                names(&ledger, &answering)
+            );
+            return Err(RequestError::Refused(reason));
+        }
+        if !silent.is_empty() {
+            return Err(RequestError::Refused(format!(
+                "without the only voter, {} must answer; bring them back, or remove them in the same command",
+                names(&ledger, &silent)
+            )));
+        }
+        let request = Request::Remove { nodes: nodes.to_vec() };
+        self.force(&ledger, id, seen, &request, &present).await.map(|()| true)
     }
 
     async fn order(self: &Rc<Self>, id: u64, seen: u64, request: &Request) -> Result<(), RequestError> {
@@ -219,10 +267,7 @@ impl Node {
                 )))
             }
             Err(RoundError::NoQuorum(_)) if self.ledger().stamp() == ledger.stamp() => {
-                ledger.check_order_is_fresh(&request, seen)?;
-                self.force(&ledger, id, &request, &present).await?;
-                self.confirm_forced_voters().await;
-                Ok(())
+                self.force(&ledger, id, seen, &request, &present).await
             }
             _ => self.order(id, seen, &request).await,
         }
@@ -239,12 +284,14 @@ impl Node {
 
     /// Makes the next epoch without any agreement, and seats voters from among the `present`.
     async fn force(
-        &self,
+        self: &Rc<Self>,
         ledger: &Ledger,
         id: u64,
+        seen: u64,
         request: &Request,
         present: &[NodeId],
     ) -> Result<(), RequestError> {
+        ledger.check_order_is_fresh(request, seen)?;
         let mut draft = Draft::new(ledger);
         draft.order(id, request).map_err(|objection| RequestError::Refused(objection.to_string()))?;
         // If this node is left as the sole voter, it can go on only in the incarnation that is listed.
@@ -261,12 +308,10 @@ impl Node {
             return Err(RequestError::Unavailable);
         }
         delta.number += FORCED_LEAP;
-        tracing::warn!(
-            epoch = delta.number,
-            "an operator accepted the loss of the voters; new ones are seated"
-        );
+        tracing::warn!(epoch = delta.number, "an operator gave up the voters; new ones are seated");
         self.advance([Rc::new(delta)]);
         self.saver.settled().await;
+        self.confirm_forced_voters().await;
         Ok(())
     }
 }

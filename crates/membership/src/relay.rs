@@ -17,8 +17,8 @@ use kelpie_types::codec;
 use tokio::sync::oneshot;
 
 use crate::SERVICE;
-use crate::node::Node;
-use crate::wire::{Answer, Ask, Envelope};
+use crate::node::{CALL_LIMIT, Node};
+use crate::wire::{Answer, Ask, Envelope, Sender};
 
 /// No call that may be relayed waits for longer.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,6 +48,15 @@ impl Node {
             _ => Err(NetError::Unreachable),
         });
         Ok(select_ok([direct.boxed_local(), relayed.boxed_local()]).await?.0)
+    }
+
+    /// Who answers `relay` at the address `to`.
+    pub async fn greet_by_way_of(self: &Rc<Self>, relay: &Address, to: &Address) -> Option<Sender> {
+        let call = Ask::Relay { to: to.clone(), request: self.encode(Ask::Hello) };
+        let Answer::Relayed(Some(reply)) = self.ask(relay, call, CALL_LIMIT).await.ok()?.body else {
+            return None;
+        };
+        codec::decode::<Envelope<Answer>>(&reply).ok().map(|reply| reply.from)
     }
 
     /// Passes a request on, always directly, so that none can go round in circles.

@@ -64,7 +64,6 @@ enum Reply {
 
 struct Voter {
     member: Member,
-    /// Where it may answer, and where a folder that wants its name may.
     addresses: Vec<Address>,
     is_given_up: bool,
     /// Who answered the probe.
@@ -114,9 +113,7 @@ impl Round {
         let given_up = order.map_or(&[][..], Request::given_up);
         let voter = |&id| {
             let member = ledger.member(id).expect("voters are members").clone();
-            let mut addresses = vec![node.address_of(&member)];
-            addresses.extend(node.agenda.borrow().claimant(&member));
-            addresses.dedup();
+            let addresses = node.addresses_for_name(&member);
             Voter {
                 member,
                 addresses,
@@ -260,7 +257,7 @@ impl Round {
         Awaited {
             unconfirmed: is_quorum(&self.votes(), true).then(|| self.incarnations()),
             voters: silent.map(|voter| voter.member.id).collect(),
-            can_be_removed: could_be_quorum(&if_removed.collect::<Vec<_>>()),
+            can_be_removed: self.voters.len() == 1 || could_be_quorum(&if_removed.collect::<Vec<_>>()),
         }
     }
 
@@ -320,8 +317,7 @@ impl Node {
                 }
             }
             _ if self.is_ours(&from) && from.stamp.number > epoch.number => Reply::NewerEpoch,
-            // A folder that had the name before says nothing of the one that has it now.
-            _ if from.name == voter.name && from.node != voter.id && !ledger.is_former(from.node) => {
+            _ if from.is_successor_of(voter, ledger) => {
                 Reply::From(Speaker::Successor(from.node), Acceptor::default())
             }
             _ => Reply::Silent,

@@ -26,6 +26,13 @@ pub struct Sender {
     pub address: Address,
 }
 
+impl Sender {
+    /// Whether it is a new folder under the member's name. One that had the name before says nothing of the member.
+    pub fn is_successor_of(&self, member: &Member, ledger: &Ledger) -> bool {
+        self.name == member.name && self.node != member.id && !ledger.is_former(self.node)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<T> {
     pub from: Sender,

@@ -102,6 +102,8 @@ pub struct Node {
     ruined_copies_reported: Cell<u64>,
     /// An epoch that shows the last of them.
     damage_reported_by: Cell<u64>,
+    /// The last epoch that every node has told this one that it has.
+    epoch_known_to_all: Cell<u64>,
     event_loop_delays: RefCell<Histogram>,
     lasting_delay: RefCell<event_loop::LastingDelay>,
     check_permits: tokio::sync::Semaphore,
@@ -195,6 +197,7 @@ impl Node {
             harmed_disks: RefCell::default(),
             ruined_copies_reported: Cell::new(0),
             damage_reported_by: Cell::new(0),
+            epoch_known_to_all: Cell::new(0),
             event_loop_delays: RefCell::default(),
             lasting_delay: RefCell::default(),
             check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),

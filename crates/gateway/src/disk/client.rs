@@ -111,7 +111,8 @@ impl Disk {
             session.writer.set_name(name);
             self.log_attachment(&session.head.borrow(), name);
             let (gateway, life) = (self.gateway.peers.me(), self.gateway.logs.life());
-            session.append_command(Op::Attach { id: attachment.id, gateway, life, part });
+            let epoch = self.gateway.peers.view().number;
+            session.append_command(Op::Attach { id: attachment.id, gateway, life, epoch, part });
             self.attachment.replace(Some(attachment.clone()));
             attachment
         });

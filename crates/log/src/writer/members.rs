@@ -16,7 +16,7 @@ pub(super) struct Member {
     pub seat: Seat,
     /// Members on one host share this.
     host: NodeId,
-    /// It has a new incarnation or has lost the log, and will never answer as this seat again.
+    /// It has a new incarnation or has lost the log. This writer never counts it again.
     pub gone: bool,
     /// The epoch says that it isn't up. It is asked only when the others won't do.
     pub down: bool,
@@ -174,5 +174,25 @@ impl Quorum {
 
     pub fn is_met(&self, have: Bits, members: &Members) -> bool {
         self.shortfall(have, members) == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_epoch::Epoch;
+    use kelpie_types::Incarnation;
+
+    use super::*;
+    use crate::tests::member;
+
+    #[test]
+    fn a_removed_keeper_still_counts_as_part_of_its_host() {
+        let seat = |index| Seat { node: NodeId(index), incarnation: Incarnation(1), tenure: 1 };
+        let mut epoch = Epoch { members: (0..2).map(member).collect(), ..Epoch::default() };
+        epoch.removed.insert(NodeId(2));
+        epoch.losses.folders.insert(NodeId(2), member(1).host);
+        let mut members = Members::default();
+        members.seat_all(&Roster::new(Stamp::default(), (0..3).map(seat).collect()), &View::new(epoch));
+        assert_eq!(members.hosts(Bits::MAX), 2);
     }
 }

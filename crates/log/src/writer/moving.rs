@@ -145,6 +145,10 @@ impl Shared {
             self.logs.saw(by);
             self.depose("a newcomer has promised a later generation");
         }
+        // The node and a copy of its folder have taken turns. No move replaces a seat by itself, but a takeover does.
+        if reply.is_ok_and(|seat| self.state.borrow().members.seats(|member| member.gone).contains(&seat)) {
+            self.depose("a keeper that was given up answers again");
+        }
         reply.ok()
     }
 

@@ -92,6 +92,23 @@ fn a_newcomer_that_alone_cannot_reach_a_member_does_not_get_its_name() {
 }
 
 #[test]
+fn a_member_that_any_voter_can_reach_keeps_its_name() {
+    for reaching in 0..5 {
+        let mut cluster = Cluster::formed(1, 6);
+        let voters = cluster.voters();
+        let holder = (0..6).find(|index| !voters.contains(index)).expect("one has no seat");
+        let twin = cluster.add();
+        cluster.hosts[twin].config.name = format!("n{holder}");
+        let others = voters.iter().filter(|&&voter| voter != voters[reaching]).chain([&twin]);
+        others.for_each(|&other| cluster.world.cut(cluster.machine(other), cluster.machine(holder)));
+        cluster.start(twin);
+        cluster.run_for(secs(20));
+        assert!(!cluster.newest().is_replaced(cluster.id(holder)), "a node that answers was replaced");
+        assert!(matches!(cluster.outcome(twin), Some(Err(StartError::NameTaken { .. }))));
+    }
+}
+
+#[test]
 fn two_clusters_never_merge() {
     let mut cluster = Cluster::formed(1, 3);
     let stranger = cluster.add();

@@ -1,5 +1,6 @@
 //! A cluster that has had three hosts, and has shrunk to one voter.
 
+use kelpie_epoch::State;
 use kelpie_membership::{Request, RequestError};
 
 use crate::cluster::{Cluster, secs};
@@ -115,4 +116,36 @@ fn the_loss_of_a_sole_voter_can_be_accepted_after_a_power_cut() {
     assert_eq!(cluster.request(survivor, Request::AcceptLoss { lost }), Ok(()));
     add_nodes(&mut cluster, 2, survivor);
     cluster.settle(secs(5));
+}
+
+#[test]
+fn a_sole_voter_that_was_removed_while_cut_off_is_outranked_when_it_returns() {
+    let (cluster, voter) = shrunk(1, 2);
+    let (survivor, removed) = (1 - voter, cluster.id(voter));
+    cluster.machine(voter).set_isolated(true);
+    (0..5).for_each(|rate| assert_eq!(cluster.request(voter, Request::ScrubRate(Some(rate))), Ok(())));
+    assert_eq!(cluster.request(survivor, Request::Remove { nodes: vec![removed] }), Ok(()));
+    cluster.world.heal();
+    cluster.run_for(secs(30));
+    assert!([voter, survivor].iter().all(|&index| cluster.view(index).is_removed(removed)));
+}
+
+/// The one that is out may have come back, and have the only record of the voter's last epochs.
+#[test]
+fn a_sole_voter_is_not_done_without_unless_every_other_member_answers_or_is_named() {
+    let cluster = Cluster::formed(1, 4);
+    cluster.machine(3).kill();
+    cluster.until(secs(75), |cluster| cluster.state(3) == Some(State::Out));
+    cluster.machine(2).kill();
+    assert_eq!(cluster.request(0, Request::Remove { nodes: vec![cluster.id(2)] }), Ok(()));
+    cluster.settle(secs(5));
+    let [voter] = cluster.voters()[..] else { panic!("there is one voter") };
+    cluster.machine(voter).kill();
+    let remove = |nodes: &[usize]| {
+        cluster
+            .request(1 - voter, Request::Remove { nodes: nodes.iter().map(|&it| cluster.id(it)).collect() })
+    };
+    assert!(matches!(remove(&[voter]), Err(RequestError::Refused(why)) if why.contains("n3 must answer")));
+    assert_eq!(remove(&[voter, 3]), Ok(()));
+    assert_eq!(cluster.voters(), [1 - voter]);
 }

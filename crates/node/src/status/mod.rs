@@ -54,6 +54,8 @@ struct RollCall<'a> {
     awaited: Option<Awaited>,
     /// The neighbours that don't answer this node's heartbeats.
     suspects: Vec<NodeId>,
+    /// The members that sent no report, and whose names new folders answer to.
+    emptied: Vec<NodeId>,
 }
 
 impl RollCall<'_> {
@@ -67,6 +69,10 @@ impl RollCall<'_> {
 
     fn answers(&self) -> impl Iterator<Item = &NodeReport> {
         self.reports.iter().flatten()
+    }
+
+    fn unheard(&self) -> impl Iterator<Item = &Member> {
+        self.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member)
     }
 
     /// Those that didn't answer although the epoch has them up.
@@ -99,14 +105,15 @@ impl RollCall<'_> {
 impl Node {
     pub(crate) async fn assess(&self, view: &View, scope: Scope) -> Status {
         let deadline = self.rt().now() + PATIENCE;
-        // While agreement is halted, a node that is down may well be back. The operator must see that.
-        let reports = self.reports(view, |member| member.state != State::Out, &[]);
+        let reports = self.current_reports(view);
         let (reports, awaited) = futures::join!(reports, self.membership.awaited_voters());
-        let roll = RollCall { view, reports, awaited, suspects: self.membership.suspects() };
+        let suspects = self.membership.suspects();
+        let mut roll = RollCall { view, reports, awaited, suspects, emptied: Vec::new() };
         let of_those_out =
             self.reports(view, |member| view.losses.accepted && member.state == State::Out, &[]);
-        let (stranded, running, of_those_out) =
+        let (stranded, (running, emptied), of_those_out) =
             futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll), of_those_out);
+        roll.emptied = emptied;
 
         let mut problems = roll.outages(&stranded);
         problems.extend(self.stopped_logs(&roll, deadline).await);
@@ -150,6 +157,28 @@ impl Node {
         }
     }
 
+    /// A node that lacks the epoch can give others work after they have reported, and get it before it reports itself.
+    /// So reports show that all is well only if everybody was known to have the epoch before the first was made.
+    async fn current_reports(&self, view: &View) -> Vec<Option<NodeReport>> {
+        let deadline = self.rt().now() + (PATIENCE - SECOND_PATIENCE);
+        // While agreement is halted, a node that is down may well be back. The operator must see that.
+        let is_asked = |member: &Member| member.state != State::Out;
+        let was_known_to_all = self.epoch_known_to_all.get() == view.number;
+        let reports = self.reports(view, is_asked, &[]).await;
+        let has_epoch = |(member, report): (&Member, &Option<NodeReport>)| {
+            !is_asked(member) || report.as_ref().is_some_and(|report| report.epoch == view.number)
+        };
+        if was_known_to_all || !view.members.iter().zip(&reports).all(has_epoch) {
+            return reports;
+        }
+        self.epoch_known_to_all.set(view.number);
+        let again = view.members.iter().map(async |member| {
+            let report = is_asked(member).then(|| self.ask_for_report(member.id, Vec::new()))?;
+            self.rt().deadline(deadline, report).await.ok()?
+        });
+        join_all(again).await
+    }
+
     /// What the keepers say, if the silent nodes count as down too.
     async fn stranded_logs(&self, roll: &RollCall<'_>) -> Stranded {
         let mut stranded = Stranded::default();
@@ -164,15 +193,18 @@ impl Node {
     }
 
     /// The nodes that sent no report but answer a ping, if anything may be waiting for them. One was only late,
-    /// and one that is out wasn't asked.
-    async fn running_after_all(&self, roll: &RollCall<'_>) -> Vec<NodeId> {
+    /// and one that is out wasn't asked. Also gives those that run on an empty folder.
+    async fn running_after_all(&self, roll: &RollCall<'_>) -> (Vec<NodeId>, Vec<NodeId>) {
         let has_waits = roll.answers().any(|report| !report.keeper.awaited.is_empty());
-        if !has_waits && roll.missing_voters().chain(roll.silent()).next().is_none() {
-            return Vec::new();
+        if !has_waits && roll.awaited.is_none() && roll.silent().next().is_none() {
+            return Default::default();
         }
-        let unheard = roll.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member.id);
-        let pings = unheard.map(async |node| self.peers.ping(node, SECOND_PATIENCE).await.then_some(node));
-        join_all(pings).await.into_iter().flatten().collect()
+        let unheard = || roll.unheard().map(|member| member.id);
+        let pings = unheard().map(async |node| self.peers.ping(node, SECOND_PATIENCE).await.then_some(node));
+        let greetings = unheard()
+            .map(async |node| self.membership.is_emptied(node, SECOND_PATIENCE).await.then_some(node));
+        let (running, emptied) = futures::join!(join_all(pings), join_all(greetings));
+        (running.into_iter().flatten().collect(), emptied.into_iter().flatten().collect())
     }
 
     /// A sentence for each log that can't be replayed.

@@ -105,7 +105,10 @@ impl RollCall<'_> {
         let problems = [
             name_some(down())
                 .map(|names| format!("down: {names}; new writes still get three copies, but {risk}")),
-            name_some(self.silent()).map(|names| format!("not answering: {names}")),
+            name_some(self.silent().filter(|member| !self.is_emptied(member)))
+                .map(|names| format!("not answering: {names}")),
+            name_some(self.unheard().filter(|member| self.is_emptied(member)))
+                .map(|names| format!("running on an empty folder, and waiting to be admitted: {names}")),
             view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
         ];
         problems.into_iter().flatten().chain(self.sicknesses(State::Down, "down")).collect()
@@ -120,12 +123,23 @@ impl RollCall<'_> {
 
     /// While agreement is halted, a node that keepers take to be down may be answering.
     fn missing_keepers<'a>(&'a self, stranded: &'a Stranded) -> impl Iterator<Item = &'a Member> {
-        let unheard = self.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member);
-        unheard.filter(|member| stranded.awaited.contains(&member.id))
+        self.unheard().filter(|member| stranded.awaited.contains(&member.id) && !self.is_emptied(member))
+    }
+
+    fn is_emptied(&self, member: &Member) -> bool {
+        self.emptied.contains(&member.id)
+    }
+
+    /// Without the only voter, a removal must hear from every other member or name it, and nobody can take an emptied
+    /// one's place first.
+    fn missing_with_sole_voter(&self) -> impl Iterator<Item = &Member> {
+        let is_sole_voter = |member: &Member| self.view.voters == [member.id];
+        let is_lost = self.awaited.is_some() && self.unheard().any(is_sole_voter);
+        self.unheard().filter(move |_| is_lost)
     }
 
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
-    /// It names no node that is `running`.
+    /// It names no node that is `running`, and an emptied one only if that can't be admitted otherwise.
     pub fn waits(&self, stranded: &Stranded, running: &[NodeId]) -> Vec<String> {
         if self.unconfirmed().is_some() {
             return Vec::new();
@@ -144,6 +158,7 @@ impl RollCall<'_> {
         let is_beyond_removal =
             voters.is_some() && self.awaited.as_ref().is_some_and(|it| !it.can_be_removed);
         let missing = self.missing_voters().chain(self.missing_keepers(stranded));
+        let missing = missing.chain(self.missing_with_sole_voter());
         let missing = missing.filter(|member| !running.contains(&member.id));
         let names = Vec::from_iter(missing.map(|member| member.name.as_str()).collect::<BTreeSet<_>>());
         let remedy = (!names.is_empty()).then(|| {
@@ -155,7 +170,11 @@ impl RollCall<'_> {
                     names.join(" ")
                 ),
             };
-            format!("bring back the nodes that are waited for or, if they are gone for good, {command}")
+            let wanted = match self.missing_with_sole_voter().any(|member| self.is_emptied(member)) {
+                true => "the old folders of the nodes that are waited for (the empty ones join afterwards)",
+                false => "the nodes that are waited for",
+            };
+            format!("bring back {wanted} or, if they are gone for good, {command}")
         });
         voters
             .map(|names| format!("agreement on epochs waits for {names}"))

@@ -1,6 +1,8 @@
 //! Nodes that were removed or replaced, and that run again.
 
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health};
+use std::time::Duration;
+
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -58,8 +60,8 @@ fn three_or_four_hosts_come_back_from_a_power_cut_on_the_operators_word() {
     }
 }
 
-/// Of three hosts one is removed, and then the only voter is emptied. Gives that one, and the other.
-async fn empty_the_sole_voter(cluster: &Cluster) -> (String, usize) {
+/// Of three hosts one is removed, and then the only voter is emptied or dies. Gives that one, and the other.
+async fn lose_the_sole_voter(cluster: &Cluster, is_emptied: bool) -> (String, usize) {
     write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
     cluster.destroy(2);
     administer(cluster, ClusterCommand::Remove { nodes: vec!["n2".into()], yes: true }).await;
@@ -67,20 +69,15 @@ async fn empty_the_sole_voter(cluster: &Cluster) -> (String, usize) {
     let voter = cluster.any_server().await.status().await.unwrap().voters.remove(0);
     let emptied = cluster.index_of(&voter);
     cluster.destroy(emptied);
-    [emptied, cluster.add(3)].into_iter().for_each(|node| cluster.start(node));
+    is_emptied.then_some(emptied).into_iter().chain([cluster.add(3)]).for_each(|node| cluster.start(node));
     cluster.sleep(secs(20)).await;
     (voter, 1 - emptied)
 }
 
 #[test]
-fn the_advice_on_an_emptied_sole_voter_works() {
+fn the_loss_of_an_emptied_sole_voter_can_be_accepted() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let (voter, intact) = empty_the_sole_voter(&cluster).await;
-        let problems = cluster.server(intact).status().await.unwrap().problems.join("; ");
-        assert!(
-            problems.contains("cluster accept-loss") && !problems.contains("member remove"),
-            "{problems}"
-        );
+        let (voter, _) = lose_the_sole_voter(&cluster, true).await;
         administer(&cluster, ClusterCommand::AcceptLoss { lost: vec![voter] }).await;
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, 2, 1).await;
@@ -88,18 +85,36 @@ fn the_advice_on_an_emptied_sole_voter_works() {
     });
 }
 
-// Known issue: bug 65.
+/// Gives the names in the `member remove` that the node's status advises.
+async fn advised_removal(cluster: &Cluster, node: usize) -> Vec<String> {
+    let problems = cluster.server(node).status().await.unwrap().problems.join("; ");
+    assert!(!problems.contains("accept-loss"), "two losses need more than `member remove`: {problems}");
+    let advice = problems.split_once("`kelpie member remove ").and_then(|(_, rest)| rest.split_once('`'));
+    advice.expect("no removal is advised").0.split(' ').map(String::from).collect()
+}
+
 #[test]
-#[should_panic(expected = "two losses need more than `member remove`")]
-fn one_removal_is_enough_for_an_emptied_sole_voter() {
-    Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let (voter, intact) = empty_the_sole_voter(&cluster).await;
-        let outcome =
-            cluster.server(intact).administer(ClusterCommand::Remove { nodes: vec![voter], yes: true }).await;
-        assert_eq!(outcome, Some(Ok(())), "two losses need more than `member remove`");
-        cluster.until_healthy(RECOVERY).await;
-        expect_slots(&open(&cluster, "disk").await, 2, 1).await;
-    });
+fn one_removal_is_enough_for_a_sole_voter_that_is_emptied_or_dead() {
+    for (is_emptied, is_survivor_rebooted) in [(true, false), (true, true), (false, false), (false, true)] {
+        Cluster::simulate(1, Layout::of(3), async |cluster| {
+            let (voter, intact) = lose_the_sole_voter(&cluster, is_emptied).await;
+            if is_survivor_rebooted {
+                cluster.machine(intact).power_cut();
+                cluster.start(intact);
+                cluster.sleep(secs(20)).await;
+            }
+            let nodes = advised_removal(&cluster, intact).await;
+            assert_eq!(nodes, [voter]);
+            let outcome =
+                cluster.server(intact).administer(ClusterCommand::Remove { nodes, yes: true }).await;
+            assert_eq!(outcome, Some(Ok(())), "two losses need more than `member remove`");
+            cluster.start(cluster.add(4));
+            cluster.sleep(secs(5)).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
 }
 
 // Known issue: bug 135.
@@ -168,6 +183,83 @@ fn a_removed_node_that_wakes_writes_nothing_to_the_disk_of_one_that_took_its_nam
     (0..4).for_each(|seed| wake_beside_successor(seed, true));
 }
 
+/// The keepers would refuse the old node, but they were out of reach while its name changed hands, and get no epochs.
+#[test]
+fn a_replaced_node_writes_nothing_to_its_successors_disk_though_the_keepers_lack_the_epoch() {
+    Cluster::simulate(1, Layout::of(20), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let (keepers, voters) =
+            (locate(&cluster, "disk").await.0, cluster.server(0).status().await.unwrap().voters);
+        let is_voter = |node: usize| voters.contains(&cluster.member(node).name);
+        let old = (3..20).find(|node| !keepers.contains(node) && !is_voter(*node)).unwrap();
+        let export = reserve_at(&cluster, "disk", old).await;
+        write_block(&cluster.server(old).open(&export).await.unwrap(), 0, 1).await;
+        cluster.sleep(secs(60)).await;
+        let frozen = cluster.machine(old).process().unwrap();
+        frozen.pause();
+
+        let unaware: Vec<_> = keepers.into_iter().filter(|&node| !is_voter(node)).collect();
+        assert!(unaware.len() >= 3);
+        unaware.iter().for_each(|&node| cluster.machine(node).set_isolated(true));
+        let successor = cluster.add_named(cluster.member(old).name.clone(), 20);
+        cluster.start(successor);
+        cluster.sleep(secs(10)).await;
+        cluster.halt_agreement(true);
+        unaware.iter().for_each(|&node| cluster.machine(node).set_isolated(false));
+        write_block(&cluster.server(successor).open(&export).await.unwrap(), 0, 2).await;
+
+        frozen.resume();
+        if let Ok(reconnected) = cluster.server(old).open(&export).await {
+            assert!(
+                reconnected.write(0, block(3)).await.is_err(),
+                "a former node wrote to its successor's disk"
+            );
+        }
+        cluster.halt_agreement(false);
+        cluster.sleep(secs(60)).await;
+        assert!(cluster.member(old).exit_reason().is_some());
+        assert_eq!(read_number(&cluster.server(successor).open(&export).await.unwrap(), 0).await, 2);
+    });
+}
+
+/// Each runs while the other is paused, so a seat that a writer has given up comes back.
+#[test]
+fn logs_settle_after_a_node_and_a_copy_of_its_folder_have_taken_turns() {
+    for seed in 0..24 {
+        Cluster::simulate(seed, Layout::of(5), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&guest, 2, 1).await;
+            let mut paused = cluster.machine(4).process().unwrap();
+            paused.pause();
+            let copy = cluster.add_named("n4".into(), 4);
+            cluster.machine(copy).drive().restore(&cluster.machine(4).drive().copy());
+            cluster.start(copy);
+            let mut running = cluster.machine(copy).process().unwrap();
+            for turn in 0..3 + seed as usize % 2 {
+                let node = [copy, 4][turn % 2];
+                // From the moment that it is listed, it answers from memory but can't take a seat.
+                let epoch = async || cluster.server(0).call(async |node| node.metrics().await.epoch).await;
+                let before = epoch().await;
+                while epoch().await == before {
+                    cluster.sleep(Duration::from_millis(1)).await;
+                }
+                cluster.sleep(seed as u32 / 2 * Duration::from_micros(500)).await;
+                cluster.machine(node).drive().freeze();
+                write_slots(&guest, 2, 2).await;
+                cluster.sleep(secs(1)).await;
+                running.pause();
+                cluster.machine(node).drive().mend();
+                paused.resume();
+                std::mem::swap(&mut running, &mut paused);
+            }
+            paused.kill();
+            cluster.sleep(secs(10)).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&guest, 2, 2).await;
+        });
+    }
+}
+
 /// After a power cut n2 is gone for good, and n1 runs with an empty folder. Gives what n0 says is wrong.
 async fn empty_one_host_and_lose_another(cluster: &Cluster) -> Vec<String> {
     write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
@@ -192,17 +284,22 @@ fn removing_only_the_dead_host_is_enough_beside_an_emptied_one() {
     });
 }
 
-// Known issue: bug 140.
 #[test]
-#[should_panic(expected = "status advises removing a node that runs")]
 fn status_advises_removing_only_the_dead_host_beside_an_emptied_one() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let problems = empty_one_host_and_lose_another(&cluster).await;
-        let says = |words| problems.iter().any(|problem| problem.contains(words));
-        assert!(
-            !says("`kelpie member remove n1 n2`"),
-            "status advises removing a node that runs: {problems:?}"
-        );
-        assert!(says("`kelpie member remove n2`") && !says("not answering: n1"), "{problems:?}");
-    });
+    // Among twenty, the emptied one may be a keeper of some log without being a voter.
+    for hosts in [3, 4, 5, 20] {
+        Cluster::simulate(1, Layout::of(hosts), async |cluster| {
+            let problems = empty_one_host_and_lose_another(&cluster).await.join("; ");
+            assert!(!problems.contains("not answering: n1"), "{hosts}: {problems}");
+            let nodes = advised_removal(&cluster, 0).await;
+            assert_eq!(nodes, ["n2"], "status advises removing a node that runs");
+            let remove = ClusterCommand::Remove { nodes, yes: false };
+            assert_eq!(cluster.server(0).administer(remove).await, Some(Ok(())));
+            cluster.start(cluster.add(hosts));
+            cluster.sleep(secs(5)).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
 }

@@ -86,6 +86,15 @@ impl Gateway {
         })
     }
 
+    /// Waits for the epoch in which this node's name was last served. Another node may have taken the name by then,
+    /// and the keepers needn't know of that either.
+    async fn catch_up_with_server(&self, meta: &Meta) {
+        let name = self.peers.view().name_of(self.peers.me());
+        if let Some(part) = meta.reservation.as_ref().and_then(|held| held.part_at(&name)) {
+            let _ = self.peers.views().wait_for(|view| view.number >= part.served_in).await;
+        }
+    }
+
     /// `meta` is from [`Self::look_up`], and `is_flushed` as for [`kelpie_front::Exports::open_flushed`].
     pub(crate) async fn connect(
         self: &Rc<Self>,
@@ -94,6 +103,10 @@ impl Gateway {
         is_flushed: bool,
         deadline: Instant,
     ) -> Result<Connection, Error> {
+        self.rt()
+            .deadline(deadline, self.catch_up_with_server(meta))
+            .await
+            .map_err(|_| Error::Unavailable)?;
         let pass = self.pass_for(export, meta)?;
         let disk = self.disk(export.disk);
         // The older connection always wins, or two QEMUs that reconnect would take turns to write.

@@ -138,6 +138,33 @@ fn health_is_not_ok_between_the_report_of_a_loss_and_the_comparing() {
     }
 }
 
+/// A node that lacks the epoch can leave others with work to do, by ending a write-back on a stale answer. It may do
+/// so after they have reported, and have the epoch by the time that it is asked itself. A crash stands for that work.
+#[test]
+fn health_is_not_ok_on_reports_from_before_every_node_had_the_epoch() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+        cluster.sleep(secs(30)).await;
+        cluster.machine(4).set_isolated(true);
+        assert_eq!(
+            cluster.server(1).administer(ClusterCommand::ScrubRate { rate: None }).await,
+            Some(Ok(()))
+        );
+        cluster.sleep(Duration::from_millis(100)).await;
+        let meanwhile = async {
+            cluster.sleep(Duration::from_millis(20)).await;
+            cluster.machine(2).kill();
+            cluster.machine(4).set_isolated(false);
+            cluster.world.cut(&cluster.machine(1), &cluster.machine(4));
+            cluster.sleep(Duration::from_millis(700)).await;
+            cluster.world.heal();
+        };
+        let server = cluster.server(1);
+        let status = futures::join!(server.status(), meanwhile).0.unwrap();
+        assert_ne!(status.health, Health::Ok, "ok on reports that were out of date");
+    });
+}
+
 /// Whether a large write is staged when one holder takes 100 ms to answer. Another, which has answered, may restart
 /// meanwhile, and so may have lost the write.
 fn is_staged(seed: u64, restarts: bool) -> bool {
