@@ -16,13 +16,13 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
 - Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
-- A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since.
+- A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.
+- In one seed of a swarm that retires nodes, which hasn't been merged yet, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - In one of about 650 seeds with `--fill`, `status` still said that writes through a node were held up two minutes after there was room. `Disk::lacks_space` also looks at a session that has ended. It wasn't traced.
 
 ## The checks
 
-- Now that only reservations cache writes, the audit's short pass does so only in `outage`, `reservations` and `stragglers`, and the swarm only on its VM's disk.
-- At 6fbfada the audit accused wrongly at `casualties`, mode `chores`, `--reserved 3`, seed 610003: it expects `detach` without `--force` to work on a dead node.
+- Now that only reservations cache writes, the swarm does so only on its VM's disk.
 - The real-guest tests' `lose_writes` can miss its loss for a few milliseconds of each second, which would fail them.
 - The swarm's operator removes a dead node after any harm, where bug 1 needs that only for a lost seat.
 - The hand-over of a vhost-user guest has no model.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`slow_keepers::a_slow_keeper_still_reports_with_more_logs_than_its_lane_has_places` is expected to fail, and has a control. In seeds with scaled-down bounds the swarm mends a slow drive with the episode's other faults, and doesn't wait for service first.
+`slow_keepers::a_slow_keeper_still_reports_with_more_logs_than_its_lane_has_places` is expected to fail, and has a control.

@@ -23,7 +23,7 @@ No limit on a wait for another node's drive is fixed any more.
 
 Both questions go by the probe lane. The swarm showed why: with small bounds, the calls that wait for the drive fill the control lane, and the node then seems silent.
 A slow node that isn't needed is gone round, and `status` names it, as before. A request still fails after 25 s, as promised, so where a keeper with syncs of 7 s is needed only a later try opens the disk.
-What is left is [bug 186](186-slow-keeper-fills-its-lane.md).
+The swarm has since found two other ways in which a slow drive stops takeovers: bugs [185](185-takeovers-beside-a-slow-newcomer.md) and [186](186-slow-keeper-fills-its-lane.md).
 
 ## Cost
 
@@ -34,4 +34,4 @@ Two new messages, and a flag in votes: the protocol changes. A keeper reads the 
 `slow_keepers`, in the simulator: disks open after a power cut with syncs of 1.1, 3.8, 5 and 12 s, and on three hosts with up to 6 s; a host joins with a needed voter's syncs at 3, 5 and 12 s; a drain ends beside a slow keeper; a log moves off one that is out; and a later try opens a disk with syncs of 7 and 10 s.
 The power cut with 5 s was an expected failure before, and three hosts with 7 s failed until takeovers outlived their callers. The others weren't run without the fix.
 The power cut was also run once with syncs of 3 to 20 s. At 28 s the slow node still didn't answer ten minutes after its start, which is about a hundred operations, and `status` said that it was waited for.
-The swarm's `SlowSyncs` leaves a slow drive in place until every log has been taken over. The original case had no script.
+The swarm that is meant here had a fault that leaves a slow drive in place until every log has been taken over. That fault hasn't been merged yet. The original case had no script.

@@ -121,6 +121,45 @@ fn a_log_moves_off_a_slow_keeper_that_it_needs_and_that_is_out() {
     });
 }
 
+/// Two of three hosts are emptied, and one of those then has drive operations of this length.
+fn rebuild_sets_onto_a_slow_newcomer(latency: Duration) {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            (0..2).for_each(|index| cluster.destroy(index));
+            (0..2).for_each(|index| cluster.start(index));
+            cluster.confirm_voters().await;
+            cluster.machine(1).drive().set_latency(latency..=latency);
+            for _ in 0..300 {
+                cluster.sleep(secs(1)).await;
+                if cluster
+                    .server(2)
+                    .status()
+                    .await
+                    .unwrap()
+                    .problems
+                    .iter()
+                    .all(|it| !it.contains("no owner"))
+                {
+                    return;
+                }
+            }
+            panic!("seed {seed}: takeovers beside a slow newcomer never end");
+        });
+    }
+}
+
+// Known issue: bug 185.
+#[test]
+#[should_panic(expected = "takeovers beside a slow newcomer never end")]
+fn sets_that_have_lost_two_seats_are_rebuilt_onto_a_slow_newcomer() {
+    [1100, 1900].into_iter().map(Duration::from_millis).for_each(rebuild_sets_onto_a_slow_newcomer);
+}
+
+#[test]
+fn control_with_a_quick_newcomer() {
+    rebuild_sets_onto_a_slow_newcomer(Duration::from_millis(20));
+}
+
 /// Asks for the status once a second, while a restart has every log taken over beside a slow keeper.
 fn watch_takeovers_beside_a_slow_keeper(bounds: Bounds) {
     Cluster::simulate(1, Layout { bounds, ..Layout::of(3) }, async |cluster| {
