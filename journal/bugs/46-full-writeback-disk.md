@@ -34,3 +34,12 @@ The first was an expected failure that wanted a detach without `--force` to succ
 `answered_writes_are_not_given_up_for_a_delete_that_never_happens` relied on the delete hanging, and now requires its refusal.
 
 The original case, on five real processes with a reserved `writeback` disk, now gets ENOSPC, and can then be shown, opened, read, detached and deleted. That one run left no cached write unsaved, so it needed no `--force`.
+
+## Attack
+
+A review read the order of withheld writes, trims and partial blocks, their serials, and each way to a flush, snapshot, migration, detach or stop. It found nothing wrong.
+
+`full_schedules::cached_writes` has four lanes write, trim, read, flush and take snapshots while drives fill, keepers restart and the gateway is cut off. It ends with a flush, or else a SIGTERM that must wait for room, and checks every sector
+after a restart. Some 90 seeds passed, about a quarter of them by way of SIGTERM. Migration wasn't run.
+
+The four tests above fail with the fix taken out. The first read only one block after `detach --force`, and now checks that a flushed write is kept and only the newest are given up.

@@ -22,3 +22,10 @@ A rollback goes through the tail once, on the node's thread.
 ## Tests
 
 `a_disk_that_is_rolled_back_while_the_drives_are_full_can_be_read` is the original case, and was an expected failure. `rollbacks_to_snapshots_that_found_no_room_show_each_as_it_was` goes back and forth between four snapshots, through two gateways.
+
+## Attack
+
+A review read the rebuilt map against checkpoints under way, early freeing, inherited staged writes and the clean cache. `full_schedules::rollbacks` has a clone go through random writes, staged writes, trims, snapshots, their deletion, rollbacks, resizes and flattening,
+with its drives now full and now not, and its gateway changing or restarting. It checks every block and the extents after each rollback, and 150 seeds passed.
+
+That test and the two above fail with the fix taken out.

@@ -77,14 +77,25 @@ async fn delete(cluster: &Cluster) {
 fn a_writeback_disk_that_fills_the_cluster_can_be_deleted() {
     Cluster::simulate(1, layout(), async |cluster| {
         let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
-        fill(&guest).await;
+        write_piece(&guest, 1).await.unwrap();
+        guest.flush().await.unwrap();
+        let last = fill(&guest).await;
         drop(guest);
         assert_eq!(
             detach(&cluster, false).await,
             Err(Refusal::NoRoomForCachedWrites { node: "n0".into() }.into())
         );
         assert_eq!(detach(&cluster, true).await, Ok(()));
-        assert_eq!(read_number(&open(&cluster, "vm").await, 0).await, 1);
+        let guest = open(&cluster, "vm").await;
+        assert_eq!(read_number(&guest, 0).await, 1);
+        // Only the newest writes were given up.
+        let mut saved = last;
+        while saved > 1 && guest.read(saved * PIECE, PIECE as usize).await.unwrap() == [0; PIECE as usize] {
+            saved -= 1;
+        }
+        assert!(saved < last, "the refusal had no cause");
+        expect_pieces(&guest, 1..=saved).await;
+        drop(guest);
         delete(&cluster).await;
     });
 }

@@ -17,6 +17,7 @@ mod following;
 mod foreign;
 mod former_members;
 mod full_keepers;
+mod full_schedules;
 mod full_vms;
 mod incumbents;
 mod inodes;

@@ -1,0 +1,26 @@
+# Bug 220: a disk stops if a host reboots while its log is being evacuated to it
+
+Status: open.
+
+Known issue: While a disk's log is being moved off full keepers after its gateway has died, a reboot or loss of the hosts that it is going to can stop the disk until room is made on the full ones, even if three hosts have room. `status` says only that keeper seats are waiting. Nothing is lost.
+
+## How it showed
+
+In a review of [bug 44](44-two-full-keepers.md)'s fix. Among six hosts two keepers are full, and the gateway dies with a tail of 12 MiB. The sixth host reboots while it is being sent that, and is back in a second.
+A minute later the disk still can't be opened. It opens, whole, once the full keepers have room.
+
+Of 72 random schedules, some with six or seven hosts stopped in the same way after a reboot, or after two nodes were emptied or rolled back.
+
+## Cause
+
+An evacuation's destination is final, since the new set may have commits that the old one lacks. A keeper that has rebooted is a new seat, so it can't be used until the evacuation is over.
+A strong takeover doesn't relabel it, and the new set is made up to five with the very keepers that are full or dead. By reading, destinations that fill during the evacuation have the same effect.
+
+## What was tried
+
+Nothing was built. A takeover could change the destination if it could prove that no START had committed under the evacuation, or a roster could have a third set. Either is a new rule, for the model first.
+The disk stopped before bug 44's fix too, so that is kept.
+
+## Tests
+
+`full_schedules::evacuations::an_evacuation_outlasts_the_reboot_of_its_newcomer` is expected to fail. Its control, with a restart, passes, and both read every write afterwards.
