@@ -97,14 +97,22 @@ fn a_vm_is_not_refused_its_own_disk() {
 #[test]
 fn a_vhost_guest_that_boots_is_given_errors_only_if_cached_writes_may_have_been_lost() {
     let cases = [
-        (Front::Vhost, true, FaultKind::Kill, true),
-        (Front::Vhost, true, FaultKind::Stop, false),
-        (Front::Vhost, false, FaultKind::Kill, false),
-        (Front::Nbd, true, FaultKind::Kill, false),
+        (Front::Vhost, true, Some(1), (FaultKind::Kill, "n0"), true),
+        (Front::Vhost, true, None, (FaultKind::Kill, "n0"), false),
+        (Front::Vhost, true, Some(100), (FaultKind::Kill, "n0"), false),
+        (Front::Vhost, true, Some(1), (FaultKind::Kill, "n1"), false),
+        (Front::Vhost, true, Some(1), (FaultKind::Stop, "n0"), false),
+        (Front::Vhost, false, Some(1), (FaultKind::Kill, "n0"), false),
+        (Front::Nbd, true, Some(1), (FaultKind::Kill, "n0"), false),
     ];
-    for (front, writeback, fault, allowed) in cases {
+    for (front, writeback, written_at, (fault, node), allowed) in cases {
         let (mut story, part) = reserved(writeback, false);
-        story.fault(fault, "n0", span(2, 3)).events.push(Event::Healthy(30 * SECOND));
+        if let Some(at) = written_at {
+            let session = story.open(part, "n0", at);
+            story.write(session, at, at);
+            story.detach(session, at, Ending::ByClient);
+        }
+        story.fault(fault, node, span(2, 3)).events.push(Event::Healthy(30 * SECOND));
         story.try_export(part, "n0", 200, Admission::Refused("status 1".into()));
         let Some(Event::Attach(attach)) = story.events.last_mut() else { unreachable!() };
         attach.front = front;
