@@ -24,7 +24,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## The checks
 
 - Now that only reservations cache writes, the swarm does so only on its VM's disk.
-- The real-guest tests' `lose_writes` can miss its loss for a few milliseconds of each second, which would fail them.
 - The swarm's operator removes a dead node after any harm, where bug 1 needs that only for a lost seat.
 - The hand-over of a vhost-user guest has no model.
 - A second salvage that missed the first has only unit tests.

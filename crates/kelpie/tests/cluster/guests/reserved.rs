@@ -158,17 +158,29 @@ fn a_vhost_guest_that_is_replaced_while_it_runs_gets_only_errors() {
 
 /// Kills the gateway while it has writes that it has answered and can't save.
 fn lose_writes(cluster: &mut Cluster, vm: &Vm) {
-    let written = || cluster.metric(GATEWAY, "guest_written_bytes_total");
-    let before = written();
+    let answered = |cluster: &Cluster, request: &str| {
+        cluster.metric(GATEWAY, &format!("guest_wait_seconds_count{{op=\"{request}\"}}"))
+    };
     // It stays open, since Linux flushes a device when it is closed.
     vm.run(
         "exec 9</dev/vda; (while [ ! -e /tmp/enough ] && \
             dd if=/dev/zero of=/dev/vda bs=4k count=999 oflag=direct status=none; do :; done) &",
     );
-    until("the guest to write", written, |&now| now > before + MIB);
-    cluster.freeze(&others(cluster));
-    vm.run("touch /tmp/enough");
+    let before = answered(cluster, "write");
+    until("the guest to write", || answered(cluster, "write"), |&now| now > before + MIB / BLOCK);
+    // Over vhost-user the node flushes every second, and without its keepers it answers no more writes.
+    // So they must be frozen when a write has been answered since the last flush.
+    loop {
+        let (flushes, writes) = (answered(cluster, "flush"), answered(cluster, "write"));
+        until("the guest to write more", || answered(cluster, "write"), |&now| now > writes);
+        cluster.freeze(&others(cluster));
+        if answered(cluster, "flush") == flushes {
+            break;
+        }
+        cluster.thaw(&others(cluster));
+    }
     cluster.kill(&[GATEWAY]);
+    vm.run("touch /tmp/enough");
     cluster.thaw(&cluster.all()[1..]);
 }
 
