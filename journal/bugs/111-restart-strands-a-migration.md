@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: over vhost-user, a node can't yet be restarted at every step of a migration, as promised. If the source's node is away when the guest stops, after a crash or a stop that had waited 10 s for that, the guest has to be resumed at the source; its disk is unharmed.
+Known issue: over vhost-user, a node can't yet be restarted at every step of a migration, as promised. If the source's node is away when the guest stops, after a crash or a stop that had waited 10 s for that, the guest has to be resumed at the source; its disk is unharmed. The same goes if the destination's node crashes as the guest arrives: that QEMU then waits for ever, and `disk show` may not say so.
 
 ## How it showed
 
@@ -25,7 +25,7 @@ These follow a crash, or a stop in a migration that lasts longer than the wait.
 |---|---|---|
 | at the source, when the guest stops or before its hand-over | is stranded, and reported | resuming the guest at the source |
 | at the destination, when the guest arrives | ends, and with QEMU 7.2 the disk hangs, which is reported | pausing and resuming it |
-| at the destination, from the moment in which it holds the guest | never ends ([bug 25](25-migration-forgets-reads.md)) | resuming the guest at the source |
+| at the destination, from the moment in which it holds the guest | never ends ([bug 25](25-migration-forgets-reads.md)) | detaching the destination, and resuming the guest at the source |
 
 The first can't be served: the pages that the guest lacks are only in the source's QEMU. So this promise gives way to right data.
 
@@ -41,3 +41,9 @@ A clean stop takes up to 10 s longer during a migration, or while a QEMU's devic
 `the_sources_node_sees_a_migration_over_vhost_through_before_it_stops` and `the_destinations_node_...` fail without the fix. `a_migration_that_never_ends_does_not_keep_its_node_from_stopping` checks the bound.
 `a_migration_outlives_a_restart_of_the_sources_node_at_its_end` is expected to fail. Its control, `a_migration_outlives_a_restart_of_the_sources_node_before_its_end`, passes.
 `a_migration_over_vhost_survives_a_crash_of_the_source_at_each_step` can meet the first case. It then checks the refusal and its report, resumes the guest at the source, and checks every file.
+`a_migration_outlives_a_crash_of_the_destinations_node_while_that_holds_the_guest` is expected to fail.
+
+## Attack
+
+A review found that the advice for the third case could fail ([bug 207](207-guest-lost-at-both-ends.md)). It ran the test of a crash at each step with hand-overs delayed by 3 s, which forces the first case, and that passed.
+By reading, a hostile guest can make every stop of its node take the whole 10 s, and no more.

@@ -1,6 +1,8 @@
 # Bug 112: a guest that is moved while it is suspended has its fsync succeed over a lost write
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: if a vhost-user guest loses cached writes, is saved while it is suspended, and is restored after its disk has been given a new reservation, its `fsync` succeeds over the lost writes. After a loss, discard any saved state of the VM, as `disk show` advises.
 
 ## How it showed
 
@@ -17,16 +19,31 @@ Nothing that QEMU sends tells the two apart, so there is no guest that is provab
 and whose mark a successful flush has set. After a loss the reservation gives errors to every QEMU. The log and `disk show` advise: stop the VM, discard any saved state of it, and boot it after `attach --force`.
 The special case for a change of node is gone.
 
-A new reservation is the operator's word that the guest boots afresh, as it is over NBD. A suspended guest that is restored into one against that advice can't be told from one that boots.
+## What is left
+
+A new reservation is taken as the operator's word that the guest boots afresh. A suspended guest that is restored into one can't be told from one that boots, and that breaks promise R6.
+It needs no `--force`: a scheduler that detaches at a save and attaches at a restore never sees the advice.
+
+The node can't refuse the save either, since QEMU sends nothing for a device that is stopped. And it must serve some guest again after a loss, which has then sent [the same messages](205-reboot-does-not-end-a-loss.md#cause) as this one.
+So no node can close this alone. It could only ask for a plainer word from the operator, by refusing an `attach` without `--force` after a loss, which hasn't been tried.
 
 ## Cost
 
 Availability: after a loss, or a crash of the node within about a second of a cached write, a vhost-user VM needs a command before it can boot. That includes a crash of its whole host.
-Promise D23 said that a reboot was enough. It gives way to P2, since both can't be kept. Protocol: one refusal fewer.
+Promise D23 said that a reboot was enough. It gives way to P2, which is [bug 205](205-reboot-does-not-end-a-loss.md). Protocol: one refusal fewer.
 
 ## Tests
 
 `a_loss_follows_a_guest_that_is_saved_while_it_is_suspended` and `a_restart_does_not_hide_a_loss_from_a_guest_that_has_just_woken_in_a_new_qemu` fail without the fix.
 With real guests: `migrating_does_not_hide_a_loss_from_a_vhost_guest_that_is_suspended`, and `a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_boots_in_a_new_reservation`, which checks the refusal, the advice, and the data once that is followed.
 
-The audit counted errors for a booting vhost-user guest as a refusal of its own disk. It now excuses them just where it excuses errors over NBD: on a `writeback` disk whose node has been harmed.
+The audit counted errors for a booting vhost-user guest as a refusal of its own disk. It now excuses them on a `writeback` disk whose node was harmed after its VM had sent a write that could be cached.
+The audit's scheduler then replaces that VM with `attach --force`, and its successor's reads are checked as any others are.
+
+`a_loss_follows_a_guest_that_is_saved_while_it_is_suspended_even_into_a_new_reservation` is expected to fail.
+
+## Attack
+
+A review ran the case that is left, and read every way in which a mark comes to say that its writes are saved, which gave nothing more. It narrowed the audit's excuse, which had held even for a VM that never wrote.
+
+The real-guest tests could freeze the keepers just after the node's own flush, and so lose nothing. `lose_writes` now kills the node only if its counters show a write answered since the last flush.

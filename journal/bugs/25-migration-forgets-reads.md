@@ -19,7 +19,7 @@ On a hang-up QEMU drops the log of written pages unread, and gives the next sess
 - Serving nothing wasn't enough. With only that, a guest whose source's node was killed at random ran on at the destination, and failed one of its own checks of its files. So the node now offers the status messages, and holds back its answer to the one that QEMU sends before it runs the guest (`vhost/status.rs`).
   QEMU before 7.2 doesn't send it.
 - QEMU also runs the guest if its back end hangs up. So the first bytes of a held answer carry the node's own end of the connection, which QEMU keeps. The connection then outlives the node, and QEMU waits until it is killed.
-- An idle guest's rings would look the same at a later hand-over. So each start puts a random number in a spare entry of each used ring, which the hand-over covers. A ring whose entries all have different heads has no spare one, and goes without.
+- An idle guest's rings would look the same at a later hand-over. So each start and stop puts a random number in each used ring, which the hand-over covers.
 
 ## Cost
 
@@ -37,6 +37,8 @@ In the original case the file is right at the destination if the node is back. I
 
 A review stopped the destination's node while it held a real guest, and QEMU ran the guest. `a_stranded_guest_does_not_run_when_the_destinations_node_stops` showed that, and now passes, as does `..._dies`.
 It also read the log's handling with several devices, a cancelled migration and a resized log, and found nothing.
+
+A second review found that many rings got no random number ([bug 206](206-ring-without-its-random-number.md)), and that a guest which was held for ever couldn't always be resumed at its source ([bug 207](207-guest-lost-at-both-ends.md)).
 
 ## What is left
 

@@ -44,3 +44,8 @@ A clean stop takes 10 s longer if one of the node's VMs is paused. Format: a new
 `a_vhost_guest_that_is_paused_while_its_node_restarts_is_served_or_else_reported` and `a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised` check the report, follow its advice, and check every file.
 `a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back` is expected to fail.
 In the original case, a clean restart just after the guest's reset, the guest now boots and finds its files.
+
+## Attack
+
+A review read the fix against QEMU 7.2's source, and found nothing. With each start QEMU sends its features, in-flight records and memory again, and its log of pages if it is migrating.
+A connection without a handshake gains nothing over one with it: it meets the same check of its process, and the same judgement by the disk's log. It can't count as a new QEMU, unless its mark says so.

@@ -5,7 +5,8 @@
 //! are in use is served by another QEMU only on a hand-over in the disk's log. The source's node commits one after a
 //! clean stop of the rings, and any later start voids it. After an arrival, the old QEMU's starts are refused.
 //!
-//! A snapshot has any number of guests, and none can harm another. So its disk's log keeps only their latest hand-overs.
+//! A snapshot has any number of guests, and none can harm another. So its disk's log keeps only their latest hand-overs,
+//! and only one for each QEMU's connection, or a guest could push out the others' by resetting its device.
 
 use std::collections::VecDeque;
 
@@ -63,7 +64,8 @@ pub enum DeviceChange {
     /// Tells the operator whether a QEMU is connected that has neither made a handshake nor started the device.
     Silence(bool),
     /// As `HandOver`, for a guest of one of the disk's snapshots. The digest covers a random number, so it names one stop.
-    SnapshotHandOver { rings: u64 },
+    /// It takes the place of that device's earlier one.
+    SnapshotHandOver { run: DeviceRun, rings: u64 },
     /// Changes nothing, but is refused without such a hand-over.
     SnapshotArrival { rings: u64 },
 }
@@ -81,8 +83,10 @@ pub struct DeviceRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceState {
     served: Option<Served>,
-    /// Their rings' digests, oldest first.
-    snapshot_hand_overs: VecDeque<u64>,
+    /// The device that an arrival has displaced, until the disk is written.
+    source: Option<Served>,
+    /// With their rings' digests, oldest first.
+    snapshot_hand_overs: VecDeque<(DeviceRun, u64)>,
     /// The node at which a guest has arrived and isn't served.
     pub stranded_at: Option<String>,
     /// The node at which a QEMU has connected and said nothing.
@@ -100,6 +104,28 @@ impl DeviceState {
     /// The latest that was let in.
     pub fn run(&self) -> Option<DeviceRun> {
         self.served.as_ref().map(|served| served.run)
+    }
+
+    /// The source's guest is now behind its disk.
+    pub fn note_write(&mut self) {
+        self.source = None;
+    }
+
+    /// The disk's reservation has changed, and has parts at `nodes`.
+    ///
+    /// An arrival is committed before its guest runs, and its node may die in between. So detaching a destination
+    /// that has written nothing gives the disk back to the source's device, unless it has passed the guest on.
+    pub fn note_parts(&mut self, nodes: &[String], is_detach: bool) {
+        self.stranded_at.take_if(|node| !nodes.contains(node));
+        self.silent_at.take_if(|node| !nodes.contains(node));
+        let has_part = |served: &Served| nodes.contains(&served.node);
+        self.source.take_if(|source| !has_part(source));
+        if let Some(served) = self.served.as_ref().filter(|served| !has_part(served))
+            && let Some(source) = self.source.take().filter(|_| is_detach && served.handed_over.is_none())
+        {
+            // Without its hand-over, which a delayed copy of the arrival would fit.
+            self.served = Some(Served { handed_over: None, ..source });
+        }
     }
 
     /// Whether the record changes anything, unless it is refused.
@@ -133,9 +159,14 @@ impl DeviceState {
             DeviceChange::Strand(run) => {
                 Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
             }
-            DeviceChange::SnapshotHandOver { rings } => Ok(!self.snapshot_hand_overs.contains(&rings)),
-            DeviceChange::SnapshotArrival { rings } if self.snapshot_hand_overs.contains(&rings) => Ok(false),
-            DeviceChange::SnapshotArrival { .. } => Err(Refusal::NotHandedOver),
+            DeviceChange::SnapshotHandOver { run, .. } => {
+                let is_as_new = |kept: &DeviceRun| kept.device == run.device && kept.number >= run.number;
+                Ok(!self.snapshot_hand_overs.iter().any(|(kept, _)| is_as_new(kept)))
+            }
+            DeviceChange::SnapshotArrival { rings } => {
+                let is_handed_over = self.snapshot_hand_overs.iter().any(|&(_, kept)| kept == rings);
+                if is_handed_over { Ok(false) } else { Err(Refusal::NotHandedOver) }
+            }
             // The QEMU may have started its device since.
             DeviceChange::Silence(true) if record.seen != self.run() => Err(Refusal::Superseded),
             DeviceChange::Silence(is_silent) => {
@@ -152,18 +183,22 @@ impl DeviceState {
                 // A source whose QEMU only reconnects leaves the guest at the destination as it was.
                 self.stranded_at.take_if(|_| origin != Origin::Resume);
                 self.silent_at.take_if(|silent| *silent == node);
-                self.served = Some(Served { run, node, handed_over: None });
+                let last = self.served.replace(Served { run, node, handed_over: None });
+                if last.as_ref().is_none_or(|last| last.run.device != run.device) {
+                    self.source = last.filter(|_| matches!(origin, Origin::Arrival { .. }));
+                }
             }
             DeviceChange::HandOver(_, parting) => {
                 self.served.as_mut().expect("a hand-over is vetted").handed_over = Some(parting);
             }
             DeviceChange::Strand(_) => self.stranded_at = Some(node),
             DeviceChange::Silence(is_silent) => self.silent_at = is_silent.then_some(node),
-            DeviceChange::SnapshotHandOver { rings } => {
+            DeviceChange::SnapshotHandOver { run, rings } => {
+                self.snapshot_hand_overs.retain(|(kept, _)| kept.device != run.device);
                 if self.snapshot_hand_overs.len() >= SNAPSHOT_HAND_OVERS_MAX {
                     self.snapshot_hand_overs.pop_front();
                 }
-                self.snapshot_hand_overs.push_back(rings);
+                self.snapshot_hand_overs.push_back((run, rings));
             }
             DeviceChange::SnapshotArrival { .. } => unreachable!("it is vetted as changing nothing"),
         }
@@ -209,11 +244,52 @@ mod tests {
     #[test]
     fn only_the_latest_hand_overs_of_snapshots_are_kept() {
         let (mut state, last) = (booted(), SNAPSHOT_HAND_OVERS_MAX as u64);
-        (0..=last).for_each(|rings| change(&mut state, "a", SnapshotHandOver { rings }).unwrap());
+        for rings in 0..=last {
+            change(&mut state, "a", SnapshotHandOver { run: run(rings, 1), rings }).unwrap();
+        }
         let arrivals =
             [0, 1, last, last + 1].map(|rings| change(&mut state, "b", SnapshotArrival { rings }).is_ok());
         assert_eq!(arrivals, [false, true, true, false]);
         assert_eq!(state.run(), Some(run(1, 1)));
+    }
+
+    #[test]
+    fn a_snapshots_guest_keeps_only_its_latest_hand_over_whatever_their_order() {
+        let mut state = booted();
+        for number in [1, 3, 2] {
+            change(&mut state, "a", SnapshotHandOver { run: run(9, number), rings: number }).unwrap();
+        }
+        let arrivals = [1, 2, 3].map(|rings| change(&mut state, "b", SnapshotArrival { rings }).is_ok());
+        assert_eq!(arrivals, [false, false, true]);
+    }
+
+    #[test]
+    fn the_source_is_let_in_again_only_once_a_destination_that_wrote_nothing_is_detached() {
+        fn parts(state: &mut DeviceState, nodes: &[&str], is_detach: bool) {
+            state.note_parts(&nodes.iter().map(|&node| node.into()).collect::<Vec<_>>(), is_detach);
+        }
+        let arrival = Start(run(2, 1), Origin::Arrival { rings: 7 });
+        let may_resume = |meanwhile: fn(&mut DeviceState)| {
+            let mut state = booted();
+            change(&mut state, "a", HandOver(run(1, 1), WHOLE)).unwrap();
+            change(&mut state, "b", arrival).unwrap();
+            assert_eq!(
+                change(&mut state, "a", Start(run(1, 2), Origin::Resume)),
+                Err(Refusal::DeviceReplaced)
+            );
+            meanwhile(&mut state);
+            parts(&mut state, &["a"], true);
+            let late_arrival = change(&mut state, "b", arrival);
+            let may_resume = change(&mut state, "a", Start(run(1, 3), Origin::Resume)).is_ok();
+            assert_eq!(late_arrival.is_err(), may_resume);
+            may_resume
+        };
+        assert!(may_resume(|_| {}));
+        assert!(may_resume(|state| parts(state, &["a", "b"], false)), "`migrate` may be repeated");
+        assert!(!may_resume(DeviceState::note_write));
+        assert!(!may_resume(|state| change(state, "b", HandOver(run(2, 1), WHOLE)).unwrap()), "it was saved");
+        assert!(!may_resume(|state| parts(state, &["b"], true)), "the source had been detached");
+        assert!(!may_resume(|state| parts(state, &["a"], false)), "the VM had been replaced");
     }
 
     #[test]

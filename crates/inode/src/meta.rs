@@ -8,7 +8,7 @@ use kelpie_front::{CacheMode, DeviceState, Limits, Refusal};
 use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, Salvaged, SnapshotList};
+use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, ReservationChange, Salvaged, SnapshotList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -246,6 +246,7 @@ impl Meta {
             Op::Write { serial, .. } | Op::Zero { serial, .. } | Op::Staged { serial, .. } => {
                 self.root = Some(ObjectId { disk: self.disk, slot: Slot::ROOT, birth: position });
                 self.written = true;
+                self.device.note_write();
                 if let Some(attached) = self.attached.as_mut().filter(|_| *serial != 0) {
                     (attached.serial, attached.position) = (*serial, position);
                     if let (Some(reservation), Some(part)) = (&mut self.reservation, attached.part) {
@@ -379,9 +380,8 @@ impl Meta {
             Action::HoldsRecovered => self.salvaged.iter_mut().for_each(|it| it.may_lack_holds = false),
             Action::Reservation(change) => {
                 self.set_reservation(change.apply(self.reservation.clone(), position));
-                let nodes = self.reserved_at();
-                self.device.stranded_at.take_if(|node| !nodes.contains(node));
-                self.device.silent_at.take_if(|node| !nodes.contains(node));
+                self.device
+                    .note_parts(&self.reserved_at(), matches!(change, ReservationChange::Detach { .. }));
             }
             Action::Device(record) => self.device.apply(record),
             Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}

@@ -1,6 +1,6 @@
 //! One virtqueue: takes chains from the guest, gives them back, and signals both ways.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
@@ -81,21 +81,38 @@ impl Ring {
             return 0;
         }
         let next = self.queue.next_used();
-        let words = [index as u32, next.into()].into_iter().chain(self.used_entry(memory, next));
+        let event = memory.guest.read_obj::<u16>(self.event_address()).map_or(0, u16::from_le);
+        let words =
+            [index as u32, next.into(), event.into()].into_iter().chain(self.used_entry(memory, next));
         // FNV-1a, which is the same in every release.
         let step = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
         words.flat_map(u32::to_le_bytes).fold(0xcbf2_9ce4_8422_2325, step)
     }
 
-    /// Puts `nonce` where the next answer will go, unless the guest may have yet to read what is there. Says whether it did.
+    /// Puts `nonce` where the next answer will go, unless the guest may have yet to read what is there. Failing that,
+    /// half of it goes in the field that asks for the next kick, which is set again once the ring is served.
+    /// Says whether it did either.
     pub fn stamp(&self, memory: &Memory, nonce: u32) -> bool {
         let (next, size) = (self.queue.next_used(), self.queue.size());
         let [head, length] = self.used_entry(memory, next);
         // A guest reads answers in order, and doesn't use a head again until it has read that one's.
-        let is_head_reused = || (1..size).any(|on| self.used_entry(memory, next.wrapping_add(on))[0] == head);
-        let is_spare = !self.broken && (length == 0 || head >= size.into() || is_head_reused());
-        let entry = [u32::MAX, nonce].map(u32::to_le_bytes);
-        is_spare && memory.write(self.used_entry_address(next), entry.as_flattened()).is_ok()
+        let is_any_head_reused = || {
+            let mut heads = BTreeSet::new();
+            !(0..size).all(|index| heads.insert(self.used_entry(memory, index)[0]))
+        };
+        if self.broken {
+            false
+        } else if length == 0 || head >= size.into() || is_any_head_reused() {
+            let entry = [u32::MAX, nonce].map(u32::to_le_bytes);
+            memory.write(self.used_entry_address(next), entry.as_flattened()).is_ok()
+        } else {
+            memory.write(self.event_address(), &(nonce as u16).to_le_bytes()).is_ok()
+        }
+    }
+
+    /// Of `avail_event`, which follows the entries.
+    fn event_address(&self) -> GuestAddress {
+        GuestAddress(self.queue.used_ring().wrapping_add(4 + 8 * u64::from(self.queue.size())))
     }
 
     /// A head and a length.

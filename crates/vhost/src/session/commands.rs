@@ -4,7 +4,7 @@ use std::fs::File;
 use std::pin::pin;
 use std::task::Poll;
 
-use kelpie_front::{Exports, is_snapshot};
+use kelpie_front::Exports;
 use vhost::vhost_user::message::VhostUserVirtioFeatures;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use virtio_queue::QueueT;
@@ -114,7 +114,7 @@ impl<E: Exports> Session<E> {
         self.rings[index].enabled = false;
         self.serve_until(|this, _| if this.rings[index].is_idle() { Poll::Ready(()) } else { Poll::Pending })
             .await?;
-        let needs_stamp = is_snapshot(&self.target.export) && !self.is_undecided();
+        let needs_stamp = !self.is_undecided();
         let ring = &mut self.rings[index];
         if needs_stamp && ring.has_been_used(&self.memory.borrow()) {
             self.are_stopped_rings_unique |= ring.stamp(&self.memory.borrow(), random() as u32);

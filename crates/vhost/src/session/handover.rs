@@ -65,7 +65,8 @@ impl<E: Exports> Session<E> {
 
         let (exports, target, unsaved) = (self.exports.clone(), self.target.clone(), self.unsaved.clone());
         let mut volume = self.attachment.volume().cloned();
-        let (run, rings) = (self.mark.run(), self.stopped_rings);
+        let run = if is_of_snapshot { self.snapshot_run } else { self.mark.run() };
+        let rings = self.stopped_rings;
         let record = async move {
             if let Some(opening) = opening {
                 let Some(opened) = opening.await else { return };
@@ -81,7 +82,7 @@ impl<E: Exports> Session<E> {
             }
             drop(volume);
             let change = if is_of_snapshot {
-                DeviceChange::SnapshotHandOver { rings }
+                DeviceChange::SnapshotHandOver { run, rings }
             } else {
                 DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() })
             };

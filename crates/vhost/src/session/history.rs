@@ -59,6 +59,7 @@ impl<E: Exports> Session<E> {
         (self.stopped_rings, self.are_stopped_rings_unique) = (0, false);
         (self.history.has_started_rings, self.history.is_taken_for_unused) = (true, false);
         self.mark.begin_run();
+        self.snapshot_run.number += 1;
         match self.mark.standing() {
             Standing::Blank | Standing::New => {
                 if self.history.is_new_qemu {

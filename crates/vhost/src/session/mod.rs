@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
+use kelpie_front::{DeviceRun, Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
 use kelpie_turns::{Account, Budget, GuardedStream, Outage, yield_turn};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 use tracing::warn;
@@ -26,7 +26,7 @@ use self::silence::Silence;
 use crate::attachment::Attachment;
 use crate::control::Control;
 use crate::inflight::Records;
-use crate::mark::Mark;
+use crate::mark::{Mark, random};
 use crate::memory::Memory;
 use crate::moving::Moving;
 use crate::request::{PIECE_SIZE_MAX, Request};
@@ -71,6 +71,8 @@ struct Session<E: Exports> {
     stopped_rings: u64,
     /// One of those was stamped as it stopped, so no other guest's have that sum. Only a snapshot's need to be.
     are_stopped_rings_unique: bool,
+    /// Names a snapshot's guest in its hand-overs. Unlike the mark's, it outlasts a reset of the device.
+    snapshot_run: DeviceRun,
     handover: Option<Handover>,
     /// While QEMU copies the guest's memory, or may be about to start the device.
     moving: Option<Moving>,
@@ -111,6 +113,7 @@ pub async fn run<E: Exports>(
         rings: Vec::new(),
         stopped_rings: 0,
         are_stopped_rings_unique: false,
+        snapshot_run: DeviceRun { device: random(), number: 0 },
         handover: None,
         moving: None,
         next_ring: 0,

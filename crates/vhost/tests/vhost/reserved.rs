@@ -223,6 +223,34 @@ fn a_loss_follows_a_guest_that_is_saved_while_it_is_suspended() {
     });
 }
 
+// Known issue: bug 112.
+#[test]
+#[should_panic(expected = "its flush succeeded over a lost write")]
+fn a_loss_follows_a_guest_that_is_saved_while_it_is_suspended_even_into_a_new_reservation() {
+    run(async |node, _| {
+        let (socket, disk) = listen(&node, OutagePolicy::Fail);
+        let mut driver = lose_a_write(&socket, &disk).await;
+        driver.suspend().await;
+        let mut restored = driver.copy();
+        drop(driver);
+        reserve_anew(&disk).await;
+        restored.plug_in(&socket).await;
+        assert_eq!(restored.ask(FLUSH, 0, 0).await, IOERR, "its flush succeeded over a lost write");
+    });
+}
+
+// Known issue: bug 205.
+#[test]
+#[should_panic(expected = "a guest that has booted afresh still gets errors")]
+fn a_guest_that_has_lost_writes_is_served_once_it_has_booted_again() {
+    run(async |node, _| {
+        let (socket, disk) = listen(&node, OutagePolicy::Fail);
+        drop(lose_a_write(&socket, &disk).await);
+        let status = Driver::boot(&socket).await.ask(IN, 0, 512).await;
+        assert_eq!(status, OK, "a guest that has booted afresh still gets errors");
+    });
+}
+
 /// It is let in, but its node dies before the disk has told it of the loss.
 #[test]
 fn a_restart_does_not_hide_a_loss_from_a_guest_that_has_just_woken_in_a_new_qemu() {

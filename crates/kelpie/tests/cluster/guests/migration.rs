@@ -318,6 +318,40 @@ fn a_stranded_guest_does_not_run_when_the_destinations_node_dies() {
     a_stranded_guest_stays_held(|cluster, node| cluster.kill(&[node]));
 }
 
+/// The log has let the guest in at the destination, whose node then dies. Had that been a moment sooner, the log would
+/// be the same, and the destination's QEMU blocked for ever. Returns the source's, once the migration has been called off.
+fn call_off_after_the_arrival(cluster: &mut Cluster, at_destination: &str) -> Vm {
+    let source = Vm::boot(&Vhost.attach(cluster, 0, ""));
+    source.run("echo kept | dd of=/dev/vda bs=4k seek=99999 conv=sync,fsync oflag=direct status=none");
+    let destination = Vm::await_migration(&Vhost.migrate(cluster, 1));
+    source.migrate_to(&destination);
+    destination.run(at_destination);
+    cluster.kill(&[1]);
+    drop(destination);
+    cluster.run("disk detach vm --node n1 --force");
+    source.command("cont", json!({}));
+    source
+}
+
+const READ: &str = "dd if=/dev/vda bs=4k skip=99999 count=1 iflag=direct status=none";
+
+#[test]
+fn a_guest_that_has_arrived_and_written_nothing_carries_on_at_the_source_if_the_migration_is_called_off() {
+    let (mut cluster, _sockets) = start("writeback");
+    let source = call_off_after_the_arrival(&mut cluster, "true");
+    assert_eq!(source.run(&format!("{READ} | head -1")), "kept");
+    source.run("dd if=/dev/zero of=/dev/vda bs=4k seek=99999 count=1 conv=fsync oflag=direct");
+    files::start_load(&source);
+    files::finish(&cluster, source);
+}
+
+#[test]
+fn a_guest_that_has_written_at_the_destination_gets_only_errors_at_the_source() {
+    let (mut cluster, _sockets) = start("writeback");
+    let write = "dd if=/dev/zero of=/dev/vda bs=4k seek=99999 count=1 oflag=direct";
+    call_off_after_the_arrival(&mut cluster, write).run(&format!("! {READ} && ! {write}"));
+}
+
 // Known issue: bug 25.
 #[test]
 #[should_panic(expected = "the guest runs, though neither node was there to pass it on")]

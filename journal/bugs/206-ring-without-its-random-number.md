@@ -1,0 +1,25 @@
+# Bug 206: a vhost-user guest runs with stale pages, or is stranded, depending on what its ring holds
+
+Status: fixed.
+
+## How it showed
+
+In a review of the fixes for [bug 25](25-migration-forgets-reads.md) and [bug 113](113-snapshot-blocks-migration.md), with a guest whose oldest answer had a head that it hadn't used since. That is usual after a burst of requests.
+A copy that had left while its node was away, and lacked pages, fitted a later hand-over and was served. A guest with a snapshot got no hand-over at all, so it couldn't be migrated or restored, with no fault.
+
+## Cause
+
+The random number that tells one stop of a ring from another goes in the oldest entry, if the guest has read that. The node took that as known only if that very entry's head came again, and otherwise went without.
+
+## Fix
+
+The guest reads in order, so any head that comes twice shows that it has read the oldest entry (`vhost/ring.rs`). If none does, 16 bits of the number go in `avail_event`, which is the device's to write,
+and which the hand-over now covers. The node sets that field again as soon as it serves the ring, so every ring now gets a number as it stops, as well as when it starts.
+
+## Cost
+
+None. If every entry of every ring has a different head, and there is only one ring, two stops are confused once in 65,536 times.
+
+## Tests
+
+`a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` and `a_guest_with_a_snapshot_is_handed_over_whatever_its_ring_holds` each try three rings, and fail without the fix.
