@@ -5,11 +5,12 @@ use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use kelpie_turns::{Guarded, GuardedStream};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
@@ -24,6 +25,8 @@ use crate::inflight;
 use crate::mapping::{AddressSpace, Mapper, Mapping};
 use crate::shared::{Unsafe, check_eventfd, check_table, check_unix_socket};
 use crate::status::Status;
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// Every socket is served on the node's thread.
@@ -88,6 +91,8 @@ impl Control {
             if !matches!(end, Error::Disconnected | Error::SocketBroken(_)) && !relay.session.is_closed() {
                 warn!(error = %end, "refused a vhost-user client");
             }
+            drop(relay);
+            wait_until_read(&peeked);
         })?;
         Ok(Self { messages, stream, closing: Shutdown::Both, thread: Some(thread) })
     }
@@ -108,9 +113,24 @@ impl Drop for Control {
     fn drop(&mut self) {
         // It fails only if the client has gone, and then so has the thread.
         let _ = self.stream.shutdown(self.closing);
-        // The thread may be stuck in closing something. Until it ends, the socket takes no QEMU that would need another.
+        // The thread may be closing something, or waiting for its replies to be read. Until it ends, the socket takes no QEMU.
         let thread = self.thread.take();
         self.stream.closer().run(move || drop(thread.map(JoinHandle::join)));
+    }
+}
+
+/// Until the client has read all that it was sent, or has closed its end.
+///
+/// Some replies carry a descriptor, and Linux limits how many the node's user may have unread, over all its sockets.
+/// A client that left them in one old connection after another would leave none for other guests.
+fn wait_until_read(stream: &UnixStream) {
+    let has_unread = || {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: it writes one int, and `bytes` is one.
+        unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes > 0 }
+    };
+    while has_unread() {
+        std::thread::sleep(LOOK_AGAIN_AFTER);
     }
 }
 

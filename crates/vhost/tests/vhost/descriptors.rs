@@ -1,14 +1,15 @@
-//! Descriptors that are slow to close, wherever a QEMU can leave them.
+//! Descriptors that are slow to close, wherever a QEMU can leave them, and those that it leaves unread.
 //!
 //! The back end shares the test's thread, and so does nothing until the test has closed its own copy, and waits.
 
 use std::io::{IoSlice, Read, Write};
 use std::mem::MaybeUninit;
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::task::spawn_blocking;
@@ -16,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use vhost::vhost_user::message::{FrontendReq, VhostUserProtocolFeatures};
 
 use crate::driver::*;
-use crate::{Node, SIZE, run};
+use crate::{Node, SIZE, run, until};
 
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -130,6 +131,29 @@ fn a_socket_takes_no_more_clients_until_what_the_last_one_left_is_closed() {
         let mut second = Box::pin(is_answered(&connect(&node)));
         assert!(timeout(Duration::from_millis(500), &mut second).await.is_err());
         drop(deaf);
+        assert!(second.await);
+    });
+}
+
+#[test]
+fn a_socket_takes_no_more_clients_while_the_last_one_leaves_descriptors_unread() {
+    run(async |node, _| {
+        node.socket("disk").await;
+        let mut first = connect(&node);
+        assert!(is_answered(&first).await);
+        let features = VhostUserProtocolFeatures::INFLIGHT_SHMFD.bits().to_ne_bytes();
+        first.write_all(&message(FrontendReq::SET_PROTOCOL_FEATURES, &features)).unwrap();
+        // No size or offset, and one queue.
+        let shape = [0, 0, 1 | u64::from(RING_SIZE) << 16].map(u64::to_ne_bytes);
+        first.write_all(&message(FrontendReq::GET_INFLIGHT_FD, shape.as_flattened())).unwrap();
+        first.shutdown(Shutdown::Write).unwrap();
+        let mut hang_up = [PollFd::new(&first, PollFlags::RDHUP)];
+        until(|| poll(&mut hang_up, Some(&Timespec::default())) == Ok(1)).await;
+        assert_ne!(rustix::io::ioctl_fionread(&first), Ok(0), "no descriptor was sent");
+
+        let mut second = Box::pin(is_answered(&connect(&node)));
+        assert!(timeout(Duration::from_millis(500), &mut second).await.is_err(), "descriptors can pile up");
+        drop(first);
         assert!(second.await);
     });
 }
