@@ -38,3 +38,9 @@ The test that a datagram socket is refused passes without the node's own check, 
 [The combined test](../hostile.md) tries them on a real node.
 
 Not tried, and in [the leads](../leads.md): a node that ends, or starts itself again, while it has such a descriptor.
+
+## Attack
+
+A review read the closer, the peek and each place that drops a client's descriptor, and found no way round them. It found [bug 177](177-descriptors-left-unread.md), in the descriptors that go the other way.
+
+The combined test's sockets lingered for only 40 ms, since their listener had room for all that they held. So it passed with either half of this fix undone. They now linger until they are let go, and it fails with each.

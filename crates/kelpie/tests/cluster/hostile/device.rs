@@ -7,11 +7,13 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::Instant;
 
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, recv, sendmsg};
 
+use super::assert_may_fail;
 use crate::harness::*;
 
 const GET_FEATURES: u32 = 1;
@@ -144,13 +146,15 @@ impl Qemu {
         u16::from_le_bytes(self.get(USED + 2))
     }
 
+    /// Offers it, and waits for every answer.
     #[track_caller]
-    pub fn await_answers(&self) {
+    pub fn ask(&mut self, kind: u64, buffers: &[(usize, usize)], copies: usize) {
+        let began = Instant::now();
+        self.offer(kind, buffers, copies);
         until("a guest's requests to be answered", || self.answered(), |&answered| answered == self.offered);
-    }
-
-    pub fn has_succeeded(&self) -> bool {
-        self.get(STATUS) == [0]
+        if self.get(STATUS) != [0] {
+            assert_may_fail(began);
+        }
     }
 
     #[track_caller]

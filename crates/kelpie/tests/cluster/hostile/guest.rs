@@ -1,16 +1,16 @@
 //! Requests that are small to send, and were once costly to serve, to fold or to replay.
 //!
-//! Each must be answered. But a guest that queues more than the cluster can do in 25 s may get errors, as docs/bounds.md says.
+//! Each must succeed, unless its guest has queued more than the cluster can do in 25 s, as docs/bounds.md says.
 
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kelpie_nbd_wire::transmission::{CHUNK_BLOCK_STATUS, CHUNK_ERROR, CHUNK_MAGIC, Request};
 
 use super::device::{DATA, DISCARD, Qemu, READ, RING_SIZE};
-use super::{DISK_SIZE, GIB};
+use super::{DISK_SIZE, GIB, assert_may_fail};
 use crate::harness::nbd::{Client, Command, EIO};
 use crate::harness::*;
 
@@ -30,11 +30,19 @@ pub fn trim_written_slots_again_and_again(path: &str) {
     let mut client = connect(path);
     let writes = (0..1024).map(|slot| (Command::Write, slot * OBJECT, BLOCK, &[1; BLOCK][..]));
     let trims = std::iter::repeat_n((Command::Trim, 0, LENGTH_MAX, &[][..]), 10_000);
+    // After an error the disk may be out of service, and then the next batch needn't wait.
+    let mut served_at = Instant::now();
     for batch in writes.chain(trims).collect::<Vec<_>>().chunks(DEPTH) {
         for &(command, offset, length, data) in batch {
             client.send(command, offset, length, data).unwrap();
         }
-        batch.iter().for_each(|_| assert!(matches!(client.receive(), Ok(_) | Err(EIO))));
+        let errors = batch.iter().filter_map(|_| client.receive().err()).inspect(|error| {
+            assert_eq!(*error, EIO);
+            assert_may_fail(served_at);
+        });
+        if errors.count() == 0 {
+            served_at = Instant::now();
+        }
     }
 }
 
@@ -67,6 +75,7 @@ pub fn ask_for_many_extents(path: &str) {
 
     let (socket, mut replies) = (UnixStream::connect(path).unwrap(), Vec::new());
     socket.set_read_timeout(Some(GIVE_UP)).and(socket.set_write_timeout(Some(GIVE_UP))).unwrap();
+    let began = Instant::now();
     std::thread::scope(|scope| {
         scope.spawn(|| (&socket).write_all(&bytes).unwrap());
         (&socket).read_to_end(&mut replies).unwrap();
@@ -76,18 +85,19 @@ pub fn ask_for_many_extents(path: &str) {
         let start = [&CHUNK_MAGIC.to_be_bytes()[..], &[0, 1], &kind.to_be_bytes()].concat();
         replies.windows(start.len()).filter(|window| *window == start).count()
     };
-    assert!(count(CHUNK_BLOCK_STATUS) + count(CHUNK_ERROR) >= 256);
+    if (count(CHUNK_BLOCK_STATUS), count(CHUNK_ERROR)) != (256, 0) {
+        assert_may_fail(began);
+        assert!(count(CHUNK_BLOCK_STATUS) + count(CHUNK_ERROR) >= 256);
+    }
 }
 
 pub fn discard_the_whole_disk(path: &str) {
     let mut qemu = Qemu::boot(path, MIB);
     let ranges = [0, (DISK_SIZE / SECTOR) as u64].map(u64::to_le_bytes).as_flattened().repeat(32);
     qemu.put(DATA, &ranges);
-    qemu.offer(DISCARD, &[(DATA, ranges.len())], 1);
-    qemu.await_answers();
-    assert!(qemu.has_succeeded());
-    qemu.offer(DISCARD, &[(DATA, ranges.len())], RING_SIZE);
-    qemu.await_answers();
+    for copies in [1, RING_SIZE] {
+        qemu.ask(DISCARD, &[(DATA, ranges.len())], copies);
+    }
 }
 
 /// All its buffers are the same memory. It doesn't wait for the end.

@@ -14,9 +14,12 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use kelpie_front::PATIENCE;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 use tempfile::TempDir;
 
@@ -27,6 +30,8 @@ const GIB: usize = 1 << 30;
 const DISK_SIZE: usize = 100 * GIB;
 /// The harness's cache, and what docs/bounds.md allows beyond it.
 const MEMORY_MAX: usize = (16 + 512) * MIB;
+/// A round is many requests, and some of its calls have no limit of their own.
+const ROUND_MAX: Duration = GIVE_UP.saturating_mul(3);
 
 /// One round. It is given a socket's path, or a port's address.
 type Attack = fn(&str);
@@ -90,12 +95,35 @@ fn attacks(cluster: &Cluster, top: &Path) -> Vec<(&'static str, String, Attack)>
     on_disks.into_iter().chain(others).collect()
 }
 
-/// Tells the attacks to stop, even if the test has failed.
-struct Stopper<'a>(&'a AtomicBool);
+/// Even an attacker's request may fail only once it has waited for as long as any may.
+#[track_caller]
+fn assert_may_fail(sent: Instant) {
+    assert!(sent.elapsed() >= PATIENCE, "a request failed after only {:?}", sent.elapsed());
+}
 
-impl Drop for Stopper<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
+/// An attack on its thread. A test that has failed doesn't wait for that, since it may be stuck on a node that is.
+struct Attacker {
+    name: &'static str,
+    /// The thread ends with its round once this has been dropped.
+    rounds: Arc<AtomicUsize>,
+    thread: JoinHandle<()>,
+}
+
+impl Attacker {
+    fn start((name, target, attack): (&'static str, String, Attack)) -> Self {
+        let rounds = Arc::new(AtomicUsize::new(0));
+        let theirs = Arc::downgrade(&rounds);
+        let thread = std::thread::spawn(move || {
+            while theirs.strong_count() > 0 {
+                attack(&target);
+                theirs.upgrade().map(|rounds| rounds.fetch_add(1, Ordering::Relaxed));
+            }
+        });
+        Self { name, rounds, thread }
+    }
+
+    fn rounds(&self) -> usize {
+        self.rounds.load(Ordering::Relaxed)
     }
 }
 
@@ -109,33 +137,29 @@ fn a_neighbour_gets_no_error_and_the_node_keeps_its_bounds_under_every_attack_at
     cluster.run("snapshot create neighbour@then");
     let neighbour = Load::start(Client::connect_unix(&path, "").unwrap(), Image::zeros(16 * MIB));
 
-    let (is_over, began) = (AtomicBool::new(false), Instant::now());
-    let rounds: Vec<_> = attacks.iter().map(|_| AtomicUsize::new(0)).collect();
+    let (began, attackers) = (Instant::now(), Vec::from_iter(attacks.into_iter().map(Attacker::start)));
     let (mut threads_max, mut descriptors_max) = (0, 0);
-    std::thread::scope(|scope| {
-        let _stopper = Stopper(&is_over);
-        let is_over = &is_over;
-        let threads = attacks.iter().zip(&rounds).map(|((_, target, attack), rounds)| {
-            scope.spawn(move || {
-                while !is_over.load(Ordering::Relaxed) {
-                    attack(target);
-                    rounds.fetch_add(1, Ordering::Relaxed);
-                }
-            })
-        });
-        let threads: Vec<_> = threads.collect();
-        while began.elapsed() < Duration::from_secs(seconds)
-            || rounds.iter().any(|rounds| rounds.load(Ordering::Relaxed) == 0)
-        {
-            assert!(!threads.iter().any(|thread| thread.is_finished()), "an attack didn't go as it should");
-            neighbour.await_progress();
-            assert_eq!(cluster.via(0, "disk show neighbour")["attached_to"], "n0");
-            threads_max = threads_max.max(status(&cluster, 0, "Threads"));
-            descriptors_max = descriptors_max.max(descriptors(&cluster));
+    while began.elapsed() < Duration::from_secs(seconds) || attackers.iter().any(|it| it.rounds() == 0) {
+        for attacker in &attackers {
+            assert!(!attacker.thread.is_finished(), "the attack {} didn't go as it should", attacker.name);
+            assert!(attacker.rounds() > 0 || began.elapsed() < ROUND_MAX, "{} is stuck", attacker.name);
         }
-    });
+        neighbour.await_progress();
+        assert_eq!(cluster.via(0, "disk show neighbour")["attached_to"], "n0");
+        threads_max = threads_max.max(status(&cluster, 0, "Threads"));
+        descriptors_max = descriptors_max.max(descriptors(&cluster));
+    }
+    let rounds: Vec<_> = attackers.iter().map(|attacker| (attacker.name, attacker.rounds())).collect();
+    let threads: Vec<_> = attackers.into_iter().map(|attacker| (attacker.name, attacker.thread)).collect();
+    let told_to_stop = Instant::now();
+    for (name, thread) in threads {
+        while !thread.is_finished() {
+            assert!(told_to_stop.elapsed() < ROUND_MAX, "{name} is stuck");
+            neighbour.await_progress();
+        }
+        thread.join().expect("an attack didn't go as it should");
+    }
     let image = neighbour.finish();
-    let rounds: Vec<_> = attacks.iter().map(|(name, ..)| name).zip(&rounds).collect();
     eprintln!("in {:?}, the attacks had these rounds: {rounds:?}", began.elapsed());
     eprintln!("the node had up to {threads_max} threads and {descriptors_max} descriptors");
     assert!(threads_max < 256 && descriptors_max < 4096);

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rustix::net::SendFlags;
-use rustix::net::sockopt::{set_socket_linger, set_socket_send_buffer_size};
+use rustix::net::sockopt::{set_socket_linger, set_socket_recv_buffer_size, set_socket_send_buffer_size};
 
 use super::device::{DATA, Qemu, READ, SET_BACKEND_REQ_FD, WRITE, message, send_with};
 use crate::harness::*;
@@ -20,8 +20,7 @@ pub fn fill_the_interrupt_counter(path: &str) {
     rustix::io::read(&qemu.call, &mut [0; 8]).unwrap();
     rustix::io::write(&qemu.call, &(u64::MAX - 1).to_ne_bytes()).unwrap();
     for _ in 0..3 {
-        qemu.offer(READ, &[(DATA, BLOCK)], 1);
-        qemu.await_answers();
+        qemu.ask(READ, &[(DATA, BLOCK)], 1);
     }
 }
 
@@ -38,9 +37,7 @@ pub fn take_memory_away(path: &str) {
 /// Reads the disk into memory that it has never touched itself, and says how much of that there is then.
 pub fn have_the_node_fill_holes(path: &Path, size: usize) -> usize {
     let mut qemu = Qemu::boot(path, DATA + size);
-    qemu.offer(READ, &[(DATA, size)], 1);
-    qemu.await_answers();
-    assert!(qemu.has_succeeded());
+    qemu.ask(READ, &[(DATA, size)], 1);
     qemu.memory.metadata().unwrap().blocks() as usize * SECTOR
 }
 
@@ -56,19 +53,26 @@ impl Drop for Deaf {
 
 impl Deaf {
     fn new() -> Self {
-        Self(TcpListener::bind("127.0.0.1:0").unwrap())
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        // It must take far less than a socket holds, or that would soon have sent everything, and not linger.
+        set_socket_recv_buffer_size(&listener, BLOCK).unwrap();
+        Self(listener)
     }
 
     fn give(&self, to: &UnixStream, flags: SendFlags) -> std::io::Result<usize> {
         let mut socket = TcpStream::connect(self.0.local_addr().unwrap()).unwrap();
-        set_socket_send_buffer_size(&socket, BLOCK).unwrap();
+        set_socket_send_buffer_size(&socket, 16 * BLOCK).unwrap();
         socket.set_nonblocking(true).unwrap();
         while socket.write(&[0; 1 << 16]).is_ok() {}
         set_socket_linger(&socket, Some(2 * GIVE_UP)).unwrap();
-        let sent = send_with(to, &[0], socket.as_fd(), flags | SendFlags::DONTWAIT);
-        // If the node has been too quick, this is the last copy.
-        std::thread::spawn(move || drop(socket));
-        sent
+        let (to, (report, sent)) = (to.try_clone().unwrap(), std::sync::mpsc::channel());
+        // This copy must be closed before the node's, so at once. If the node is still quicker, closing it lingers.
+        std::thread::spawn(move || {
+            let sent = send_with(to, &[0], socket.as_fd(), flags | SendFlags::DONTWAIT);
+            report.send(sent).unwrap();
+            drop(socket);
+        });
+        sent.recv().unwrap()
     }
 
     /// Keeps them lingering until the node has greeted a client at another socket.
