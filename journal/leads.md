@@ -14,6 +14,9 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - A discard that had only queued for 25 s behind its own disk's others failed with "too few nodes answered", though all were up ([the hostile run](hostile.md#a-longer-run)).
 - Writes that wait for memory aren't let in strictly in order (bug 139).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
+- Reading `/proc/PID/stat` waits for a lock that a process holds while it starts another program. On older kernels, or with a FUSE file to close, a VM may be able to hold that, and so its node's thread (bug 176).
+- QEMU may be able to slow its node with an eventfd that very many epolls watch, or by having it mark all of a 4 TiB guest's log again and again. On a host with swap, it may be able to page out what the node is about to touch (bug 178).
+- With `vm.overcommit_memory=2`, a page of the blank memory that replaces a lost mapping may be refused too, and that SIGBUS kills the node (bug 114).
 - Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.

@@ -34,3 +34,10 @@ One more descriptor for each mapping. VMs that share a user share its 24 TiB, in
 `whatever_is_taken_from_under_the_node_ends_only_that_connection` and `a_vm_with_many_disks_gets_only_a_share_of_the_nodes_address_space`.
 The first was the expected failure, but its file is now in RAM. The second and fourth die of SIGBUS without the handler, the third finds zeros on the disk without the check after reading, and the last fails without the limit.
 The machine had no huge pages in its pool, so no guest has yet run on them. `memory_in_a_file_on_a_drive_is_served` is expected to fail.
+
+## Attack
+
+A review read the handler, and every read of a guest's memory, its log and its records. Headers, data and ranges to zero are all checked after they are copied and before they are used, and each answer is too, so it found no way for a blank page to reach a disk.
+Memory that is lost between that check and the move of the used index leaves a request forgotten and unanswered. That takes a ring that QEMU itself frees at that moment, and harms only its own guest.
+
+Memory that is in RAM can block the node all the same, which is [bug 178](178-slow-hole-freezes-node.md). So the refusal of files on drives narrows that hole, and doesn't close it.

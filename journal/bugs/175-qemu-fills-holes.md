@@ -2,7 +2,7 @@
 
 Status: open.
 
-Known issue: A compromised QEMU that uses vhost-user can have its node allocate up to 4 TiB of shared memory for it, which escapes that VM's own memory limit and can exhaust the host. NBD has no such hole.
+Known issue: A compromised QEMU that uses vhost-user can have its node allocate up to 4 TiB of shared memory for it, which escapes that VM's own memory limit and can exhaust the host. Over NBD it can keep only a socket's buffer of the node's for each connection that it has made.
 
 ## How it showed
 
@@ -14,8 +14,17 @@ A page of a shared file is allocated by whoever touches it first, and Linux char
 
 ## What was tried
 
-No fix was built. Refusing to fill holes would break honest guests, which read into pages that they have never used. Unmapping pages would shrink the node's size, but free nothing.
-The node would need to be told each VM's size, with its reservation.
+A budget for filling holes was built: before it wrote to a guest's memory, the node asked `mincore` which pages were missing, and refused to add more than 8 MiB, which is its bound shared among 67 guests.
+A real guest of 256 MiB then read 64 MiB of its disk, and got I/O errors after 9 MiB. Without the refusal, it had the node add over 48 MiB. That was with `init_on_alloc=0`; Debian's kernel clears pages first, and stayed within the budget.
+So an honest guest can do just what the test's client does, up to the size of its memory, and no budget below that is safe. It was taken out again.
+
+These were only thought through:
+
+- A cap on the size of a guest's memory bounds nothing. QEMU can keep a file that has been filled, and share another.
+- A budget of that size for each reservation fails a guest whose balloon frees pages that are then read into again.
+- `MemoryMax` in the unit would have the kernel kill the node, which frees none of it.
+
+The node would need to be told each VM's size with its reservation, and to learn when a file that it has filled is gone. Or the pages would have to be touched from the VM's own control group.
 
 ## Cost
 
@@ -24,3 +33,8 @@ None.
 ## Tests
 
 `a_qemu_cannot_have_its_node_allocate_memory_for_it` is expected to fail. It measures what was allocated; the charge to a control group wasn't tried.
+
+## Attack
+
+A review found a smaller way over NBD. A client that leaves a reply unread, and keeps its socket after the node has hung up, keeps the buffer that the node filled: 300 connections held 37 MiB.
+[Bug 177](177-descriptors-left-unread.md)'s rule would bound that. It wasn't applied, since a frozen QEMU often has replies unread, and would keep its successor out.

@@ -21,3 +21,7 @@ A VM whose socket 1,024 living processes have used waits a second to connect. On
 ## Tests
 
 `a_socket_that_many_living_processes_have_used_is_slow_to_accept`, which failed without the fix. The original case wasn't run to its end again: binding that many processes now takes over five minutes.
+
+## Attack
+
+A review tried to block the look in `/proc` itself, with a process that was starved for 18 s while it started another program. On Linux 7.3 a neighbour never waited over 5 ms. Older kernels are in [the leads](../leads.md).

@@ -1,6 +1,8 @@
 # Bug 41: the dashboard takes the cluster's secret in a plain-HTTP page, and any local user can take its port
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: While a node restarts, any user of its host can take a port of its that is above 1023, as those of `kelpie up` and of an older `kelpie.toml` are. That keeps the node from starting, and can show the dashboard key to that user. The package's ports are now safe.
 
 ## How it showed
 
@@ -15,7 +17,7 @@ The dashboard only reads, but signed with the one key that can do everything. An
 The page now asks for what `kelpie dashboard-key` prints. That is derived one way from the secret, and a node takes it only for GET, which shows no disk's contents and no export's name. The secret doesn't open the page any more.
 
 The package's ports are now 340 to 342, which no ordinary user may bind, and the unit gives the node `CAP_NET_BIND_SERVICE`. They are unassigned, and below those that NFS clients pick.
-A socket unit would have started a stopped node at the next heartbeat, and hidden a dead one from its peers. `kelpie up`, and a node that is given higher ports, are for machines whose users are trusted.
+A socket unit would have started a stopped node at the next heartbeat, and hidden a dead one from its peers. A higher port is still open to anyone while its node is away, since nothing holds it then.
 
 ## Cost
 
@@ -27,8 +29,11 @@ The packaged ports change from 7400 to 7402, and the node has one capability. A 
 
 `the_dashboards_key_can_look_and_do_nothing_else` fails if the key is taken for more than GET. `the_dashboard_shows_a_running_cluster_in_a_browser` now uses that key.
 `no_local_user_can_take_a_packaged_nodes_port_while_it_is_away` has a real user try each packaged port, before the node's start and after its death, and runs the node with the unit's user and capabilities.
-It fails with the old ports. It replaces an expected failure whose stranger was root, on a port of the test's own. A real systemd hasn't been tried.
+It fails with the old ports. A real systemd hasn't been tried.
+`a_node_with_high_ports_comes_back_though_a_local_user_has_taken_its_apis` is expected to fail.
 
 ## Attack
 
-A review read the API's guard: the dashboard's key passes only for GET, and earns its connection no trust. Nothing was run.
+A review read the API's guard: the dashboard's key passes only for GET, and earns its connection no trust.
+Another tried every path with seven methods on a real node, with no key, a wrong one and the dashboard's. Only that key's GETs and the public pages were answered, and none showed an export's name.
+It put back the expected failure for high ports, which the quick start uses.

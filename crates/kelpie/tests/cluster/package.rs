@@ -253,3 +253,19 @@ fn no_local_user_can_take_a_packaged_nodes_port_while_it_is_away() {
         until("the node to serve", members, |outcome| outcome.code == Some(0));
     }
 }
+
+// Known issue: bug 41.
+#[test]
+#[should_panic(expected = "a stranger on the API's port kept the node from its guests")]
+fn a_node_with_high_ports_comes_back_though_a_local_user_has_taken_its_apis() {
+    let mut cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 4M");
+    cluster.kill(&[0]);
+    let _stranger = std::net::TcpListener::bind(cluster.flag(0, "api"));
+    cluster.spawn(0);
+    eventually("the node to serve", || {
+        let was_refused = cluster.log(0).contains(&format!("listen on {}", cluster.flag(0, "api")));
+        assert!(!was_refused, "a stranger on the API's port kept the node from its guests");
+        cluster.try_connect(0, "vm")
+    });
+}

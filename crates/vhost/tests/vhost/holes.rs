@@ -1,0 +1,56 @@
+//! A QEMU that punches a hole in its guest's memory. Whoever touches a page there waits until the whole hole is made.
+
+use std::fs::File;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+use crate::driver::*;
+use crate::hostile::sealed_memory;
+use crate::{MIB, SIZE, run};
+
+const HOLE_SIZE: u64 = 256 * MIB;
+const STARVED_FOR: Duration = Duration::from_secs(3);
+
+/// Its thread has the least priority, on a CPU that two others keep busy. That needs no privilege.
+fn punch_slowly(file: File) -> JoinHandle<()> {
+    fallocate(&file, FallocateFlags::empty(), 0, HOLE_SIZE).unwrap();
+    std::thread::spawn(move || {
+        let (mut cpu, began) = (CpuSet::new(), Instant::now());
+        cpu.set(sched_getcpu());
+        sched_setaffinity(None, &cpu).unwrap();
+        for _ in 0..2 {
+            std::thread::spawn(move || while began.elapsed() < STARVED_FOR {});
+        }
+        rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19).unwrap();
+        fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, HOLE_SIZE).unwrap();
+    })
+}
+
+// Known issue: bug 178.
+#[test]
+#[should_panic(expected = "a hole in one guest's memory held up another guest")]
+fn a_hole_that_is_slow_to_be_punched_does_not_stop_the_node() {
+    run(async |node, _| {
+        node.disks.add("other", SIZE);
+        let mut neighbour = Driver::boot(&node.socket("other").await).await;
+        let memory = sealed_memory();
+        let mut hostile = Driver::boot_in(memory.try_clone().unwrap(), &node.socket("disk").await).await;
+        assert_eq!(hostile.ask(FLUSH, 0, 0).await, OK);
+        for _ in 0..5 {
+            let punching = punch_slowly(memory.try_clone().unwrap());
+            while !punching.is_finished() {
+                let began = Instant::now();
+                hostile.kick();
+                assert_eq!(neighbour.ask(FLUSH, 0, 0).await, OK);
+                assert!(
+                    began.elapsed() < STARVED_FOR / 3,
+                    "a hole in one guest's memory held up another guest"
+                );
+            }
+            punching.join().unwrap();
+        }
+    });
+}
