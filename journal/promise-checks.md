@@ -2,6 +2,54 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 7ba6e79
+
+No run lost a saved write, or gave a wrong read or a wrong snapshot. Two promises were broken in ways that no listed bug covered. They are now bugs 230 and 231. The runs shared eight cores, with each other and at times with compilers.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 3 to 7 hosts (seeds from 9270100) | 20 | 17 | 5,314,399 | 493 | bug 230 in one run; in two, a guest of the recorder's own crashed |
+| `kelpie-audit`: 21 scenarios (seeds 9270100, 9270400, 9270700) | 24 | 24 | 3,981,900 | 69 | none |
+| Power cuts that tear sectors, on five hosts (seed 92704) | 1 | 1 | 37,457 flushed writes | 47 | none |
+| Probes of commands, sizes and secrets | 34 | 34 | | | none |
+| Aimed probes: full drives, SIGTERM, a silent gateway, a deep queue, salvage | 10 | 8 | | | bugs 230 and 231 |
+| The cases that first showed the bugs | 50 | 47 | | | open bugs 52, 78 and 80 |
+
+The recorder's guests made 4,549 snapshots, 62 clones, 270 rollbacks and 755 migrations. To its faults were added drives that another program fills (27 times), often with a gateway's death, and SIGTERM to a caching VM's node
+with all the others dead. Hosts were gone for good 45 times, often in a power cut, and neither bug 143's false warning nor bug 140's advice came back. `confirm-voter` was needed 23 times, always with three or four voters (bug 135).
+
+The judge now also fails a read that gets ENOSPC, and bug 140's advice. It excuses one more thing, as S11 does: a node's exit when its own drive is full. That happened in one run, whose node halted, failed to start once, and then started on the drive
+that was still full. In the two runs where a guest crashed, its disk went unchecked from then on, and the rest of the history passed. One more set of runs was killed when the machine ran out of memory, and isn't counted. The judge wasn't shown forged histories again.
+
+The aimed probes check every block. With all drives full, a reserved `writeback` disk was read, detached, rolled back, taken over and deleted, and all nodes were restarted. Another was taken over beside two full keepers. A queue of 4,000 writes
+rode out an outage of 15 s, and in one of 45 s was refused between 25.0 and 25.9 s.
+
+The cases of bugs 1 to 3, 5, 6, 8 to 14, 18, 23 to 29, 31, 32, 38 to 40, 43, 46, 53, 54, 57, 59, 60, 64, 65, 69, 71 to 77 and 79 each ran once and passed, with [the same changes as before](#the-cases-that-first-showed-the-bugs). That of 46 uses a bare name, and so shows little.
+
+### Findings
+
+1. **On full drives a read waits for a write that overlaps it, and can fail with it** (S18; [bug 230](bugs/230-read-waits-for-a-refused-write.md)).
+2. **A large write stays lost after its hosts rejoin** (O10; [bug 231](bugs/231-staged-write-stays-lost.md)). The runbook said so, but no known issue did.
+
+### The runbook, word for word
+
+Each host had its own network, hostname, `/etc`, `/run` and `/var/lib`, and the packaged `kelpie.toml`, with a smaller cache and a TCP port for NBD. The runbook's commands were run in a shell there, as root. A script stood in for `systemctl`, and a reboot erased `/run/kelpie`.
+No package was installed, and no guest ran meanwhile. Three disks were read back after each procedure, and were always right.
+
+| Procedure | Hosts | As written |
+|---|---|---|
+| Installing; rebooting a host; upgrading (the restarts); after a power cut | 3 and 5 | works |
+| Recovery and scrubbing; checking; stopping the whole cluster; backup and import | 5 | works |
+| Adding a host; one that still works; a reinstalled one; bringing a removed node back; a power cut from which one never returns | 4 to 6 | works |
+| A host that is dead; a dead data directory | 5 | works |
+| A host that is dead | 3 | **`recovery watch` doesn't return** until a new host is added. |
+| A dead data directory | 3 | **`recovery watch` doesn't return** until `confirm-voter` is run on another host. On that host, `status` gives no advice, and `confirm-voter` exits 3. |
+| A dead host replaced under its name | 3 | At a new address, **the first `confirm-voter` exits 3**, in five tries of five. A repeat works. At the old address the first works. |
+| Drives: all six rows, and a drive from a dead host | 5 | works; the `stalled` row was followed on a drive that hadn't stalled |
+| A lost majority: a drive in another machine; steps 1 to 5, with names and without; restoring, zeroing and `dismiss-loss`; a lost host that turns up | 5 and 6 | works |
+
+The runbook now gives the three missing steps, and the walk on three hosts passes with them. Not followed: a drive that fails reads, `recovered-` disks, an import that is cut off, a change of format, and guests' checks of their file systems.
+
 ## Commit 8cfc595
 
 A shorter repeat of the check below, with new seeds. No run lost a saved write, or gave a wrong read or a wrong snapshot. Three runs broke C8.
@@ -65,24 +113,24 @@ Each was run once, which proves little about a race.
 
 ## Verdicts
 
-33 held, 26 were checked in part, **24 are broken**, and 9 weren't checked. **"Held" means only that these runs didn't break it.**
+At 7ba6e79, 37 held, 23 were checked in part, **23 are broken**, and 9 weren't checked. **"Held" means only that these runs didn't break it.**
 
-"Held", "in part" and the notes rest on the fuller check of 60769ff, and only what the section on 8cfc595 lists was repeated there. A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed at 8cfc595 breaks it.
-"Shown" bugs were seen in one of the two checks. "Open" ones weren't, and are taken from their own pages. Bugs 113 and 114 break what the guide offered, and have no id here.
+A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in this check. "Open" ones weren't, and are taken from their own pages, some of which were written just after that commit.
+Bugs 113 and 114 break what the guide offered, and have no id here.
 
 | Id | Verdict | Notes |
 |---|---|---|
 | D1 | held | |
-| D2 | **broken** | Open: 2, 90, 127, 130, 131, 136. These runs lost no saved write. |
-| D3 | held | Reboots, and 43 cuts that tore sectors. |
-| D4 | **broken** | Open: 2, 30, 90, 127, 130, 131, 136. These runs had no wrong read. |
+| D2 | **broken** | Open: 2, 127, 130, 136. These runs lost no saved write. |
+| D3 | held | Reboots, and 47 cuts and kills on drives that tear sectors. |
+| D4 | **broken** | Open: 2, 25, 30, 127, 130, 136. These runs had no wrong read. |
 | D5 | **broken** | Open: 127, 130. Not met in these runs. |
 | D6 | held | |
 | D7 | held | |
 | D8 | held | |
-| D9 | held | A forced attach was taken to excuse the loss of cached writes. See also bug 141. |
-| D10 | **broken** | Open: 141. These runs sent SIGTERM only while the keepers were up. |
-| D11 | **broken** | Open: 2, 90, 127, 130, 136. Not met in these runs. |
+| D9 | held | A forced attach was taken to excuse the loss of cached writes. |
+| D10 | held | SIGTERM with every keeper dead, too, for up to 35 s. |
+| D11 | **broken** | Open: 2, 127, 130, 136. Not met in these runs. |
 | D12 | **broken** | Open: 30. Not met in these runs. |
 | D13 | held | |
 | D14 | held | |
@@ -91,34 +139,34 @@ Each was run once, which proves little about a race.
 | D17 | held | |
 | D18 | held | |
 | D19 | held | |
-| D20 | in part | Pauses of up to 33 s. No clock was stopped. |
-| D21 | in part | Only the scripts of bugs 14, 18, 57 and 64 went beyond two losses. Bug 99 is fixed, but wasn't tried here. |
+| D20 | in part | Pauses of up to 45 s. No clock was stopped. |
+| D21 | held | Four salvages, two of them under load, and the scripts of bugs 14, 18, 57 and 64. |
 | D22 | in part | Placement, and clusters of three hosts. |
-| D23 | **broken** | Open: 112. The script of bug 28 passes. |
+| D23 | **broken** | Open: 112. The scripts of bugs 28 and 29 pass. |
 | S1 | held | |
 | S2 | held | Timed only without faults. |
 | S3 | in part | Few takeovers were timed, here and in the audit. |
 | S4 | in part | No clock was stopped. |
-| S5 | **broken** | Shown: 71, 72, 77. Open: 142. |
-| S6 | **broken** | Shown: 76, 78. |
-| S7 | **broken** | Open: 44, 48. Not met in these runs. |
+| S5 | **broken** | Open: 77, 142. Not met in these runs. |
+| S6 | **broken** | Shown: 78. |
+| S7 | **broken** | Open: 165, 186, 220. Not met in these runs. |
 | S8 | held | |
 | S9 | held | Structured replies and virtio only by the audit. |
-| S10 | **broken** | Shown: 54, 55. Open: 111. |
-| S11 | **broken** | Open: 108. No node crashed in these runs. |
-| S12 | in part | Held whenever the dead host was removed; see bug 140. |
-| S13 | **broken** | Shown: 135, 143. Open: 65. |
+| S10 | **broken** | Open: 54, 55, 111. Not met in these runs. |
+| S11 | **broken** | Open: 175, 178. In these runs one node exited, on its own full drive, as is allowed. |
+| S12 | **broken** | Open: 185, 186. Held in these runs, within two losses. |
+| S13 | **broken** | Shown: 135. Open: 205. |
 | S14 | not checked | |
 | S15 | in part | Busy cores and the audit's hogs; no aimed overload. |
-| S16 | not checked | Partitions were two-sided. |
+| S16 | in part | The audit's `bridge` and `one-way`, once each. |
 | S17 | **broken** | Shown: 52. |
-| S18 | **broken** | Open: 44, 46, 47, 146. |
+| S18 | **broken** | Shown: 230. Open: 165, 166, 167, 220. |
 | R1 | held | |
 | R2 | **broken** | Shown: 80. |
 | R3 | held | |
 | R4 | held | |
 | R5 | held | |
-| R6 | **broken** | Open: 85, 112. Not met in these runs. |
+| R6 | **broken** | Open: 85, 112, 205. Not met in these runs. |
 | R7 | held | |
 | R8 | held | |
 | R9 | **broken** | Open: 25, 111. Held over NBD. |
@@ -129,14 +177,14 @@ Each was run once, which proves little about a race.
 | C1 | held | |
 | C2 | in part | Snapshots and rollbacks were repeated after exit 3; nothing aimed at the first attempt. |
 | C3 | held | |
-| C4 | **broken** | Open: 115. Held while the gateway answers. |
-| C5 | in part | It passed on healthy clusters, and the script of bug 67 does. |
+| C4 | held | Under a paused gateway too. |
+| C5 | in part | It passed on healthy clusters, and named what salvages had lost. |
 | C6 | held | Two more nodes were lost after `ok`, again and again. |
 | C7 | held | |
-| C8 | **broken** | Shown: 143, at both commits. Open: 130. |
+| C8 | **broken** | Open: 130. No false warning in these runs. |
 | C9 | in part | Drains finished and lost nothing; copies weren't counted meanwhile. |
-| C10 | in part | Only the scripts of bugs 40 and 61. |
-| C11 | **broken** | Shown: 75. |
+| C10 | in part | Only the script of bug 40. |
+| C11 | held | With the script of bug 75. |
 | X1 | **broken** | Open: 41, which can give away the dashboard's key. Only the API was probed, and it held. |
 | X2 | in part | The API, not heartbeats. |
 | X3 | not checked | |
@@ -144,23 +192,23 @@ Each was run once, which proves little about a race.
 | X5 | in part | Not the randomness. |
 | X6 | in part | One path outside the folder. |
 | X7 | not checked | |
-| X8 | in part | The scripts of bugs 34 to 37. See also bug 108. |
+| X8 | **broken** | Open: 175, 178. Only the scripts of bugs 38 and 39 and the audit's floods were run. |
 | X9 | not checked | |
 | X10 | held | |
-| L1 | in part | Only the scripts of bugs 34 and 37. |
+| L1 | not checked | |
 | L2 | in part | 64 TiB only. |
 | L3 | in part | After deletes only. |
 | L4 | not checked | |
 | L5 | not checked | Seven hosts at most, and nine in a script. |
 | O1 | held | |
-| O2 | in part | The scripts of bugs 11, 12 and 50. |
-| O3 | in part | Not maintenance. |
+| O2 | in part | The scripts of bugs 11 and 12. |
+| O3 | in part | Maintenance only for a few seconds. |
 | O4 | held | |
-| O5 | in part | The audit's `drives`, once. |
-| O6 | **broken** | Shown: 135, 140. Open: 48. |
-| O7 | in part | Only the script of bug 49. |
-| O8 | not checked | Rot was mended, but by `check --repair` too. |
+| O5 | in part | The audit's `drives`, and the runbook's table. Not another cluster's drive. |
+| O6 | **broken** | Shown: 135. Open: 186. |
+| O7 | not checked | |
+| O8 | in part | Rot was mended, in the audit's `rot` too. Not the period. |
 | O9 | in part | A folder in use, a name in use, and another cluster's folder. |
-| O10 | **broken** | Open: 131, 145, 146. The scripts of bugs 14, 18, 57 and 64 pass. |
+| O10 | **broken** | Shown: 231. |
 | O11 | in part | The loss, not the warning. |
 | O12 | not checked | |
