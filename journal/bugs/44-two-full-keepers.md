@@ -38,6 +38,6 @@ The model has the scenarios `leave_out`, `three_evacuation`, `evacuation`, `thre
 A review read both rules against the model, for keepers that have forgotten, weak takeovers, moves, late appends, salvage and old rosters, and their merge with the fixes of bugs 136 and 150. It found no way to lose a write.
 
 `full_schedules::evacuations` strikes during an evacuation: the taker dies, a rival takes over, a keeper reboots, the power fails, or two nodes are emptied or rolled back. None of 72 seeds lost a saved write, but some stalled, which is [bug 220](220-evacuation-cannot-reseat.md).
-Salvage and leaving out were only read.
+Another test has the two keepers that shared the tail with the gateway forget it, and nothing is left out. Salvage was only read.
 
 The three tests above fail with the fix taken out. The audit's `full` scenario passed twice each in the plain and reserved modes, and the fuzzers still compile.

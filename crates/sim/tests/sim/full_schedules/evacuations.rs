@@ -190,3 +190,23 @@ fn an_evacuation_outlasts_the_reboot_of_its_newcomer() {
 fn an_evacuation_outlasts_the_restart_of_its_newcomer() {
     assert!(opens_after_the_newcomer(false));
 }
+
+/// Four keepers of five lack the tail, but two of those can't vouch for never having had it.
+#[test]
+fn a_tail_is_not_left_out_on_the_word_of_keepers_that_have_forgotten_it() {
+    for are_emptied in [false, true] {
+        Cluster::simulate(1, layout(9), async |cluster| {
+            let orphan = Orphan::new(&cluster).await;
+            for &node in &orphan.roomy {
+                if are_emptied {
+                    cluster.destroy(node);
+                } else {
+                    cluster.machine(node).power_cut();
+                    cluster.machine(node).drive().restore(&orphan.backups[node]);
+                }
+            }
+            orphan.roomy.iter().chain([&0]).for_each(|&node| cluster.start(node));
+            assert!(orphan.expect_writes(&cluster, std::iter::empty()).await);
+        });
+    }
+}
