@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if the nodes at both ends of a vhost-user migration are away at the moment that it ends, the guest runs at the destination. It has no disk, but some of its memory may be stale. Kill that QEMU, and resume the guest at the source.
+Known issue: if the nodes at both ends of a vhost-user migration are away at the moment that it ends, and the VM has no reserved disk that was running when the destination's QEMU started, the guest runs at the destination. It has no disk, but some of its memory may be stale. Kill that QEMU, and resume the guest at the source.
 
 ## How it showed
 
@@ -19,17 +19,27 @@ On a hang-up QEMU drops the log of written pages unread, and gives the next sess
 - Serving nothing wasn't enough. With only that, a guest whose source's node was killed at random ran on at the destination, and failed one of its own checks of its files. So the node now offers the status messages, and holds back its answer to the one that QEMU sends before it runs the guest (`vhost/status.rs`).
   QEMU before 7.2 doesn't send it.
 - QEMU also runs the guest if its back end hangs up. So the first bytes of a held answer carry the node's own end of the connection, which QEMU keeps. The connection then outlives the node, and QEMU waits until it is killed.
+- A QEMU that has no connection when its guest arrives asks nobody. So a reserved disk's destination is given the node's end of the connection already as it makes its device (`vhost/tether.rs`).
+  QEMU drops that when it is sent the in-flight records, so a second copy waits on its socket for notices until the start is over. Only a QEMU whose source's device is running gets one, and never a guest that has been let in.
+  If the device is still stopped when the source is detached, the node hangs up, so that a VM that stays paused isn't lost to a later restart.
 - An idle guest's rings would look the same at a later hand-over. So each start and stop puts a random number in each used ring, which the hand-over covers.
 
 ## Cost
 
 After a restart QEMU sends all memory again: 464 MiB in the original case, against 244. Every migration's pause is longer by two commits.
-If the destination's node dies during those, its QEMU waits for ever, and the guest must be resumed at the source. `disk show` can't report that.
+
+Any restart of the destination's node, from its QEMU's start until the guest has been let in, now fails a reserved disk's migration, with every QEMU ([bug 111](111-restart-strands-a-migration.md)). The node's next process reports it as `stranded_at`.
+A clean stop, after its wait of 10 s, blocks that QEMU at once, so the guest mostly runs on at the source. After a crash the guest is paused from the end of the copying until the operator acts.
+A device that stops in mid-migration and stays stopped is exposed in the same way until the source is detached. QEMU 7.2 then takes the hang-up for a restart ([bug 54](54-restart-during-a-reboot.md)).
+The note beside a socket has a new field.
 
 ## Tests
 
 `a_page_that_was_written_before_a_restart_is_in_the_log_that_follows`, `a_guest_is_handed_over_only_once_qemu_has_read_the_log_of_pages` and `a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` fail without the fix.
 `a_guest_does_not_run_until_it_has_been_handed_over` fails without the held answer. The second and third also fail with only the wait for the log and the random number taken out.
+
+`a_guest_that_moves_while_both_nodes_are_away_does_not_run` failed without the tether. It now also checks the report, follows its advice, migrates again and checks every file.
+`a_stop_of_the_destinations_node_stalls_a_migration_while_the_guest_still_runs_at_the_source`, `a_paused_guest_that_has_migrated_outlives_a_crash_of_its_new_node` and `a_guest_that_is_left_paused_after_its_migration_...` hold its limits.
 
 In the original case the file is right at the destination if the node is back. If it is away, the guest never runs there, and the file is right when the guest is resumed at the source.
 
@@ -42,9 +52,11 @@ A second review found that many rings got no random number ([bug 206](206-ring-w
 
 ## What is left
 
-A QEMU that has no connection when its guest arrives asks nobody, and runs it. That guest lacks pages only if the source's node was away too, and it can write nothing to its disk. `a_guest_that_moves_while_both_nodes_are_away_does_not_run` is expected to fail.
+Bare names and snapshots get no tether. Nothing tells their destinations from a QEMU that is about to boot, or from a running VM that is given a disk, which a tether would freeze at the node's next restart. Nor is there a note by which to report one.
+Nor does a QEMU before 7.2, or one that started while the guest was paused or rebooting at the source, if its device starts again in mid-migration.
+Such a guest lacks pages only if both nodes were away, and it can write nothing to its disk. `a_bare_names_guest_that_moves_while_both_nodes_are_away_does_not_run` is expected to fail.
 
 By QEMU 7.2's source, the source's node can't leave the guest in a state that won't load. On a hang-up QEMU takes the ring's index from the guest's own used ring and sends that page again, so the two always agree; a bad available index only marks the device as broken.
 
-One fix hasn't been tried. Every new QEMU could be given the node's end of the connection when it makes its device, and so block if that node has died since. But it could then never reconnect:
-one restart of the destination's node would fail any migration, with any QEMU, and would freeze a VM whose guest had yet to start a hot-plugged disk.
+QEMU waits only while something holds the other end of its connection, and a new process can't take a descriptor back from QEMU without the right to trace it. So to have both the guard and the restart, a process that outlives the node
+would have to keep that end, as systemd's store of descriptors can. That hasn't been tried.

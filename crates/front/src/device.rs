@@ -17,6 +17,11 @@ use crate::Refusal;
 /// Older ones are forgotten. A migration needs its own for a moment, and a saved VM until it is restored.
 const SNAPSHOT_HAND_OVERS_MAX: usize = 256;
 
+/// What [`DeviceState::stranded_at`] means, and what helps.
+pub const STRANDED_GUEST: &str = "a node was away during its migration, so it could arrive without pages or answers; \
+                                  kill its QEMU there, detach that node, and resume the guest at its source once the \
+                                  node there is running";
+
 /// What [`DeviceState::silent_at`] means, and what helps.
 pub const SILENT_QEMU: &str = "a QEMU has missed its node's restart, so its guest's disk hangs if that guest is running; \
                                pause the VM and resume it (`virsh suspend`, `virsh resume`)";
@@ -50,6 +55,14 @@ pub struct Parting {
     pub rings: u64,
     /// If not, all that the guest wrote is saved.
     pub has_lost_writes: bool,
+}
+
+/// A device at a migration's source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departing {
+    Running,
+    /// It has been handed over.
+    Stopped,
 }
 
 /// Each is harmless to repeat.
@@ -87,7 +100,7 @@ pub struct DeviceState {
     source: Option<Served>,
     /// With their rings' digests, oldest first.
     snapshot_hand_overs: VecDeque<(DeviceRun, u64)>,
-    /// The node at which a guest has arrived and isn't served.
+    /// The node at which a migrating guest will not be run or served.
     pub stranded_at: Option<String>,
     /// The node at which a QEMU has connected and said nothing.
     pub silent_at: Option<String>,
@@ -104,6 +117,12 @@ impl DeviceState {
     /// The latest that was let in.
     pub fn run(&self) -> Option<DeviceRun> {
         self.served.as_ref().map(|served| served.run)
+    }
+
+    /// That one, if it is at this node.
+    pub fn departing_from(&self, node: &str) -> Option<Departing> {
+        let served = self.served.as_ref().filter(|served| served.node == node)?;
+        Some(if served.handed_over.is_some() { Departing::Stopped } else { Departing::Running })
     }
 
     /// The source's guest is now behind its disk.

@@ -16,7 +16,10 @@ mod volume;
 pub use control::{
     CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket,
 };
-pub use device::{DeviceChange, DeviceRecord, DeviceRun, DeviceState, Origin, Parting, SILENT_QEMU};
+pub use device::{
+    Departing, DeviceChange, DeviceRecord, DeviceRun, DeviceState, Origin, Parting, SILENT_QEMU,
+    STRANDED_GUEST,
+};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Instant, Wait};
-use kelpie_front::{CacheMode, Error, Extent, IoError, OutagePolicy, ReservedExport, Volume, VolumeInfo};
+use kelpie_front::{
+    CacheMode, Departing, Error, Extent, IoError, OutagePolicy, ReservedExport, Volume, VolumeInfo,
+};
 use kelpie_types::DiskId;
 
 use crate::Gateway;
@@ -103,6 +105,18 @@ impl Gateway {
     ) -> Result<VolumeInfo, Error> {
         let meta = self.look_up(export, deadline).await?;
         self.pass_for(export, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
+    }
+
+    /// See [`kelpie_front::Exports::awaited_device`].
+    pub async fn awaited_device(
+        &self,
+        export: ReservedExport,
+        deadline: Instant,
+    ) -> Result<Option<Departing>, Error> {
+        let meta = self.look_up(export, deadline).await?;
+        let own = self.pass_for(export, &meta)?.part;
+        let other = meta.reservation.iter().flat_map(|held| &held.parts).find(|part| part.id != own);
+        Ok(other.and_then(|part| meta.device.departing_from(&part.node)))
     }
 
     fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {

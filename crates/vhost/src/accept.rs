@@ -22,7 +22,8 @@ pub async fn serve<E: Exports>(
     retired: impl Future,
     stop: Stop,
 ) {
-    let target = Target { name: export.into(), export: export.into(), outage: OutagePolicy::Fail };
+    let target =
+        Target { name: export.into(), export: export.into(), outage: OutagePolicy::Fail, note_tether: None };
     let mut retired = pin!(retired);
     let mut current = pin!(Fuse::terminated());
     loop {

@@ -41,7 +41,7 @@ pub fn features(read_only: bool) -> u64 {
 }
 
 /// `struct virtio_blk_config`, as far as the features above reach. The rest reads as zeros.
-pub fn space(size: u64) -> Vec<u8> {
+fn space(size: u64) -> Vec<u8> {
     let mut out = Vec::new();
     out.put_u64_le(size / SECTOR_SIZE); // capacity
     out.put_u32_le(0); // size_max
@@ -61,4 +61,14 @@ pub fn space(size: u64) -> Vec<u8> {
     out.put_u32_le(ZERO_RANGES_MAX);
     out.put_u8(1); // write_zeroes_may_unmap
     out
+}
+
+/// Beyond the end it is zeros.
+pub fn part(disk_size: u64, offset: u32, size: u32) -> Vec<u8> {
+    space(disk_size)
+        .into_iter()
+        .chain(std::iter::repeat(0))
+        .skip(offset as usize)
+        .take(size as usize)
+        .collect()
 }

@@ -8,6 +8,7 @@ use std::net::Shutdown;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use crate::inflight;
 use crate::mapping::{AddressSpace, Mapper, Mapping};
 use crate::shared::{Unsafe, check_eventfd, check_table, check_unix_socket};
 use crate::status::Status;
+use crate::tether;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -46,6 +48,10 @@ pub enum Command {
     GetSize,
     /// Answered with one if the guest may run.
     MayRun,
+    /// Answered with one if QEMU is to be given a tether.
+    NeedsTether,
+    /// A QEMU that has a tether is starting the device. This is the node's end of the connection.
+    ExtendTether(Guarded<UnixStream>),
     Ring(usize, RingCommand),
 }
 
@@ -75,6 +81,7 @@ pub struct Control {
     /// Set until it is dropped.
     thread: Option<JoinHandle<()>>,
     closing: Shutdown,
+    is_left_tethered: Arc<AtomicBool>,
 }
 
 impl Control {
@@ -84,7 +91,14 @@ impl Control {
             Mapper { space: ADDRESS_SPACE.with(Clone::clone), user, closer: stream.closer().clone() };
         stream.set_nonblocking(false)?;
         let (session, messages) = mpsc::channel(1);
-        let relay = Arc::new(Relay { session, read_only, mapper });
+        let is_left_tethered = Arc::<AtomicBool>::default();
+        let relay = Arc::new(Relay {
+            is_left_tethered: is_left_tethered.clone(),
+            session,
+            read_only,
+            mapper,
+            asks_for_status: false.into(),
+        });
         let (decoded, peeked) = (stream.try_clone()?, stream.try_clone()?);
         let thread = std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
             let Err(end) = relay.decode(decoded, &peeked);
@@ -94,7 +108,7 @@ impl Control {
             drop(relay);
             wait_until_read(&peeked);
         })?;
-        Ok(Self { messages, stream, closing: Shutdown::Both, thread: Some(thread) })
+        Ok(Self { messages, stream, closing: Shutdown::Both, is_left_tethered, thread: Some(thread) })
     }
 
     /// A command may replace what an earlier one brought, so it waits until all that was replaced has been closed.
@@ -107,10 +121,18 @@ impl Control {
     pub fn leave_waiting(&mut self) {
         self.closing = Shutdown::Read;
     }
+
+    /// The same, for a QEMU that has yet to ask: it mustn't even fail to send. The thread ends with the process.
+    pub fn leave_tethered(&mut self) {
+        self.is_left_tethered.store(true, Ordering::SeqCst);
+    }
 }
 
 impl Drop for Control {
     fn drop(&mut self) {
+        if self.is_left_tethered.load(Ordering::SeqCst) {
+            return;
+        }
         // It fails only if the client has gone, and then so has the thread.
         let _ = self.stream.shutdown(self.closing);
         // The thread may be closing something, or waiting for its replies to be read. Until it ends, the socket takes no QEMU.
@@ -138,6 +160,8 @@ struct Relay {
     session: mpsc::Sender<Message>,
     read_only: bool,
     mapper: Mapper,
+    asks_for_status: AtomicBool,
+    is_left_tethered: Arc<AtomicBool>,
 }
 
 impl Relay {
@@ -151,10 +175,21 @@ impl Relay {
             handshake::assume(&decoded, self.clone())?
         };
         let mut status = Status::default();
+        let mut is_tethered = false;
         loop {
             if Status::is_about(code) {
                 status.handle(peeked, || Ok(self.ask(Command::MayRun)? == 1))?;
+            } else if code == u32::from(FrontendReq::GET_CONFIG)
+                && self.asks_for_status.load(Ordering::Relaxed)
+                && self.ask(Command::NeedsTether)? == 1
+            {
+                tether::tie(peeked, self.ask(Command::GetSize)?)?;
+                is_tethered = true;
             } else {
+                if code == u32::from(FrontendReq::GET_INFLIGHT_FD) && std::mem::take(&mut is_tethered) {
+                    let stream = peeked.try_clone().map_err(Error::SocketError)?;
+                    self.tell(Command::ExtendTether(self.mapper.closer.guard(stream)))?;
+                }
                 handler.handle_request()?;
             }
             code = self.peek(peeked)?;
@@ -163,8 +198,13 @@ impl Relay {
 
     fn ask(&self, command: Command) -> Result<u64> {
         let (reply, answer) = oneshot::channel();
-        self.session.blocking_send((command, reply)).map_err(|_| Error::Disconnected)?;
-        answer.blocking_recv().map_err(|_| Error::Disconnected)
+        let answer =
+            self.session.blocking_send((command, reply)).ok().and_then(|()| answer.blocking_recv().ok());
+        // The `vhost` crate would tell QEMU of the failure, and QEMU would run its guest.
+        while answer.is_none() && self.is_left_tethered.load(Ordering::SeqCst) {
+            std::thread::park();
+        }
+        answer.ok_or(Error::Disconnected)
     }
 
     fn tell(&self, command: Command) -> Result<()> {
@@ -229,7 +269,9 @@ impl VhostUserBackendReqHandler for Relay {
         Ok(PROTOCOL_FEATURES)
     }
 
-    fn set_protocol_features(&self, _: u64) -> Result<()> {
+    fn set_protocol_features(&self, features: u64) -> Result<()> {
+        self.asks_for_status
+            .store(features & VhostUserProtocolFeatures::STATUS.bits() != 0, Ordering::Relaxed);
         Ok(())
     }
 
@@ -238,8 +280,7 @@ impl VhostUserBackendReqHandler for Relay {
     }
 
     fn get_config(&self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
-        let space = config::space(self.ask(Command::GetSize)?);
-        Ok(space.into_iter().chain(std::iter::repeat(0)).skip(offset as usize).take(size as usize).collect())
+        Ok(config::part(self.ask(Command::GetSize)?, offset, size))
     }
 
     /// No field is writable. The guest is behind this message, so it is no reason to hang up.

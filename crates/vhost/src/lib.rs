@@ -28,6 +28,7 @@ mod ring;
 mod session;
 mod shared;
 mod status;
+mod tether;
 mod unsaved;
 
 use std::fs::File;
@@ -53,7 +54,12 @@ pub struct Target {
     pub export: Rc<str>,
     /// Holds until the disk is attached, and says for itself.
     pub outage: OutagePolicy,
+    /// Without it no QEMU gets a tether, since none that was left blocked could be reported.
+    pub note_tether: Option<Rc<NoteTether>>,
 }
+
+/// Notes, for the node's next process, whether this client has a tether, and so would never reconnect.
+pub type NoteTether = dyn Fn(bool) -> std::io::Result<()>;
 
 /// Resolves when the node is stopping.
 type Stop = Shared<oneshot::Receiver<()>>;
@@ -67,6 +73,8 @@ enum Hangup {
     Protocol(&'static str),
     #[error("some of its memory has gone: its file has shrunk, or its huge pages or tmpfs have run out")]
     MemoryLost,
+    #[error("its migration has finished with the device stopped, and it must be free to reconnect")]
+    ArrivedStopped,
     #[error("the node is shutting down")]
     ShuttingDown,
     #[error(transparent)]

@@ -1,6 +1,6 @@
 //! Telling QEMU, and so its guest, that the disk has grown.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use kelpie_turns::Guarded;
 use rustix::net::{SendFlags, send};
@@ -25,6 +25,10 @@ impl DiskSize {
 
     pub fn notify_on(&mut self, socket: Guarded<OwnedFd>) {
         self.notices = Some(socket);
+    }
+
+    pub fn notices(&self) -> Option<BorrowedFd<'_>> {
+        self.notices.as_ref().map(|socket| socket.as_fd())
     }
 
     /// The size, for QEMU's reading of the config space: `found`, unless the attached disk has said since.

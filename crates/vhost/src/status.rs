@@ -17,7 +17,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 use vhost::vhost_user::message::{FrontendReq, VhostUserHeaderFlag};
 use vhost::vhost_user::{Error, Result};
 
-const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 1;
 /// The guest is stopped meanwhile, in every migration.
 const ASK_AGAIN_AFTER: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
@@ -36,7 +36,7 @@ impl Status {
         let (code, flags, size) = (word()?, word()?, word()?);
         match (code == u32::from(FrontendReq::GET_STATUS), size) {
             (true, 0) => {
-                let answer = encode_reply(code, self.0);
+                let answer = encode_reply(code, &self.0.to_ne_bytes());
                 if may_run()? {
                     return write(stream, &answer);
                 }
@@ -50,34 +50,49 @@ impl Status {
             (false, 8) => {
                 self.0 = u64::from_ne_bytes(read(stream)?);
                 let wants_reply = flags & VhostUserHeaderFlag::NEED_REPLY.bits() != 0;
-                if wants_reply { write(stream, &encode_reply(code, 0)) } else { Ok(()) }
+                if wants_reply { write(stream, &encode_reply(code, &[0; 8])) } else { Ok(()) }
             }
             _ => Err(Error::InvalidMessage),
         }
     }
 }
 
-fn read<const N: usize>(mut stream: &UnixStream) -> Result<[u8; N]> {
+pub fn read<const N: usize>(stream: &UnixStream) -> Result<[u8; N]> {
     let mut bytes = [0; N];
-    stream.read_exact(&mut bytes).map(|()| bytes).map_err(Error::SocketBroken)
+    read_into(stream, &mut bytes).map(|()| bytes)
 }
 
-fn encode_reply(code: u32, value: u64) -> Vec<u8> {
-    let header = [code, PROTOCOL_VERSION | VhostUserHeaderFlag::REPLY.bits(), 8].map(u32::to_ne_bytes);
-    [header.as_flattened(), &value.to_ne_bytes()].concat()
+pub fn read_into(mut stream: &UnixStream, bytes: &mut [u8]) -> Result<()> {
+    stream.read_exact(bytes).map_err(Error::SocketBroken)
+}
+
+pub fn encode_reply(code: u32, body: &[u8]) -> Vec<u8> {
+    let header =
+        [code, PROTOCOL_VERSION | VhostUserHeaderFlag::REPLY.bits(), body.len() as u32].map(u32::to_ne_bytes);
+    [header.as_flattened(), body].concat()
 }
 
 fn write(mut stream: &UnixStream, bytes: &[u8]) -> Result<()> {
     stream.write_all(bytes).map_err(Error::SocketBroken)
 }
 
-fn send_with(stream: &UnixStream, bytes: &[u8], file: BorrowedFd) -> Result<()> {
+pub fn send_with(stream: &UnixStream, bytes: &[u8], file: BorrowedFd) -> Result<()> {
+    let sent = send_start(stream.as_fd(), bytes, file, SendFlags::empty()).map_err(socket_error)?;
+    write(stream, &bytes[sent..])
+}
+
+/// Returns how many of the bytes went with the file.
+pub fn send_start(
+    socket: BorrowedFd,
+    bytes: &[u8],
+    file: BorrowedFd,
+    flags: SendFlags,
+) -> rustix::io::Result<usize> {
     let (files, mut space) = ([file], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
     let mut attached = SendAncillaryBuffer::new(&mut space);
     attached.push(SendAncillaryMessage::ScmRights(&files));
-    let send = || sendmsg(stream, &[IoSlice::new(bytes)], &mut attached, SendFlags::NOSIGNAL);
-    let sent = rustix::io::retry_on_intr(send).map_err(socket_error)?;
-    write(stream, &bytes[sent..])
+    let send = || sendmsg(socket, &[IoSlice::new(bytes)], &mut attached, flags | SendFlags::NOSIGNAL);
+    rustix::io::retry_on_intr(send)
 }
 
 fn socket_error(errno: rustix::io::Errno) -> Error {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use kelpie_api::Client;
 use kelpie_front::{
-    CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, Refusal, SILENT_QEMU, check_size,
+    CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, SILENT_QEMU, STRANDED_GUEST, check_size,
 };
 
 use super::snapshot::SnapshotName;
@@ -205,8 +205,7 @@ fn show(disk: &DiskDetails) -> String {
         ("Limits", limit::describe(&disk.limits)),
     ];
     let stranded = disk.stranded_at.as_ref();
-    let stranded =
-        stranded.map(|node| ("Not served", format!("a guest at {node}: {}", Refusal::NotHandedOver)));
+    let stranded = stranded.map(|node| ("Not served", format!("a guest at {node}: {STRANDED_GUEST}")));
     let silent = disk.silent_at.as_ref().map(|node| ("Not served", format!("at {node}, {SILENT_QEMU}")));
     table(rows.into_iter().chain(stranded).chain(silent).map(|(label, value)| [label.into(), value]))
 }

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use kelpie_front::{DeviceChange, Error, Exports, PATIENCE, VolumeInfo};
+use kelpie_front::{Departing, DeviceChange, Error, Exports, PATIENCE, VolumeInfo};
 use kelpie_node::{Handle, Node};
 use tokio::sync::SetOnce;
 
@@ -44,6 +44,10 @@ impl Exports for Joining {
 
     async fn open_flushed(&self, export: &str) -> Result<Handle, Error> {
         self.joined().await?.open_flushed(export).await
+    }
+
+    async fn awaited_device(&self, export: &str) -> Result<Option<Departing>, Error> {
+        self.joined().await?.awaited_device(export).await
     }
 
     async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {

@@ -36,8 +36,14 @@ impl<E: Exports> Session<E> {
             Command::GetSize => return self.tell_size().await,
             Command::MayRun => {
                 self.note_question_of_status();
-                return Ok(u64::from(!self.is_awaiting_hand_over()));
+                let may_run = !self.is_awaiting_hand_over();
+                if may_run {
+                    self.cut_tether();
+                }
+                return Ok(may_run.into());
             }
+            Command::NeedsTether => return self.tie_if_awaiting_guest().await.map(u64::from),
+            Command::ExtendTether(stream) => self.extend_tether(&stream)?,
             Command::Ring(index, command) => return self.obey_for_ring(index, command).await,
         }
         Ok(0)

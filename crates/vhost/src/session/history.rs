@@ -24,7 +24,7 @@ use crate::ring::Ring;
 
 #[derive(Default)]
 pub(super) struct History {
-    has_started_rings: bool,
+    pub has_started_rings: bool,
     /// QEMU has only just made the device, and no guest has used it yet.
     is_new_qemu: bool,
     /// Since the rings last started, they have been judged to be unused.

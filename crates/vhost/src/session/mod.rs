@@ -4,6 +4,7 @@ mod commands;
 mod handover;
 mod history;
 mod silence;
+mod tethering;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -23,6 +24,7 @@ use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use self::handover::Handover;
 use self::history::History;
 use self::silence::Silence;
+use self::tethering::Tether;
 use crate::attachment::Attachment;
 use crate::control::Control;
 use crate::inflight::Records;
@@ -66,6 +68,7 @@ struct Session<E: Exports> {
     history: History,
     /// Until the handshake, or the first start of a ring.
     silence: Option<Silence>,
+    tether: Option<Tether>,
     rings: Vec<Ring>,
     /// The sum of the digests of those that have stopped since the first last started.
     stopped_rings: u64,
@@ -110,6 +113,7 @@ pub async fn run<E: Exports>(
         records: None,
         mark: Mark::private()?,
         history: History::default(),
+        tether: None,
         rings: Vec::new(),
         stopped_rings: 0,
         are_stopped_rings_unique: false,
@@ -139,8 +143,14 @@ pub async fn run<E: Exports>(
         end = serving => (end, false),
         _ = stop => (Ok(()), true),
     };
-    if is_node_stopping && session.is_awaiting_hand_over() {
-        control.leave_waiting();
+    if is_node_stopping && session.is_tethered() {
+        control.leave_tethered();
+        session.stall_migration();
+    } else {
+        session.forget_tether();
+        if is_node_stopping && session.is_awaiting_hand_over() {
+            control.leave_waiting();
+        }
     }
     if let Some(silence) = session.silence.take().filter(|_| !is_node_stopping) {
         silence.withdraw(session.exports.clone(), session.target.clone());
@@ -180,12 +190,14 @@ impl<E: Exports> Session<E> {
             self.outage.note_throttled(self.attachment.volume().is_some_and(|volume| volume.is_throttled()));
             let now = Instant::now();
             self.rings.iter_mut().for_each(|ring| ring.note_queue(&self.memory.borrow(), now));
+            self.forget_old_tether();
             // So that a guest that has gone quiet without a flush can outlive the node.
             if self.unsaved.any() && !self.unsaved.are_lost() && self.saving.is_terminated() {
                 self.saving = self.save().fuse();
             }
         }
         let _ = self.saving.poll_unpin(cx);
+        self.check_tether(cx)?;
         self.silence.iter_mut().for_each(|silence| silence.poll(cx));
         self.handover.take_if(|handover| handover.poll(cx).is_ready());
         if self.attachment.is_deferred() {

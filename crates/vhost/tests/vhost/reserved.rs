@@ -29,7 +29,7 @@ impl Server {
         let (listener, disks) = (UnixListener::bind(socket).unwrap(), node.disks.clone());
         listener.set_nonblocking(true).unwrap();
         let listener = GuardedListener::new(listener).unwrap();
-        let target = Target { name: "vm".into(), export: EXPORT.into(), outage };
+        let target = Target { name: "vm".into(), export: EXPORT.into(), outage, note_tether: None };
         let stop = Rc::new(Notify::new());
         let stopping = stop.clone();
         let task = spawn_local(async move {

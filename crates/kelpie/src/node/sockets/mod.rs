@@ -16,9 +16,11 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{Error, Exports, GuestSocket, Listeners, OutagePolicy, Refusal};
+use kelpie_front::{
+    DeviceChange, DeviceRun, Error, Exports, GuestSocket, Listeners, OutagePolicy, Refusal, STRANDED_GUEST,
+};
 use tokio::sync::watch;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 pub use self::directories::Directories;
 use self::note::{Note, Service};
@@ -26,6 +28,8 @@ use self::socket::{Servers, Socket};
 use super::joining::Joining;
 
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A QEMU that was let go just as the node died is still noted as tethered, but reconnects by then.
+const REPORT_TETHERED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 enum SocketError {
@@ -77,8 +81,28 @@ impl Sockets {
         let socket = self.at(path)?;
         let Some(service) = note.service else { return Ok(socket.close()?) };
         socket.listen(service, &self.servers)?;
+        tokio::task::spawn_local(self.clone().report_if_tethered(socket.clone()));
         tokio::task::spawn_local(self.clone().close_if_ended(socket));
         Ok(())
+    }
+
+    async fn report_if_tethered(self: Rc<Self>, socket: Rc<Socket>) {
+        tokio::time::sleep(REPORT_TETHERED_AFTER).await;
+        if let Some(Service { disk, .. }) = socket.service_left_tethered() {
+            error!(
+                disk,
+                cause = STRANDED_GUEST,
+                "a QEMU is blocked that awaited a guest before this node restarted"
+            );
+        }
+        while let Some(service) = socket.service_left_tethered() {
+            // It never got as far as having a device.
+            let change = DeviceChange::Strand(DeviceRun { device: fastrand::u64(..), number: 0 });
+            match self.servers.exports.change_device(&service.export, change).await {
+                Err(Error::Unavailable | Error::Unknown) => tokio::time::sleep(RECHECK_INTERVAL).await,
+                Ok(()) | Err(Error::Refused(_)) => return,
+            }
+        }
     }
 
     /// A node that has lost its data folder won't know to close a socket whose reservation ended meanwhile.

@@ -49,6 +49,9 @@ pub struct Client {
     pub connection: Option<u64>,
     /// It gave the disk up in good order, and so isn't trying to come back.
     pub has_finished: bool,
+    /// It awaits a migrating guest, and holds both ends of its connection. So it can't come back.
+    #[serde(default)]
+    pub is_tethered: bool,
 }
 
 impl Note {
@@ -72,8 +75,9 @@ impl Note {
         };
         // Or each restart of the node would leave one more entry for a VM that stays.
         let mut seen = HashSet::new();
-        note.clients
-            .retain(|client| seen.insert((client.process, client.export.clone(), client.has_finished)));
+        note.clients.retain(|client| {
+            seen.insert((client.process, client.export.clone(), client.has_finished, client.is_tethered))
+        });
         note.forget_exited();
         Ok(Some(note))
     }
@@ -98,7 +102,7 @@ impl Note {
             self.clients.retain(|other| other.connection.is_some() || !is_same(other));
             // Clients that can't be identified share an entry, so one's goodbye says nothing of the others.
             let has_finished = departure == Departure::Orderly && process.is_some();
-            self.clients.push(Client { process, export, connection: None, has_finished });
+            self.clients.push(Client { process, export, connection: None, has_finished, is_tethered: false });
         }
         self.forget_exited();
     }

@@ -91,6 +91,15 @@ impl Socket {
         self.note.borrow().service.clone()
     }
 
+    /// The service of a QEMU that is still tethered to an earlier process of this node.
+    pub fn service_left_tethered(&self) -> Option<Service> {
+        let mut note = self.note.borrow_mut();
+        note.forget_exited();
+        let is_left = |client: &&Client| client.is_tethered && client.connection.is_none();
+        let mut left = note.clients.iter().filter(is_left);
+        note.service.clone().filter(|service| left.any(|client| client.export == service.export))
+    }
+
     /// A socket that a dead process left behind is as good as none.
     pub(super) fn check_free(&self) -> Result<(), SocketError> {
         let directory = self.path.parent().expect("the path was resolved");
@@ -211,8 +220,16 @@ impl Socket {
             export: service.export.clone(),
             connection: Some(connection),
             has_finished: false,
+            is_tethered: false,
         };
-        let noted = self.change_note(|note| note.clients.push(client));
+        let noted = self.change_note(|note| {
+            // Either that QEMU was let go just in time, or another has taken its place.
+            note.clients
+                .iter_mut()
+                .filter(|it| it.connection.is_none())
+                .for_each(|it| it.is_tethered = false);
+            note.clients.push(client);
+        });
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
         Ok(Admission { connection, doubt })
     }
@@ -229,10 +246,19 @@ impl Socket {
         let departure = match socket.protocol {
             Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export, needs_secret).await,
             Protocol::Vhost => {
+                let socket = self.clone();
+                let note_tether = move |is_tethered| {
+                    socket.change_note(|note| {
+                        let own =
+                            note.clients.iter_mut().find(|client| client.connection == Some(connection));
+                        own.expect("it was noted").is_tethered = is_tethered;
+                    })
+                };
                 let target = kelpie_vhost::Target {
                     name: disk[..].into(),
                     export: export[..].into(),
                     outage: *outage,
+                    note_tether: Some(Rc::new(note_tether)),
                 };
                 let mut stopping = servers.stopping.subscribe();
                 let stop = stopping.wait_for(|&is_stopping| is_stopping);

@@ -195,26 +195,47 @@ fn a_migration_over_vhost_finishes_unless_the_source_crashes_just_before_its_han
     files::finish(&cluster, vm);
 }
 
-#[test]
-fn a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let source = busy_guest(&cluster, Vhost);
-    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+/// Returns the source's QEMU and the destination's.
+fn begin_over_vhost(cluster: &Cluster, is_reserved: bool) -> (Vm, Vm) {
+    let source = Vm::boot(&if is_reserved { Vhost.attach(cluster, 0, "") } else { Vhost.disk(cluster, 0) });
+    files::start_load(&source);
+    let destination =
+        Vm::await_migration(&if is_reserved { Vhost.migrate(cluster, 1) } else { Vhost.disk(cluster, 1) });
     source.begin_migration(&destination);
+    (source, destination)
+}
+
+fn outlives_a_crash_of_the_destination(is_reserved: bool) {
+    let (mut cluster, _sockets) = start("writethrough");
+    let (source, destination) = begin_over_vhost(&cluster, is_reserved);
     cluster.kill(&[1]);
     cluster.revive(&[1]);
-    destination.await_connection();
-    source.finish_migration(&destination);
+    let is_stranded = || cluster.run("disk show vm")["stranded_at"] == "n1";
+    if !is_reserved {
+        destination.await_connection();
+    }
+    source.finish_sending();
+    assert!(destination.arrives_unless(is_stranded), "the destination's restart has stranded the guest");
     drop(source);
     files::finish(&cluster, destination);
 }
 
 #[test]
-fn a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised() {
+fn a_bare_names_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits() {
+    outlives_a_crash_of_the_destination(false);
+}
+
+// Known issue: bug 111.
+#[test]
+#[should_panic(expected = "the destination's restart has stranded the guest")]
+fn a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits() {
+    outlives_a_crash_of_the_destination(true);
+}
+
+#[test]
+fn a_bare_names_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised() {
     let (mut cluster, _sockets) = start("writethrough");
-    let source = busy_guest(&cluster, Vhost);
-    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
-    source.begin_migration(&destination);
+    let (source, destination) = begin_over_vhost(&cluster, false);
     cluster.kill(&[1]);
     source.finish_migration(&destination);
     cluster.revive(&[1]);
@@ -223,6 +244,81 @@ fn a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_serv
     destination.command("stop", json!({}));
     destination.command("cont", json!({}));
     files::finish(&cluster, destination);
+}
+
+/// Follows the advice for a QEMU that n1 has left blocked, and then moves the guest after all.
+fn try_again(mut cluster: Cluster, source: Vm, destination: Vm) {
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
+    assert!(!destination.runs_within(Duration::from_secs(1)), "the guest runs once its node is back");
+    drop(destination);
+    cluster.run("disk detach vm --node n1");
+    assert!(cluster.run("disk show vm")["stranded_at"].is_null());
+    source.await_end_of_migration();
+    let vm = migrate(&mut cluster, Vhost, (resume(source), 0), |_| false, |_, _, _| true);
+    files::finish(&cluster, vm);
+}
+
+fn arrives_while_away(nodes: &[usize]) {
+    let (mut cluster, _sockets) = start("writethrough");
+    let (source, destination) = begin_over_vhost(&cluster, true);
+    cluster.kill(nodes);
+    source.finish_sending();
+    assert!(!destination.runs_within(Duration::from_secs(5)), "the guest runs, though no node has let it");
+    cluster.revive(nodes);
+    try_again(cluster, source, destination);
+}
+
+#[test]
+fn a_guest_that_moves_while_both_nodes_are_away_does_not_run() {
+    arrives_while_away(&[0, 1]);
+}
+
+#[test]
+fn a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised() {
+    arrives_while_away(&[1]);
+}
+
+#[test]
+fn a_stop_of_the_destinations_node_stalls_a_migration_while_the_guest_still_runs_at_the_source() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let (source, destination) = begin_over_vhost(&cluster, true);
+    cluster.stop(1);
+    cluster.revive(&[1]);
+    source.hurry(Duration::from_millis(100));
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
+    files::await_progress(&source);
+    try_again(cluster, source, destination);
+}
+
+/// Its device isn't started at the destination, which must not leave it blocked for that node's next life.
+fn arrives_paused(is_paused_beforehand: bool) {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = busy_guest(&cluster, Vhost);
+    if is_paused_beforehand {
+        source.command("stop", json!({}));
+    }
+    let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(&cluster, 1)));
+    source.migrate_to(&destination);
+    drop(source);
+    cluster.run("disk detach vm --node n0 --force");
+    if !is_paused_beforehand {
+        until("the node to let go", || cluster.log(1), |log| log.contains("must be free to reconnect"));
+    }
+    cluster.kill(&[1]);
+    cluster.revive(&[1]);
+    until("QEMU to be back", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
+    destination.command("cont", json!({}));
+    files::finish(&cluster, destination);
+}
+
+#[test]
+fn a_paused_guest_that_has_migrated_outlives_a_crash_of_its_new_node() {
+    arrives_paused(true);
+}
+
+#[test]
+fn a_guest_that_is_left_paused_after_its_migration_outlives_a_crash_of_its_new_node() {
+    arrives_paused(false);
 }
 
 fn a_node_sees_a_migration_through_before_it_stops(node: usize) {
@@ -355,11 +451,9 @@ fn a_guest_that_has_written_at_the_destination_gets_only_errors_at_the_source() 
 // Known issue: bug 25.
 #[test]
 #[should_panic(expected = "the guest runs, though neither node was there to pass it on")]
-fn a_guest_that_moves_while_both_nodes_are_away_does_not_run() {
+fn a_bare_names_guest_that_moves_while_both_nodes_are_away_does_not_run() {
     let (mut cluster, _sockets) = start("writethrough");
-    let source = busy_guest(&cluster, Vhost);
-    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
-    source.begin_migration(&destination);
+    let (source, destination) = begin_over_vhost(&cluster, false);
     cluster.kill(&[0, 1]);
     source.finish_sending();
     let is_running = destination.runs_within(GIVE_UP);

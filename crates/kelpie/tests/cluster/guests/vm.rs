@@ -19,6 +19,8 @@ use crate::harness::{GIVE_UP, eventually, until};
 /// CPU's writes during a migration, and the guest may crash.
 const MACHINE: &str = "-accel tcg -m 262136K -nodefaults -display none -no-reboot -serial stdio \
     -object memory-backend-memfd,id=ram,size=262136K,share=on -machine q35,memory-backend=ram";
+/// Debian's kernel clears new pages. That has QEMU send them again, and hides any that the node wrote unlogged.
+const KERNEL_OPTIONS: &str = "console=ttyS0 loglevel=1 panic=-1 no_timer_check init_on_alloc=0";
 
 pub struct Vm {
     child: Child,
@@ -50,7 +52,7 @@ impl Vm {
         let mut qemu = Command::new("qemu-system-x86_64");
         qemu.args(MACHINE.split_whitespace().chain(arguments.split_whitespace()))
             .args(["-kernel", &format!("{image}/vmlinuz"), "-initrd", &format!("{image}/initrd")])
-            .args(["-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check"])
+            .args(["-append", KERNEL_OPTIONS])
             .args(["-qmp", &format!("unix:{}/qmp,server=on,wait=off", folder.path().display())])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped());
@@ -106,15 +108,29 @@ impl Vm {
     /// Lets a paused guest run. QEMU doesn't answer for as long as its back end holds it.
     #[track_caller]
     pub fn resumes_unless(&self, is_held: impl Fn() -> bool) -> bool {
-        let qmp = self.send("cont", json!({}));
+        self.command_unless("cont", is_held).is_some()
+    }
+
+    /// Waits for a guest that has been sent here to run.
+    #[track_caller]
+    pub fn arrives_unless(&self, is_held: impl Fn() -> bool) -> bool {
+        let status = || self.command_unless("query-status", &is_held);
+        until("the guest to arrive", status, |state| {
+            state.as_ref().is_none_or(|state| state["running"] == true)
+        })
+        .is_some()
+    }
+
+    #[track_caller]
+    fn command_unless(&self, name: &str, is_held: impl Fn() -> bool) -> Option<Value> {
+        let qmp = self.send(name, json!({}));
         let reply = std::thread::spawn(|| read_reply(qmp));
         until("the guest to run", || reply.is_finished() || is_held(), |&is_settled| is_settled);
         if !reply.is_finished() {
-            return false;
+            return None;
         }
         let reply = reply.join().unwrap().expect("QEMU has ended or is stuck");
-        assert!(reply.get("return").is_some(), "cont: {reply}");
-        true
+        Some(reply.get("return").unwrap_or_else(|| panic!("{name}: {reply}")).clone())
     }
 
     /// To its disk's vhost-user socket.
@@ -154,8 +170,20 @@ impl Vm {
     #[track_caller]
     pub fn finish_sending(&self) {
         // However slow this machine is, the guest mustn't be able to dirty its memory faster for ever.
-        self.command("migrate-set-parameters", json!({"max-bandwidth": 128 << 20, "downtime-limit": 5000}));
+        self.hurry(Duration::from_secs(5));
         self.await_completion();
+    }
+
+    #[track_caller]
+    pub fn hurry(&self, downtime: Duration) {
+        let limits = json!({"max-bandwidth": 128 << 20, "downtime-limit": downtime.as_millis()});
+        self.command("migrate-set-parameters", limits);
+    }
+
+    /// Says whether it has completed, and not failed.
+    #[track_caller]
+    pub fn await_end_of_migration(&self) -> bool {
+        self.await_migration_status(&["completed", "failed"])["status"] == "completed"
     }
 
     #[track_caller]

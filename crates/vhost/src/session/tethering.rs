@@ -1,0 +1,99 @@
+//! Which QEMU gets a `tether`, and for how long the node's next process must be told of it.
+
+use std::os::unix::net::UnixStream;
+use std::pin::pin;
+use std::task::Context;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use kelpie_front::{Departing, Exports};
+use tokio::time::{Instant, sleep};
+
+use super::Session;
+use crate::moving::Moving;
+use crate::ring::Ring;
+use crate::{Hangup, tether};
+
+/// The answer that lets the guest run is sent by another thread, and QEMU drops its tether only after that.
+const NOTE_FOR: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) struct Tether {
+    state: State,
+    /// A node that stopped between letting the guest in and saying so would leave it blocked.
+    _moving: Moving,
+}
+
+enum State {
+    /// This ends once the operator has finished the migration, by detaching its source.
+    Tied(LocalBoxFuture<'static, ()>),
+    Cut(Instant),
+}
+
+impl<E: Exports> Session<E> {
+    /// QEMU asks for the config space. Says whether the answer is to carry a tether.
+    pub(super) async fn tie_if_awaiting_guest(&mut self) -> Result<bool, Hangup> {
+        let Some(note) = self.target.note_tether.clone().filter(|_| !self.history.has_started_rings) else {
+            return Ok(false);
+        };
+        let (exports, export) = (self.exports.clone(), self.target.export.clone());
+        let awaited = {
+            let mut asking = pin!(exports.awaited_device(&export));
+            self.serve_until(|_, cx| asking.as_mut().poll(cx)).await??
+        };
+        // One that has stopped writes no pages, and may stay stopped here for as long as the VM lives.
+        if awaited != Some(Departing::Running) {
+            return Ok(false);
+        }
+        note(true)?;
+        let finished = async move {
+            while exports.awaited_device(&export).await != Ok(None) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        self.tether = Some(Tether { state: State::Tied(finished.boxed_local()), _moving: Moving::begin() });
+        Ok(true)
+    }
+
+    pub(super) fn is_tethered(&self) -> bool {
+        matches!(self.tether, Some(Tether { state: State::Tied(_), .. }))
+    }
+
+    /// A device that stopped during the migration mustn't stay tethered for ever, and only a hang-up can free it.
+    pub(super) fn check_tether(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
+        let Some(Tether { state: State::Tied(finished), .. }) = &mut self.tether else { return Ok(()) };
+        let is_needless = !self.history.has_started_rings && finished.poll_unpin(cx).is_ready();
+        if is_needless { Err(Hangup::ArrivedStopped) } else { Ok(()) }
+    }
+
+    pub(super) fn extend_tether(&self, stream: &UnixStream) -> Result<(), Hangup> {
+        let notices = self.size.notices().ok_or(Hangup::Protocol("it takes no notices"))?;
+        Ok(tether::extend(notices, stream).map_err(std::io::Error::from)?)
+    }
+
+    /// The node is stopping, so the migration can't finish. If this fails, QEMU only blocks later.
+    pub(super) fn stall_migration(&self) {
+        let _ = self.size.notices().map(tether::stall);
+    }
+
+    /// QEMU is about to be told that its guest may run.
+    pub(super) fn cut_tether(&mut self) {
+        let is_due = self.is_tethered() && self.rings.iter().any(Ring::is_started);
+        if let Some(tether) = self.tether.as_mut().filter(|_| is_due) {
+            tether.state = State::Cut(Instant::now());
+        }
+    }
+
+    pub(super) fn forget_old_tether(&mut self) {
+        if matches!(self.tether, Some(Tether { state: State::Cut(at), .. }) if at.elapsed() >= NOTE_FOR) {
+            self.forget_tether();
+        }
+    }
+
+    pub(super) fn forget_tether(&mut self) {
+        if self.tether.is_some() && self.target.note_tether.as_ref().is_some_and(|note| note(false).is_ok()) {
+            self.tether = None;
+        }
+    }
+}
