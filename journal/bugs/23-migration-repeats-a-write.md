@@ -41,6 +41,7 @@ A Linux guest on ext4 was also migrated 70 times under checked reads and writes,
 while its QEMU waited, and that QEMU hung ([bug 54](54-restart-during-a-reboot.md)). All 38 that didn't finish carried on at the source. No byte was wrong, on the disk or in the guest's cache, and `e2fsck` was clean at every tenth.
 
 The same series over NBD couldn't be completed: twice the guest's kernel crashed after a migration, within ten. It also crashed with no fault at all on commit 6fbfada. Over NBD the node never touches the guest's memory; see below for the likely cause.
+[Later series](../migrations.md) were completed over both front ends.
 
 ## Attack
 

@@ -30,12 +30,17 @@ pub fn start_load(vm: &Vm) {
 /// Waits until more files have been synced, with nothing amiss in the guest.
 #[track_caller]
 pub fn await_progress(vm: &Vm) {
+    progresses_unless(vm, || false);
+}
+
+#[track_caller]
+pub fn progresses_unless(vm: &Vm, is_hung: impl Fn() -> bool) -> bool {
     let count = || {
         assert_eq!(vm.run(COMPLAINTS), "");
         vm.run("wc -l </tmp/synced").parse::<usize>().unwrap()
     };
-    let before = count();
-    until("the guest to sync more files", count, |&now| now >= before + FILES_PER_STEP);
+    let wanted = count() + FILES_PER_STEP;
+    until("the guest to sync more files", count, |&now| now >= wanted || is_hung()) >= wanted
 }
 
 /// In the format of `md5sum`.

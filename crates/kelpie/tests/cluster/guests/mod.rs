@@ -4,6 +4,7 @@
 
 mod files;
 mod migration;
+mod random_faults;
 mod reserved;
 mod vm;
 mod waiting;

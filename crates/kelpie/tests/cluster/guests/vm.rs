@@ -161,6 +161,15 @@ impl Vm {
         self.await_migration_status(&["active"]);
     }
 
+    /// Goes slowly again afterwards, so that the pass lasts as a large VM's does.
+    #[track_caller]
+    pub fn send_most_memory(&self) {
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 64 << 20}));
+        let remaining = || self.command("query-migrate", json!({}))["ram"]["remaining"].as_u64().unwrap();
+        until("most memory to be sent", remaining, |&bytes| bytes < 48 << 20);
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 100_000}));
+    }
+
     #[track_caller]
     pub fn finish_migration(&self, destination: &Self) {
         self.finish_sending();

@@ -1,0 +1,39 @@
+# Migrations under random faults
+
+`scripts/migrations` moves a Linux guest to and fro under QEMU 7.2, on a reserved ext4 disk of a five-node cluster. In each migration the source's or the destination's node is stopped or killed at a random moment, and restarted.
+The rig is `crates/kelpie/tests/cluster/guests/random_faults.rs`. A seed fixes the faults and their delays, but not where they fall, so CI doesn't run it. Even seeds have `writethrough` disks, and odd ones `writeback`.
+
+Three writers sync files. One reader checks files with `O_DIRECT`, and another fills the guest's cache once most of its memory has been sent. After each migration the guest checks that cache, and then the newest files from the disk.
+After every tenth, every file is checked from outside, and `e2fsck` must be clean. The rig does nothing for a guest but what `disk show` advises, so one that hangs unreported fails the run.
+
+## Results
+
+Seeds 0 to 9, on the commit that added this page (before its last rebase), on a machine that was otherwise overloaded. No byte was wrong, `e2fsck` was always clean, and nothing hung unreported.
+
+| The node | was | NBD, finished | vhost-user, finished | vhost-user, stranded |
+|---|---|---|---|---|
+| at the source | back before the end | 29 | 9 | 4 |
+| at the source | back after the end | 2 | 5 | 10 |
+| at the source | ended only after the end | 15 | 19 | 0 |
+| at the destination | back before the end | 15 | 0 | 16 |
+| at the destination | back after the end | 15 | 14 | 7 |
+| at the destination | ended only after the end | 24 | 16 | 0 |
+| in all | | 100 | 63 | 37 |
+
+The node was killed in 71 of those over NBD and 71 over vhost-user, and stopped in the rest.
+NBD's seeds 6 to 8 were run twice. The first time their QEMUs vanished within 15 s of each other, as something else used up the machine's memory and the kernel killed processes.
+
+Each stranded guest was reported in `disk show`, never ran at the destination, and carried on at the source ([bug 111](bugs/111-restart-strands-a-migration.md)). Over vhost-user a node that is told to stop waits for the end, so only kills stranded any.
+Over NBD the source's QEMU can't flush without its node, so the end mostly waits for that.
+
+Before [bug 25](bugs/25-migration-forgets-reads.md)'s tether, an earlier rig made 220 migrations over NBD and 160 over vhost-user, on commits a652669 and 7ba6e79, without a failure. All finished over NBD.
+Over vhost-user 36 were stranded, and 32 finished only after a pause and a resume. That rig couldn't see stale pages.
+
+## That the rig can fail
+
+With the binary of commit 6fbfada, over vhost-user, three seeds of three failed: two on wrong bytes in the guest's cache, and one on a guest that hung unreported. Nothing was broken on purpose over NBD.
+
+The first rig found no wrong byte with that binary, in more than ten restarts of the source's node. Debian's kernel clears new pages, which has QEMU send them again, and its reads mostly fell on memory that had yet to be sent.
+So the tests' guests now have `init_on_alloc=0`, and the reads wait for most of the first pass.
+
+It also caught the first form of the tether: a destination's node that was told to stop could do so between letting the guest in and saying so, and the guest was then lost at both ends ([bug 207](bugs/207-guest-lost-at-both-ends.md)). The stop now waits for that answer.
