@@ -56,6 +56,9 @@ Bare names and snapshots get no tether. Nothing tells their destinations from a 
 Nor does a QEMU before 7.2, or one that started while the guest was paused or rebooting at the source, if its device starts again in mid-migration.
 Such a guest lacks pages only if both nodes were away, and it can write nothing to its disk. `a_bare_names_guest_that_moves_while_both_nodes_are_away_does_not_run` is expected to fail.
 
+By reading, the tether has two faults of its own. A QEMU that was let go within 2 s of its node's crash, and takes over 3 s to reconnect, is wrongly reported as stranded.
+And while a migration is allowed, a compromised destination QEMU can leave a descriptor unread on one socket for notices after another, which count against the node's user.
+
 By QEMU 7.2's source, the source's node can't leave the guest in a state that won't load. On a hang-up QEMU takes the ring's index from the guest's own used ring and sends that page again, so the two always agree; a bad available index only marks the device as broken.
 
 QEMU waits only while something holds the other end of its connection, and a new process can't take a descriptor back from QEMU without the right to trace it. So to have both the guard and the restart, a process that outlives the node
