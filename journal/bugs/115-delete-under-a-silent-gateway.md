@@ -25,3 +25,8 @@ A dead gateway looks the same. So its bare-name disks can't be deleted or rolled
 
 `a_delete_is_refused_under_a_bare_names_client_whose_gateway_is_paused` and `a_rollback_is_refused_under_a_bare_names_client_whose_gateway_is_paused` failed without the fix, and are the original case.
 `a_dead_gateways_disk_is_rolled_back_or_deleted_once_the_refusals_advice_is_followed` checks the way out. The simulator's seeds accept the new refusal only if there has been a fault since the disk's last client came.
+
+## Attack
+
+A review got round the refusal by giving the gateway's address away, which is [bug 203](203-gateway-without-its-address-taken-for-gone.md), and checked that a removal or a replacement ends it.
+The seeds always accepted the refusal for a disk that had no last client, and now do so only during a fault, or if the node named isn't running. By reading, the delete of a stopped disk asks no gateway, since the log that would name one can't be replayed.

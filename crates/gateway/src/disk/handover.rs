@@ -88,8 +88,10 @@ impl Disk {
             let is_sick = peers.view().sickness(gateway) == Some(Sickness::Network);
             return Ok(match reply {
                 _ if elsewhere().is_none() => Absentee::None,
-                // Another node may have its address.
-                Ok(Claim::Ended) | Err(CallError::NoSuchNode) => Absentee::None,
+                Ok(Claim::Ended) => Absentee::None,
+                Err(CallError::NoSuchNode) if peers.view().is_former(gateway) => Absentee::None,
+                // Another node has its address, which doesn't show that it has stopped.
+                Err(CallError::NoSuchNode) => Absentee::Silent(gateway),
                 Ok(Claim::Sound) if !is_sick => Absentee::Returning(gateway),
                 Ok(Claim::Sound | Claim::Weak) => Absentee::CutOff(gateway),
                 Err(_) if own_stall >= OWN_STALL => continue,

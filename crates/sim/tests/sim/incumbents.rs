@@ -4,7 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
-use kelpie_front::{CacheMode, Control, DiskCommand, Error, NodeState, Refusal, ReservationCommand, Ticket};
+use kelpie_front::{
+    CacheMode, ClusterCommand, Control, DiskCommand, Error, NodeState, Refusal, ReservationCommand, Ticket,
+};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -196,6 +198,54 @@ fn a_dead_gateways_disk_is_rolled_back_or_deleted_once_the_refusals_advice_is_fo
                 Ok(guest) if command == rollback => expect_slots(&guest, 1, 1).await,
                 outcome => assert_eq!(outcome.err(), Some(Refusal::NoSuchDisk.into())),
             }
+        });
+    }
+}
+
+/// The gateway's host hangs, and its address is given to a new one.
+#[test]
+fn a_rollback_is_refused_under_a_client_whose_paused_gateway_has_lost_its_address() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let guest = idle_guest(&cluster).await;
+        snapshot(&cluster, "disk", "first").await;
+        write_slots(&guest, 1, 2).await;
+        let (gateway, spare) = (cluster.machine(GATEWAY), cluster.add(cluster.size()));
+        let (process, address) = (cluster.server(GATEWAY).process, gateway.address());
+        process.pause();
+        gateway.set_address("nowhere");
+        cluster.machine(spare).set_address(address.clone());
+        cluster.start(spare);
+        cluster.sleep(secs(20)).await;
+
+        let rollback = DiskCommand::Rollback { snapshot: "first".into() };
+        let refusal = Refusal::MayBeInUse { node: format!("n{GATEWAY}") };
+        assert_eq!(cluster.server(RIVAL).execute("disk", rollback).await, Err(refusal.into()));
+        cluster.machine(spare).kill();
+        cluster.machine(spare).set_address("spare");
+        gateway.set_address(address);
+        process.resume();
+        expect_slots(&guest, 1, 2).await;
+    });
+}
+
+#[test]
+fn a_disk_is_deleted_once_its_silent_gateway_is_removed_or_replaced() {
+    for is_replaced in [false, true] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let _guest = idle_guest(&cluster).await;
+            cluster.destroy(GATEWAY);
+            cluster.sleep(secs(20)).await;
+            let delete = DiskCommand::Delete { with_snapshots: true };
+            let node = format!("n{GATEWAY}");
+            let refusal = Refusal::MayBeInUse { node: node.clone() };
+            assert_eq!(cluster.server(RIVAL).execute("disk", delete.clone()).await, Err(refusal.into()));
+            if is_replaced {
+                cluster.start(GATEWAY);
+            } else {
+                administer(&cluster, ClusterCommand::Remove { nodes: vec![node], yes: false }).await;
+            }
+            cluster.until_healthy(RECOVERY).await;
+            assert_eq!(cluster.server(RIVAL).execute("disk", delete).await, Ok(()));
         });
     }
 }

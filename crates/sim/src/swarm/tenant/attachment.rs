@@ -8,7 +8,7 @@ use kelpie_node::Handle;
 
 use super::Tenant;
 use crate::Server;
-use crate::judge::Era;
+use crate::judge::{Era, Tick};
 use crate::swarm::client::{Client, Request};
 use crate::swarm::stage::Stage;
 
@@ -49,11 +49,14 @@ impl Tenant {
         }
     }
 
-    /// Whether there has been no fault since its last client came.
-    pub(super) fn has_sound_gateway(&self) -> bool {
+    /// Whether there has been no fault since its last client came. With none, only an attach that failed can have left a
+    /// gateway in the log, and then it is whether that `node` runs and there has been no fault since `began`.
+    pub(super) fn has_sound_gateway(&self, node: &str, began: Tick) -> bool {
         let era =
             self.client.as_ref().map(|busy| busy.client.era).or(self.departed.as_ref().map(|it| it.era));
-        era.is_some_and(|era| self.stage.is_calm_since(era))
+        let cluster = &self.stage.cluster;
+        let runs = |index| cluster.member(index).name == node && cluster.try_server(index).is_some();
+        self.stage.is_calm_since(era.unwrap_or(began)) && (era.is_some() || cluster.nodes().any(runs))
     }
 
     /// The disk has been taken from its client, if it has one. That must not happen to a healthy one.

@@ -108,6 +108,7 @@ impl Tenant {
             self.leave();
         }
         let deletes = matches!(command, DiskCommand::Delete { .. });
+        let began = self.stage.tick();
         match self.commands.run(command.clone()).await {
             Outcome::Done => {}
             Outcome::RefusedOnRepeat(Refusal::NoSuchDisk) if deletes => {}
@@ -117,7 +118,11 @@ impl Tenant {
             | Outcome::Unavailable => return false,
             Outcome::Refused(Refusal::MayBeInUse { node })
             | Outcome::RefusedOnRepeat(Refusal::MayBeInUse { node }) => {
-                assert!(!self.has_sound_gateway(), "needless error: {}: {node} was called silent", self.name);
+                assert!(
+                    !self.has_sound_gateway(&node, began),
+                    "needless error: {}: {node} was called silent",
+                    self.name
+                );
                 return false;
             }
             refused => panic!("wrong answer: {}: {command:?} gave {refused:?}", self.name),
