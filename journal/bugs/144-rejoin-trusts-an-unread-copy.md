@@ -25,3 +25,7 @@ Speed: each node that rejoins has the other copies of its old objects of salvage
 ## Tests
 
 `salvage::last_copy::hosts_that_rejoin_keep_a_block_that_has_rotted_unread_on_the_survivor` failed without the fix. Its control, `hosts_that_rejoin_mend_a_block_that_is_known_to_have_rotted`, passed.
+
+## Attack
+
+`hosts_that_rejoin_keep_a_block_that_has_rotted_unread_on_a_survivor_whose_drive_stalls`, from a review, freezes that drive while the hosts rejoin, and needed no fix. A stall in mid-read beside a second drive still has no test.

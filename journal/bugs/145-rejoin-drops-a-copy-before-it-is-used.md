@@ -34,3 +34,8 @@ In `salvage::last_copy`, these failed without the fix. The first three also chec
 - `hosts_that_rejoin_mend_a_rotted_block_of_a_copy_whose_holes_they_fill`
 
 The controls are `hosts_that_rejoin_mend_a_block_that_is_known_to_have_rotted` and `hosts_that_rejoin_do_not_wait_for_a_block_that_they_lack_too`.
+
+## Attack
+
+A review ran three cases that broke the rule: [bug 200](200-rejoin-discards-what-another-host-has.md) and [bug 202](202-rejoin-trusts-its-own-bad-read.md), which are fixed, and [bug 201](201-rejoin-keeps-a-lost-records-block.md).
+It read for waits that nothing can end, and found none. The rewritten tests still have the three earlier cases, with their assertion.

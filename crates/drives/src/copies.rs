@@ -1,5 +1,6 @@
 //! Reading and listing the node's copies, wherever they are. Each method does what the store's of that name does.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -95,6 +96,15 @@ impl Drives {
     /// What it describes is the very copy that was read, whatever other drives have.
     pub async fn find_damage(&self, object: ObjectId) -> Result<CopyDamage, ReadError> {
         self.read_best(object, async |store| store.find_damage(object).await).await
+    }
+
+    pub async fn has_any_intact(
+        &self,
+        object: ObjectId,
+        wanted: &BTreeSet<(u16, Position)>,
+        through: Position,
+    ) -> Result<bool, ReadError> {
+        self.read_best(object, async |store| store.has_any_intact(object, wanted, through).await).await
     }
 
     pub async fn export_blocks(

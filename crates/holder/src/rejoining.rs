@@ -27,7 +27,7 @@ use kelpie_store::{CopyDamage, CopyInfo, Export};
 use kelpie_types::{Block, Content, Coverage, NodeId, ObjectId, Position};
 
 use crate::damage::{joint_coverage, joint_damage};
-use crate::messages::{Fetch, FindDamage, RESEND_BLOCKS, Screen};
+use crate::messages::{Fetch, FindDamage, Screen};
 use crate::{Auditor, Holder};
 
 /// In the data directory for as long as its copies are yet to be screened.
@@ -93,10 +93,11 @@ impl Part {
                 export.blocks.push(block);
                 continue;
             }
-            // It may have replaced a write in a hole, and then an older one mustn't show instead.
+            // It may have replaced a write in a hole, and then an older one mustn't show instead. Another node
+            // may yet bring that write, which can replace a damaged block but never a discarded one.
             for &(from, to) in self.holes.spans() {
                 let floor = block.floor.max(from);
-                let gone = Block { position: floor.next(), floor, content: Content::Discarded, ..block };
+                let gone = Block { position: floor.next(), floor, content: Content::Damaged, ..block };
                 export.blocks.extend((floor < to).then_some(gone));
             }
         }
@@ -228,19 +229,9 @@ impl Holder {
     }
 
     /// Whether it has a good copy of any of these blocks. Waiting for one that it lacks too would never end.
-    async fn can_supply_any(&self, object: ObjectId, mut wanted: BTreeSet<(u16, Position)>) -> Option<bool> {
+    async fn can_supply_any(&self, object: ObjectId, wanted: BTreeSet<(u16, Position)>) -> Option<bool> {
         let part = self.rejoining.part_of(object).expect("it is being handed over");
-        wanted.retain(|&(_, position)| position <= part.intact_through);
-        for some in Vec::from_iter(wanted.iter().copied()).chunks(RESEND_BLOCKS) {
-            let blocks = self.store.export_blocks(object, some).await.ok()?;
-            let is_of_use = |block: &Block| {
-                matches!(block.content, Content::Data(_)) && wanted.contains(&(block.index, block.position))
-            };
-            if blocks.iter().any(is_of_use) {
-                return Some(true);
-            }
-        }
-        Some(false)
+        self.store.has_any_intact(object, &wanted, part.intact_through).await.ok()
     }
 
     /// `None` unless every member knows. The only copy may be on a former home, even one that is out.

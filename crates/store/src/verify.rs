@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use bytes::Bytes;
 use kelpie_types::{BLOCK_SIZE, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,7 @@ use crate::entry::{Entry, Kind};
 use crate::fetch::Prefetched;
 use crate::load::Loader;
 use crate::pages::{MIB, Via};
+use crate::rules::standing_for;
 use crate::{CopyInfo, ReadError, Store, map};
 
 const BLOCKS_PER_STEP: usize = MIB as usize;
@@ -67,6 +69,38 @@ impl Store {
         let mut damage = self.known_damage(object).await?;
         damage.blocks.append(&mut failed);
         Ok(damage)
+    }
+
+    /// Whether it has the bytes of any of these blocks, or of one that replaced it no later than `through`.
+    ///
+    /// A copy may be dropped on a no, and a failed read proves nothing. So it fails if the drive can't be believed.
+    pub async fn has_any_intact(
+        &self,
+        object: ObjectId,
+        wanted: &BTreeSet<(u16, Position)>,
+        through: Position,
+    ) -> Result<bool, ReadError> {
+        if wanted.is_empty() {
+            return Ok(false);
+        }
+        let (_, map) = self.copy(object, &map::whole).await?;
+        let possible = wanted.iter().filter(|(index, _)| crate::root::ALL.contains(index));
+        let found = possible.filter_map(|&(index, position)| standing_for(map.versions(index), position));
+        let mut entries: Vec<_> = found.filter(|it| it.kind.has_page() && it.position <= through).collect();
+        drop(map);
+        let (data, witness) = (&self.shared.data, &self.shared.log.witness);
+        for entry in &entries {
+            let is_good = |bytes: &Bytes| entry.verified(object, bytes).is_some();
+            match data.read_surely(witness, entry.page, is_good).await {
+                Ok(bytes) if is_good(&bytes) => return Ok(true),
+                Err(_) if !data.is_on_bad_sector(witness, entry.page).await => {
+                    return Err(ReadError::Damaged);
+                }
+                Ok(_) | Err(_) => {}
+            }
+        }
+        // A block that has moved meanwhile was looked for in the wrong page.
+        if self.drop_outdated(object, &mut entries).await { Ok(false) } else { Err(ReadError::Damaged) }
     }
 
     /// Reads a whole copy, marks any damage, and returns how many bytes that was.

@@ -1,6 +1,6 @@
 //! A host that rejoins may have the last good copy of a block that has rotted on the survivors.
 
-use kelpie_fake::Filter;
+use kelpie_fake::{Drive, Filter};
 use kelpie_front::{CacheMode, ClusterCommand};
 use kelpie_sim::{Cluster, Layout};
 
@@ -19,6 +19,12 @@ struct Case {
     has_hole: bool,
     /// The block has rotted on the three as well.
     is_everywhere: bool,
+    /// On the three, that is a bad sector.
+    is_sector: bool,
+    /// While they wait, the drives of the three have a spell of this, one after another.
+    bad_reads: Option<fn(&Drive)>,
+    /// The survivor's drive stops for a while as the three come back.
+    stalls: bool,
 }
 
 /// Gives a slot that has a 7 in its first block, and the one of its holders that is `spared`.
@@ -69,7 +75,15 @@ fn expect_the_good_copy_to_be_kept(case: Case) {
         cluster.sleep(secs(30)).await;
 
         let rotting = if case.is_everywhere { holders } else { vec![survivor] };
-        rotting.into_iter().for_each(|node| rot_block(&cluster, node, 7));
+        for node in rotting {
+            let drive = cluster.machine(node).drive();
+            let page = drive.read_file("store-data-0").unwrap().chunks(BLOCK).rposition(|it| it == block(7));
+            if case.is_sector && node != survivor {
+                drive.break_sector("store-data-0", (page.unwrap() * BLOCK) as u64);
+            } else {
+                rot_block(&cluster, node, 7);
+            }
+        }
         if case.is_known {
             assert_eq!(image(&cluster, survivor, "disk", &[slot * SLOT]).await, [None]);
         }
@@ -78,7 +92,23 @@ fn expect_the_good_copy_to_be_kept(case: Case) {
             drive.set_capacity(drive.used_space());
         }
         cluster.machine(survivor).set_filter(case.loses_blocks.then_some(Filter::IncomingLarge));
-        rejoin(&cluster, &lost).await;
+        let stall = async {
+            if case.stalls {
+                cluster.sleep(secs(9)).await;
+                drive.freeze();
+                cluster.sleep(secs(80)).await;
+                drive.mend();
+            }
+        };
+        futures::join!(rejoin(&cluster, &lost), stall);
+        if let Some(begin) = case.bad_reads {
+            for drive in lost.map(|node| cluster.machine(node).drive()) {
+                begin(&drive);
+                cluster.sleep(secs(5)).await;
+                drive.mend_reads();
+                cluster.sleep(secs(10)).await;
+            }
+        }
         let problems = cluster.server(1).status().await.unwrap().problems.join("\n");
         cluster.machine(survivor).set_filter(None);
         drive.set_capacity(1 << 40);
@@ -131,5 +161,25 @@ fn hosts_that_rejoin_mend_a_rotted_block_of_a_copy_whose_holes_they_fill() {
 
 #[test]
 fn hosts_that_rejoin_do_not_wait_for_a_block_that_they_lack_too() {
-    expect_the_good_copy_to_be_kept(Case { is_known: true, is_everywhere: true, ..Case::default() });
+    for is_sector in [false, true] {
+        expect_the_good_copy_to_be_kept(Case {
+            is_known: true,
+            is_everywhere: true,
+            is_sector,
+            ..Case::default()
+        });
+    }
+}
+
+#[test]
+fn hosts_that_rejoin_keep_a_block_that_their_own_drives_misread_for_a_while() {
+    let spells: [fn(&Drive); 3] = [|it| it.fail_reads(1.0), |it| it.garble_reads(1.0), Drive::blank_reads];
+    for spell in spells {
+        expect_the_good_copy_to_be_kept(Case { is_full: true, bad_reads: Some(spell), ..Case::default() });
+    }
+}
+
+#[test]
+fn hosts_that_rejoin_keep_a_block_that_has_rotted_unread_on_a_survivor_whose_drive_stalls() {
+    expect_the_good_copy_to_be_kept(Case { stalls: true, ..Case::default() });
 }

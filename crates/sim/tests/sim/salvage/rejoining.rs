@@ -11,6 +11,7 @@ use crate::rig::*;
 
 const BLOCKS: u64 = 8;
 const SLOTS: u64 = 20;
+const BEHIND: usize = 4;
 
 /// What each block reads as through a node, if it can be read.
 pub(super) async fn image(cluster: &Cluster, node: usize, export: &str, offsets: &[u64]) -> Vec<Option<u64>> {
@@ -311,4 +312,83 @@ fn hosts_that_rejoin_replace_no_block_whose_only_copy_is_on_a_node_that_is_out()
         assert_eq!(image(&cluster, 1, "disk", &offsets).await, before, "blocks were destroyed");
         assert!(problems.contains("waits for nodes that are down or out"), "{problems}");
     });
+}
+
+/// The survivors have only a slot's third block. The three have its first two, and then the lost records overwrite the
+/// first and add a fourth, on all but `BEHIND`. Gives the four blocks as they are when `groups` have rejoined in turn.
+fn blocks_after_rejoins(groups: &[&[usize]], is_written_back: bool) -> Vec<Option<u64>> {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (spared, lost) = ([0, 1], [2, 3, 4]);
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        let mut slot = 0;
+        while holders_of(&cluster, slot).await.iter().any(|it| spared.contains(it)) {
+            slot += 1;
+        }
+        let offsets: Vec<_> = (0..4).map(|index| slot * SLOT + index * BLOCK as u64).collect();
+        guest.write(offsets[0], block(1).repeat(2)).await.unwrap();
+        cluster.sleep(4 * QUIET).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        lost[1..]
+            .iter()
+            .for_each(|&node| cluster.world.cut(&cluster.machine(lost[0]), &cluster.machine(node)));
+        write_block(&guest, offsets[2], 2).await;
+        if is_written_back {
+            cluster.sleep(4 * QUIET).await;
+        }
+        spared.iter().for_each(|&index| cluster.machine(index).kill());
+        cluster.world.heal();
+        let earlier = cluster.machine(BEHIND).drive().copy();
+        for offset in [offsets[0], offsets[3]] {
+            write_block(&guest, offset, 3).await;
+        }
+        cluster.sleep(4 * QUIET).await;
+        lost.iter().for_each(|&index| cluster.machine(index).power_cut());
+        cluster.machine(BEHIND).drive().restore(&earlier);
+        spared.iter().for_each(|&index| cluster.start(index));
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(10)).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.sleep(secs(30)).await;
+        assert_eq!(image(&cluster, 0, "disk", &offsets).await, [None, None, Some(2), Some(0)]);
+
+        for group in groups {
+            rejoin(&cluster, group).await;
+        }
+        let found = image(&cluster, 1, "disk", &offsets).await;
+        if found[0].is_none() {
+            write_block(&cluster.server(1).open("disk").await.unwrap(), offsets[0], 4).await;
+        }
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        found
+    })
+}
+
+#[test]
+fn a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_in_whatever_order_they_come() {
+    let orders: [&[&[usize]]; 3] = [&[&[BEHIND], &[2, 3]], &[&[2, 3], &[BEHIND]], &[&[2, 3, BEHIND]]];
+    for groups in orders {
+        assert_eq!(blocks_after_rejoins(groups, true), [1, 1, 2, 0].map(Some), "it was dropped: {groups:?}");
+    }
+}
+
+#[test]
+fn health_returns_when_a_block_that_no_rejoin_brought_back_is_overwritten() {
+    assert_eq!(blocks_after_rejoins(&[&[2, 3]], true), [None, Some(1), Some(2), Some(0)]);
+}
+
+#[test]
+fn a_block_of_an_object_with_no_other_copy_returns_if_the_host_that_has_it_intact_rejoins_first() {
+    assert_eq!(blocks_after_rejoins(&[&[BEHIND], &[2, 3]], false), [1, 1, 2, 0].map(Some));
+}
+
+// Known issue: bug 201.
+#[test]
+#[should_panic(expected = "a lost record's block has replaced the last good copy")]
+fn a_block_of_an_object_with_no_other_copy_returns_if_the_host_that_has_it_intact_rejoins_last() {
+    let found = blocks_after_rejoins(&[&[2, 3], &[BEHIND]], false);
+    assert_eq!(found[1..], [1, 2, 0].map(Some));
+    assert!(found[0].is_some(), "a lost record's block has replaced the last good copy");
+    assert_eq!(found[0], Some(1));
 }
