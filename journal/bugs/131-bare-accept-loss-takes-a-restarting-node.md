@@ -26,3 +26,8 @@ A script that runs the bare form with no preview is refused, and must name the n
 
 In `manage.rs`: `accept_loss_without_names_gives_up_no_node_that_fell_silent_after_the_preview`, which failed without the fix, and `accept_loss_without_names_needs_a_preview_of_those_very_nodes_in_this_epoch`.
 `loss_is_accepted_only_with_yes_and_includes_silent_nodes` is the control, in which the bare form follows a preview.
+
+## Attack
+
+A review read for a node that is given up unseen: after a preview with names, in another epoch, or by falling silent after the comparison, which the node that is asked refuses. The one way that it found takes two operators,
+and a restart of that node between their previews. It wasn't run. The changed test is stricter, since it now allows no command at all.

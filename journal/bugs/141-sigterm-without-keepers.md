@@ -26,3 +26,8 @@ A node with such writes doesn't stop while their keepers are away, and holds up 
 
 `a_sigterm_saves_cached_writes_while_the_keepers_are_gone`, in the simulator, is the original case, except that the keepers now come back five minutes after the signal, and not after the exit. On real processes,
 `sigterm_waits_for_keepers_that_are_gone_and_has_systemd_wait_too` has a stand-in for systemd; no real one was tried. Both fail without the fix. `a_node_that_waits_to_save_cached_writes_stops_once_it_is_detached_by_force` and `..._once_another_has_its_name` check the ways out.
+
+## Attack
+
+A review added `a_sigterm_waits_for_room_for_cached_writes`, which needed no fix. By reading, the front ends take about 40 s at most to let go, so the request for more time comes before `TimeoutStopSec` ends.
+The simulator's changed test is as strict: its assertions are the same, and no node that exits first could pass them. Two timers still give writes up, both after an operator's command: `kelpie down`'s 45 s, and a removed node's 10 s, even if it was removed while it answered.

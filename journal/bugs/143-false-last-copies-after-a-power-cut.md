@@ -46,3 +46,8 @@ These are the true alarms, which pass with it and without: `a_staged_write_that_
 and `a_staged_write_that_no_inode_names_yet_is_at_stake`.
 
 The original case no longer shows: three recorded trials of hosts that die in power cuts, on three to five real nodes, had 18 such losses and no false alarm.
+
+## Attack
+
+A review cut the power in 700 random write-backs of writes, staged writes, trims and snapshots, with three hosts gone and at times a stand-in, and compared the warning with what could be read afterwards. About 200 lost something, and each of those had its warning.
+About one in thirty had a false one, and [bug 204](204-last-copies-of-replaced-blocks.md) is a cause of those. `no_loss_goes_without_a_warning_wherever_a_power_cut_stopped_a_mixed_write_back` keeps 16 of the seeds.

@@ -26,3 +26,7 @@ Speed: after a shortage, the tail is stored once more.
 
 In `salvage::full`, `a_disk_that_is_salvaged_with_no_room_for_its_tail_can_be_read` and `..._can_be_resized_or_deleted` failed without the fix. They also check that `accept-loss` returns, and that `status` names the host.
 `a_salvage_with_no_room_for_its_tail_finishes_once_there_is_some` checks every block afterwards.
+
+## Attack
+
+A review read for objects that a failed try at the checkpoint stores, and that a later try would store with other contents, after commands. The fold goes record by record, and its positions depend only on the salvage, so it found none. Nothing more was run.

@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `a_flattened_clones_commands_do_not_wait_for_its_former_parent` fails without the fix.
+
+## Attack
+
+A review added `a_flattened_clone_lets_go_of_its_parent_however_often_that_is_interrupted`, in which commands interrupt the request and the clone's node may then restart. The hold is lifted, and the clone outlives its parent. It needed no fix.

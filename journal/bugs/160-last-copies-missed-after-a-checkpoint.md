@@ -22,3 +22,7 @@ See bug 143.
 ## Tests
 
 `stakes::a_write_is_at_stake_from_the_moment_that_its_checkpoint_commits` closes in on that moment, and checks at each cut that the warning is given exactly when the write is lost. It failed without the fix.
+
+## Attack
+
+See [bug 143](143-false-last-copies-after-a-power-cut.md#attack). No loss went without a warning.

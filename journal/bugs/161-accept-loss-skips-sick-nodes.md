@@ -26,3 +26,7 @@ with no second command. `salvage::unfinished::a_new_disk_is_blank_after_a_salvag
 `salvage::given_up::accept_loss_is_not_done_while_a_log_is_left_on_a_sick_node` failed without the fix.
 
 A nearby lead was that deleting a stopped disk had no test of a clone whose name a salvage has lost. `losses::a_stopped_image_is_not_deleted_from_under_a_clone_whose_name_went` is that test, and needed no fix.
+
+## Attack
+
+A review read it, and found nothing. Nothing more was run.

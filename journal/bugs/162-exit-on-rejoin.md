@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `slips::a_node_that_hears_of_its_removal_only_once_it_serves_still_rejoins`, on real processes, failed without the fix. It also drains and removes the node afterwards, which must then stop.
+
+## Attack
+
+A review read it. A node that starts again in this way doesn't first try to save cached writes, as one without `--rejoin` does for 10 s. It was removed while silent, so an operator has given those up. Nothing more was run.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `answers::tests::a_salvaged_roster_is_not_taken_for_an_old_one` failed without the fix.
+
+## Attack
+
+A review read it, and found nothing. Nothing more was run.

@@ -181,3 +181,27 @@ fn a_write_that_waits_for_room_without_end_holds_up_no_command() {
         expect_pieces(&guest, 1..=64).await;
     });
 }
+
+#[test]
+fn a_sigterm_waits_for_room_for_cached_writes() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let last = fill(&guest).await;
+        drop(guest);
+        let (server, began) = (cluster.server(0), cluster.rt().now());
+        let stop = async { (server.shut_down().await, cluster.rt().now() - began) };
+        let room = async {
+            cluster.sleep(secs(300)).await;
+            make_room(&cluster);
+        };
+        let ((stopped, took), ()) = futures::join!(stop, room);
+        assert_eq!(stopped, Some(Ok(())));
+        assert!((secs(300)..secs(330)).contains(&took), "it stopped after {took:?}");
+
+        cluster.start(0);
+        cluster.until_healthy(RECOVERY).await;
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        expect_pieces(&guest, 1..=last).await;
+        guest.flush().await.unwrap();
+    });
+}

@@ -1,6 +1,6 @@
 //! Deleting in any order never harms a relative, and leaves nothing behind.
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::{CacheMode, Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -139,4 +139,38 @@ fn a_flattened_clones_commands_do_not_wait_for_its_former_parent() {
         let took = cluster.rt().now() - began;
         assert!(took < secs(2), "ten commands took {took:?}");
     });
+}
+
+/// Commands keep interrupting the request to a slow parent, and then the clone's node may die.
+#[test]
+fn a_flattened_clone_lets_go_of_its_parent_however_often_that_is_interrupted() {
+    for (seed, dies) in (0..6).zip([false, true].into_iter().cycle()) {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            const WRITER: usize = 6;
+            let image = create(&cluster, "image", CacheMode::Writethrough, WRITER).await;
+            write_slots(&image, 2, 1).await;
+            snapshot(&cluster, "image", "s").await;
+            clone(&cluster, "vm", "image").await;
+            let guest = cluster.server(0).open("vm").await.unwrap();
+            cluster.machine(WRITER).set_extra_latency(secs(1) / 5);
+            let flattens = std::iter::repeat_n(DiskCommand::Flatten, 4);
+            for command in flattens.chain((2..4 + seed).map(|size| DiskCommand::Resize { size: size * SIZE }))
+            {
+                assert_eq!(cluster.server(0).execute("vm", command).await, Ok(()));
+            }
+            drop((guest, image));
+            if dies {
+                cluster.start(0);
+            }
+            cluster.machine(WRITER).set_extra_latency(secs(0));
+            cluster.until_healthy(RECOVERY).await;
+            cluster.sleep(RECOVERY).await;
+
+            let snapshots = cluster.server(1).call(async |node| node.snapshots("image").await).await;
+            assert_eq!(snapshots.unwrap().unwrap()[0].clones, 0, "the hold was forgotten");
+            execute(&cluster, "image", DELETE).await;
+            cluster.sleep(RECOVERY).await;
+            expect_slots(&open(&cluster, "vm").await, 2, 1).await;
+        });
+    }
 }

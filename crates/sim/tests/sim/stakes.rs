@@ -480,3 +480,92 @@ fn removing_one_host_is_harmless_wherever_a_power_cut_stopped_a_write_back() {
         assert_eq!(alarms, [], "false alarms with {blocks} blocks");
     }
 }
+
+/// A write-back of writes, staged writes, trims and snapshots is cut, and some hosts stay away. Gives whether they were
+/// said to have last copies, and whether everything could be read without them.
+fn warning_and_outcome(seed: u64) -> (bool, bool) {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(seed, Layout { staging, ..Layout::of(8) }, async |cluster| {
+        const SPAN: usize = 48;
+        let (random, guest) = (cluster.random(), create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        snapshot(&cluster, "disk", "old").await;
+        let (_, homes) = locate(&cluster, "disk").await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        let (mut image, away) = (vec![0; SPAN * BLOCK], homes.iter().copied().find(|&it| it != 0).unwrap());
+        let mut images = Vec::new();
+        for number in 1..=8 {
+            if number == 4 {
+                cluster.sleep(2 * QUIET).await;
+                if random.chance(0.5) {
+                    cluster.machine(away).kill();
+                    cluster.sleep(secs(20)).await;
+                }
+            }
+            let (first, count) = (random.below(16) as usize, *random.pick(&[1, 4, 32]));
+            let range = first * BLOCK..(first + count) * BLOCK;
+            if random.chance(0.15) {
+                guest.zero(range.start as u64, range.len() as u64).await.unwrap();
+                image[range].fill(0);
+            } else {
+                guest.write(range.start as u64, block(number).repeat(count)).await.unwrap();
+                image[range].copy_from_slice(&block(number).repeat(count));
+            }
+            if random.chance(0.1) {
+                snapshot(&cluster, "disk", &format!("s{number}")).await;
+                images.push((format!("disk@s{number}"), image.clone()));
+            }
+        }
+        images.push(("disk".into(), image));
+        let mut gone: Vec<_> = homes.iter().copied().filter(|&it| it != away || random.chance(0.3)).collect();
+        while gone.len() < 3 {
+            gone.extend(Some(random.below(8) as usize).filter(|it| !gone.contains(it) && *it != away));
+        }
+        cut_power_in_write_back(&cluster, SLOW_DRIVE * random.below(24) as u32 / 2, &gone).await;
+
+        let stakes = stakes(&cluster, &gone).await;
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &gone) }).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.sleep(secs(30)).await;
+        let mut is_whole = true;
+        for (export, image) in images {
+            let read = async {
+                cluster.any_server().await.open(&export).await.ok()?.read(0, image.len()).await.ok()
+            };
+            is_whole &=
+                read.await.inspect(|bytes| assert!(*bytes == image, "wrong answer: seed {seed}")).is_some();
+        }
+        (has(&stakes.last_copies, "disk"), is_whole)
+    })
+}
+
+#[test]
+fn no_loss_goes_without_a_warning_wherever_a_power_cut_stopped_a_mixed_write_back() {
+    let outcomes: Vec<_> = (0..16).map(warning_and_outcome).collect();
+    assert!(!outcomes.contains(&(false, false)), "data was lost without a warning: {outcomes:?}");
+    assert!(outcomes.contains(&(true, false)) && outcomes.contains(&(false, true)), "{outcomes:?}");
+}
+
+/// Every holder of a slot leaves, and the log has a later write to its only block.
+fn is_alarmed_although_overwritten() -> bool {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let (_, homes) = locate(&cluster, "disk").await;
+        write_block(&guest, 0, 2).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.nodes().filter(|node| !homes.contains(node)).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+        let is_alarmed = has(&stakes(&cluster, &homes).await.last_copies, "disk");
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes) }).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
+        is_alarmed
+    })
+}
+
+// Known issue: bug 204.
+#[test]
+#[should_panic(expected = "blocks that the log has replaced were taken for needed")]
+fn the_last_copies_of_blocks_that_the_log_has_replaced_are_not_at_stake() {
+    assert!(!is_alarmed_although_overwritten(), "blocks that the log has replaced were taken for needed");
+}
