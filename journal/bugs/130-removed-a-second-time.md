@@ -40,3 +40,7 @@ A removal takes `--yes` if it makes three with voters that are on copies, even f
 
 In the simulator's `old_sets`, `giving_up_a_voter_beside_two_that_are_on_copies_is_not_harmless` fails without the fix. `a_voter_that_is_gone_can_be_removed_beside_copies_that_are_up_to_date` follows the advice, and needs no `--yes` beside one copy.
 `a_node_that_was_removed_long_ago_is_not_given_up_again_on_an_old_epoch` uses snapshots, and is expected to fail. In its control, `keepers_whose_epoch_lacks_the_nodes_that_have_the_log_wait_for_them`, the newcomers start instead, and both writes are there.
+
+## Attack
+
+A review read the rule, and found no way round it on copies. Removing a sole voter had a like hole after one rollback: [bug 240](240-sole-voter-removed-by-a-stale-survivor.md).

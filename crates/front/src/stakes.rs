@@ -37,6 +37,9 @@ pub struct Stakes {
     /// Voters that run on copies of their folders, if they make three with those that are absent. If the copies are
     /// old, so may the list of members be, and then every disk would go back to their time.
     pub restored: Vec<String>,
+    /// The only voter, if it is among the nodes and doesn't answer. The epoch that is forced without it outranks any
+    /// that it had made, so if this node is behind, every disk would go back to what this node has.
+    pub sole_voter: Option<String>,
     /// The other nodes that don't answer. Bringing them back may shorten the lists.
     pub silent: Vec<String>,
     /// Those of the nodes that still answer.
@@ -49,6 +52,7 @@ impl Stakes {
         disks.iter().any(|disks| !disks.is_empty())
             || !self.catalog_shards.is_empty()
             || !self.restored.is_empty()
+            || self.sole_voter.is_some()
     }
 
     pub fn is_harmless(&self) -> bool {

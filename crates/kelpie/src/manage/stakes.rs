@@ -24,6 +24,11 @@ pub fn describe(stakes: &Stakes) -> Vec<String> {
              time. Check that `kelpie status` lists no node that was removed or replaced, and every one that has joined:",
             &stakes.restored,
         ),
+        list(
+            "This is the only voter. If the cluster has grown without this node's knowledge, every disk may go back to \
+             what this node has. Check that `kelpie status` lists every node that has joined:",
+            stakes.sole_voter.as_slice(),
+        ),
         list("These disks could not be looked over in time, and may lose data too:", &stakes.unexamined),
         list("These disks are attached or reserved there, and their VMs lose them:", &stakes.in_use),
     ]

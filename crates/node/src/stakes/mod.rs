@@ -86,6 +86,13 @@ impl Answers<'_> {
         if absent.len() + copied.len() >= COPIES { copied } else { Vec::new() }
     }
 
+    /// Nobody can agree to its removal, so that is forced. A cluster that has never had three hosts has no data.
+    fn silent_sole_voter(&self) -> Option<NodeId> {
+        let [voter] = self.view.voters[..] else { return None };
+        let is_forced = self.leaving.contains(&voter) && !self.holdings.contains_key(&voter);
+        (is_forced && self.view.cluster.is_established()).then_some(voter)
+    }
+
     /// Everything was on three hosts when the epoch's losses were last emptied, so it takes three to lose any.
     fn may_lose_data(&self) -> bool {
         let is_empty = |node| self.holdings.get(node).is_some_and(Holdings::is_empty);
@@ -157,6 +164,7 @@ impl Node {
         stakes.catalog_shards = unread_shards;
         stakes.restored = answers.voters_that_may_hide_an_epoch().iter().map(|it| it.name.clone()).collect();
         stakes.restored.sort();
+        stakes.sole_voter = answers.silent_sole_voter().map(|voter| view.name_of(voter));
         if answers.may_lose_data() {
             let is_at_risk = |log| logs.get(&log).is_none_or(|left| left.may_lack_records(view));
             let is_in_doubt =

@@ -174,7 +174,11 @@ impl RollCall<'_> {
                 true => "the old folders of the nodes that are waited for (the empty ones join afterwards)",
                 false => "the nodes that are waited for",
             };
-            format!("bring back {wanted} or, if they are gone for good, {command}")
+            let consent = match self.missing_with_sole_voter().next() {
+                Some(_) => " with `--yes`, since that forces an epoch",
+                None => "",
+            };
+            format!("bring back {wanted} or, if they are gone for good, {command}{consent}")
         });
         voters
             .map(|names| format!("agreement on epochs waits for {names}"))

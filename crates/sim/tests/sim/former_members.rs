@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -115,6 +115,45 @@ fn one_removal_is_enough_for_a_sole_voter_that_is_emptied_or_dead() {
             expect_three_copies(&cluster, "disk").await;
         });
     }
+}
+
+/// Of three hosts one is removed, and others join. Then the voter of that time is switched off, and the other survivor
+/// goes back to before the growth and hears nobody. An epoch that it forced would outrank the real one.
+#[test]
+fn a_survivor_that_may_be_behind_gives_up_the_sole_voter_only_with_yes() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        cluster.destroy(2);
+        administer(&cluster, ClusterCommand::Remove { nodes: vec!["n2".into()], yes: true }).await;
+        cluster.sleep(secs(10)).await;
+        let voter = cluster.index_of(&cluster.server(0).status().await.unwrap().voters[0]);
+        let survivor = 1 - voter;
+        let backup = cluster.machine(survivor).drive().copy();
+        (3..12).for_each(|host| cluster.start(cluster.add(host)));
+        cluster.sleep(secs(60)).await;
+        write_slots(&cluster.server(voter).open("disk").await.unwrap(), 2, 2).await;
+        cluster.sleep(secs(30)).await;
+
+        [voter, survivor].into_iter().for_each(|node| cluster.machine(node).power_cut());
+        cluster.machine(survivor).drive().restore(&backup);
+        cluster.machine(survivor).set_isolated(true);
+        cluster.start(survivor);
+        cluster.sleep(secs(20)).await;
+        let problems = cluster.server(survivor).status().await.unwrap().problems.join("; ");
+        assert!(
+            problems.contains("none that has joined is missing") && problems.contains("`--yes`"),
+            "{problems}"
+        );
+        let remove = ClusterCommand::Remove { nodes: advised_removal(&cluster, survivor).await, yes: false };
+        assert_eq!(cluster.server(survivor).administer(remove).await, Some(Err(Refusal::Unconfirmed.into())));
+
+        cluster.machine(survivor).set_isolated(false);
+        cluster.start(voter);
+        cluster.sleep(secs(10)).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 2, 2).await;
+    });
 }
 
 // Known issue: bug 135.
