@@ -16,8 +16,12 @@ When a node first finds that all have the epoch, it asks for their reports again
 
 ## Cost
 
-A second round of reports, once for each epoch at each node that is asked. Both rounds share the time that one had, so in that one status a node that takes over about 0.8 s to report counts as not answering.
+A second round of reports, once for each epoch at each node that is asked. Both rounds share the time that one had, so that one status is `degraded` if a node takes over about 0.8 s to report.
 
 ## Tests
 
 `health_is_not_ok_on_reports_from_before_every_node_had_the_epoch`, which failed without the fix. A crash stands in for the write-back there: the case with two copies wasn't itself reproduced.
+
+## Attack
+
+A review ran the slow node, which was called silent: [bug 242](242-slow-node-called-silent.md).

@@ -106,7 +106,7 @@ impl Node {
     pub(crate) async fn assess(&self, view: &View, scope: Scope) -> Status {
         let deadline = self.rt().now() + PATIENCE;
         let reports = self.current_reports(view);
-        let (reports, awaited) = futures::join!(reports, self.membership.awaited_voters());
+        let ((reports, are_outdated), awaited) = futures::join!(reports, self.membership.awaited_voters());
         let suspects = self.membership.suspects();
         let mut roll = RollCall { view, reports, awaited, suspects, emptied: Vec::new() };
         let of_those_out =
@@ -126,6 +126,9 @@ impl Node {
         problems.extend(roll.absences());
         problems.extend(roll.awaited_drives());
         problems.extend(roll.shortcomings());
+        if are_outdated {
+            problems.push("some nodes were too slow to report again, now that all have the epoch".into());
+        }
         if scope == Scope::Everything && problems.is_empty() {
             problems.extend(roll.unrecorded_repair());
         }
@@ -159,7 +162,8 @@ impl Node {
 
     /// A node that lacks the epoch can give others work after they have reported, and get it before it reports itself.
     /// So reports show that all is well only if everybody was known to have the epoch before the first was made.
-    async fn current_reports(&self, view: &View) -> Vec<Option<NodeReport>> {
+    /// Also says whether some are from before that, for want of time.
+    async fn current_reports(&self, view: &View) -> (Vec<Option<NodeReport>>, bool) {
         let deadline = self.rt().now() + (PATIENCE - SECOND_PATIENCE);
         // While agreement is halted, a node that is down may well be back. The operator must see that.
         let is_asked = |member: &Member| member.state != State::Out;
@@ -169,14 +173,16 @@ impl Node {
             !is_asked(member) || report.as_ref().is_some_and(|report| report.epoch == view.number)
         };
         if was_known_to_all || !view.members.iter().zip(&reports).all(has_epoch) {
-            return reports;
+            return (reports, false);
         }
         self.epoch_known_to_all.set(view.number);
         let again = view.members.iter().map(async |member| {
             let report = is_asked(member).then(|| self.ask_for_report(member.id, Vec::new()))?;
             self.rt().deadline(deadline, report).await.ok()?
         });
-        join_all(again).await
+        let both: Vec<_> = join_all(again).await.into_iter().zip(reports).collect();
+        let are_outdated = both.iter().any(|(second, first)| second.is_none() && first.is_some());
+        (both.into_iter().map(|(second, first)| second.or(first)).collect(), are_outdated)
     }
 
     /// What the keepers say, if the silent nodes count as down too.

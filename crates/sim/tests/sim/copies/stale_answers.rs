@@ -165,6 +165,19 @@ fn health_is_not_ok_on_reports_from_before_every_node_had_the_epoch() {
     });
 }
 
+/// The first status of an epoch asks everybody twice, in the time that others have for asking once.
+#[test]
+fn a_slow_node_is_not_called_silent_for_want_of_time_to_ask_it_again() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        administer(&cluster, ClusterCommand::ScrubRate { rate: None }).await;
+        cluster.sleep(secs(2)).await;
+        cluster.machine(2).set_extra_latency(Duration::from_millis(450));
+        let status = cluster.server(1).status().await.unwrap();
+        assert!(status.nodes.iter().all(|node| node.reporting), "{:?}", status.problems);
+        assert_eq!(status.health, Health::Degraded, "{:?}", status.problems);
+    });
+}
+
 /// Whether a large write is staged when one holder takes 100 ms to answer. Another, which has answered, may restart
 /// meanwhile, and so may have lost the write.
 fn is_staged(seed: u64, restarts: bool) -> bool {
