@@ -43,7 +43,7 @@ pub(crate) struct Obstacle {
 
 impl Obstacle {
     /// What stands in the way of a weak takeover, if anything. `is_newest_heard` says that the roster is the
-    /// outcome of a poll, and not just one keeper's own.
+    /// outcome of a poll, and not just one keeper's own. `further` are witnesses beyond the roster's.
     pub fn find(
         log: LogId,
         roster: &Roster,
@@ -51,9 +51,13 @@ impl Obstacle {
         is_silent: impl Fn(NodeId) -> bool,
         is_lost: impl Fn(Seat) -> bool,
         is_newest_heard: bool,
+        further: &[NodeId],
     ) -> Option<Self> {
         let mut silent = roster.witnesses(log, view, &is_lost);
+        silent.extend(further.iter().filter(|&&node| view.member(node).is_some()));
         silent.retain(|&node| is_silent(node));
+        silent.sort();
+        silent.dedup();
         let too_many_lost = !roster.survives(|seat| is_lost(seat) || silent.contains(&seat.node))
             || (is_newest_heard && roster.is_known_to_be_old(view));
         (too_many_lost || !silent.is_empty()).then_some(Self { silent, too_many_lost })
@@ -130,17 +134,35 @@ impl Answers {
     /// that. The voters wait for an operator then, and list the new incarnations only on the operator's word.
     fn is_epoch_in_doubt(&self) -> bool {
         let unlisted = self.by_node.values().filter(|standing| standing.is_unlisted).count();
-        may_be_superseded(self.view.voters.len(), unlisted) || self.may_all_have_forgotten_a_move()
+        may_be_superseded(self.view.voters.len(), unlisted)
+            || self.may_all_have_forgotten_a_move(|it| it.started_on_copy && it.is_unlisted)
     }
 
-    /// Whether three of a set are lost or evidently on copies. Those may be the three that stored a move, and then only
-    /// an epoch that is newer than the copies can show that the roster is old.
-    fn may_all_have_forgotten_a_move(&self) -> bool {
+    /// Whether three of a set are lost, or unproven and `suspect`. Those may be the three that stored a move, and then
+    /// only a newer epoch or some other node can show that the roster is old.
+    fn may_all_have_forgotten_a_move(&self, is_suspect: impl Fn(&Standing) -> bool) -> bool {
         let may_have_forgotten = |seat: Seat| match self.trust(seat) {
-            Trust::Unproven => self.by_node[&seat.node].is_on_copy,
+            Trust::Unproven => is_suspect(&self.by_node[&seat.node]),
             trust => trust == Trust::Lost,
         };
         self.roster.as_ref().is_some_and(|roster| !roster.survives(may_have_forgotten))
+    }
+
+    /// Whom a weak takeover must hear from besides the roster's own witnesses.
+    ///
+    /// Beside three copies, any member may be the only one that knows of a move. Three starts that the epoch doesn't
+    /// list may be rollbacks that left no sign, and then the epoch is as old as they are, which its voters may know.
+    /// Any three of those will do, so that two may be gone.
+    pub fn further_witnesses(&self) -> Vec<NodeId> {
+        let voters = &self.view.voters;
+        let voters_heard = voters.iter().filter(|voter| self.by_node.contains_key(voter)).count();
+        if self.may_all_have_forgotten_a_move(|it| it.started_on_copy) {
+            self.view.members.iter().map(|member| member.id).collect()
+        } else if voters_heard < COPIES && self.may_all_have_forgotten_a_move(|it| it.is_unlisted) {
+            voters.clone()
+        } else {
+            Vec::new()
+        }
     }
 
     /// Whether a weak takeover would go on without some keeper. That one may have destroyed the log, even if it
@@ -205,7 +227,7 @@ impl Answers {
         let roster = self.roster.as_ref().filter(|_| !self.is_strong())?;
         let is_silent = |node| !self.by_node.contains_key(&node);
         let is_lost = |seat| self.trust(seat) == Trust::Lost;
-        Obstacle::find(self.log, roster, &self.view, is_silent, is_lost, true)
+        Obstacle::find(self.log, roster, &self.view, is_silent, is_lost, true, &self.further_witnesses())
     }
 
     /// A roster of one set that a quorum of that set has stored, so that no earlier one can come back.

@@ -71,8 +71,8 @@ pub(crate) struct Standing {
     pub epoch: u64,
     /// That epoch doesn't list it in its present incarnation.
     pub is_unlisted: bool,
-    /// And it evidently started on a copy of its folder.
-    pub is_on_copy: bool,
+    /// It evidently started on a copy of its folder.
+    pub started_on_copy: bool,
     /// The node that it made that promise to, unless that has given the log up.
     pub writer: Option<NodeId>,
     /// How many bytes of guests' writes its drive has room for.

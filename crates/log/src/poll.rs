@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt};
 use kelpie_epoch::{Sickness, State};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
-use crate::answers::Answers;
+use crate::answers::{Answers, Verdict};
 use crate::messages::Ask;
 use crate::record::Generation;
 use crate::{Logs, PATIENCE};
@@ -60,7 +60,7 @@ impl Logs {
         // It costs no message, and this node may be a keeper that the homes haven't heard of.
         to_ask.push(self.peers().me());
         let mut wider = [Widening::RunnersUp, Widening::Everybody].into_iter();
-        let (mut broadcast, mut stop_at) = (None, None);
+        let (mut broadcast, mut stop_at, mut is_asking_further) = (None, None, false);
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
                 let ask = Ask { log, fence, durable };
@@ -88,6 +88,11 @@ impl Logs {
                 if !to_ask.is_empty() {
                     continue;
                 }
+                to_ask.extend(answers.further_witnesses().into_iter().filter(|node| !asked.contains(node)));
+                if !to_ask.is_empty() {
+                    is_asking_further = true;
+                    continue;
+                }
                 match wider.next().filter(|_| !answers.leads_somewhere()) {
                     Some(Widening::RunnersUp) => to_ask.extend(view.first_up(log.partition(), RUNNERS_UP)),
                     Some(Widening::Everybody) => {
@@ -113,6 +118,10 @@ impl Logs {
             answers.view = self.peers().view();
             // That ends the takeover whatever the rest say, and one of them may be the dead writer.
             if is_refused {
+                break;
+            }
+            // Three voters are enough, and the rest may be dead.
+            if is_asking_further && answers.verdict() == Verdict::Weak {
                 break;
             }
             let is_conclusive = match purpose {

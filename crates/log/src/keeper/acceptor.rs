@@ -54,7 +54,7 @@ impl Keeper {
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
             epoch,
             is_unlisted,
-            is_on_copy: is_unlisted && self.started_on_copy,
+            started_on_copy: self.started_on_copy,
             writer: kept.duty.writer,
             room,
             holdings,

@@ -17,13 +17,20 @@ pub(super) struct Finding {
     roster: Roster,
     lost: Vec<Seat>,
     unproven: Vec<Seat>,
+    further_witnesses: Vec<NodeId>,
 }
 
 impl Finding {
     pub fn of(answers: &Answers, own_stamp: Option<Stamp>) -> Option<Self> {
         let roster = answers.obstacle().and(answers.roster.clone())?;
         let those = |trust| roster.all_seats().filter(|&seat| answers.trust(seat) == trust).collect();
-        Some(Self { own_stamp, lost: those(Trust::Lost), unproven: those(Trust::Unproven), roster })
+        Some(Self {
+            own_stamp,
+            lost: those(Trust::Lost),
+            unproven: those(Trust::Unproven),
+            further_witnesses: answers.further_witnesses(),
+            roster,
+        })
     }
 }
 
@@ -45,7 +52,8 @@ impl Kept {
         }
         // Removing a silent keeper makes it a lost one. One removal must be enough, so look that far ahead.
         let may_be_lost = |seat| is_lost(seat) || is_silent(seat.node);
-        Obstacle::find(self.log, roster, view, is_silent, may_be_lost, finding.is_some())
+        let further = finding.map_or(&[][..], |finding| &finding.further_witnesses);
+        Obstacle::find(self.log, roster, view, is_silent, may_be_lost, finding.is_some(), further)
     }
 }
 

@@ -193,13 +193,15 @@ fn a_saved_write_survives_two_rollbacks_and_the_return_of_a_keeper_that_was_rest
     }
 }
 
-/// The same five start first after a power cut, and so have only the epoch of the backups.
-fn start_the_first_keepers_alone(how: Restore) {
-    Cluster::simulate(0, layout(16, 16), async |cluster| {
+/// The same five start first after a power cut, and so have only the epoch of the backups. The cluster has
+/// sixteen nodes, of which only `founders` had joined by then.
+fn start_the_first_keepers_alone(how: Restore, founders: usize) {
+    Cluster::simulate(0, layout(founders, founders), async |cluster| {
         let keepers = begin(&cluster).await;
         let gateway = keepers[0];
         let export = reserve_at(&cluster, "disk", gateway).await;
         cluster.sleep(4 * QUIET).await;
+        (founders..16).for_each(|host| cluster.start(cluster.add(host)));
         let backups = leave_a_restored_keeper_out(&cluster, &keepers, how).await;
         cluster.server(gateway).open(&export).await.unwrap().write(SLOT, block(2)).await.unwrap();
         cluster.sleep(4 * QUIET).await;
@@ -222,15 +224,78 @@ fn start_the_first_keepers_alone(how: Restore) {
 
 #[test]
 fn three_keepers_on_copies_wait_for_an_epoch_that_is_newer_than_those() {
-    start_the_first_keepers_alone(Drive::restore_files);
-    start_the_first_keepers_alone(Drive::restore_files_in_place);
+    start_the_first_keepers_alone(Drive::restore_files, 16);
+    start_the_first_keepers_alone(Drive::restore_files_in_place, 16);
+    start_the_first_keepers_alone(Drive::restore_files, 5);
+}
+
+#[test]
+fn keepers_that_hear_of_no_later_epoch_do_not_serve_a_log_that_has_left_them() {
+    start_the_first_keepers_alone(Drive::restore, 16);
+}
+
+#[test]
+fn after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters() {
+    Cluster::simulate(0, layout(16, 16), async |cluster| {
+        let keepers = begin(&cluster).await;
+        save_second_write(&cluster, keepers[0]).await;
+        let export = reserve_at(&cluster, "disk", keepers[0]).await;
+        cluster.sleep(4 * QUIET).await;
+        let voters = cluster.server(0).status().await.unwrap().voters;
+        let voters = voters.iter().map(|name| cluster.index_of(name));
+        let late: Vec<_> = voters.filter(|voter| !keepers.contains(voter)).take(3).collect();
+        assert_eq!(late.len(), 3);
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        cluster.nodes().filter(|index| !late.contains(index)).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(30)).await;
+        let server = cluster.server(keepers[0]);
+        assert!(server.open(&export).await.is_err());
+        let status = server.status().await.unwrap();
+        assert_eq!(status.health, Health::Unavailable);
+        let wait = format!("agreement on epochs waits for {}", names(&cluster, &late).join(", "));
+        assert!(status.problems.contains(&wait), "{:?}", status.problems);
+
+        cluster.start(late[0]);
+        cluster.sleep(secs(5)).await;
+        let guest = server.open(&export).await.unwrap();
+        assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT).await), (1, 2), "wrong answer");
+    });
 }
 
 // Known issue: bug 127.
 #[test]
 #[should_panic(expected = "the first keepers served the disk as of their backups")]
-fn keepers_that_hear_of_no_later_epoch_do_not_serve_a_log_that_has_left_them() {
-    start_the_first_keepers_alone(Drive::restore);
+fn keepers_that_were_once_the_voters_do_not_serve_a_log_that_has_left_them() {
+    start_the_first_keepers_alone(Drive::restore, 5);
+}
+
+/// Two keepers are off for a moment, in which the log moves on without them. The other three are then restored by
+/// copying files, and the two that joined them are paused. The voters are sound, and list the copies at once.
+#[test]
+fn three_keepers_on_copies_hear_every_member_even_once_an_epoch_lists_them() {
+    Cluster::simulate(0, Layout::of(24), async |cluster| {
+        let keepers = begin(&cluster).await;
+        let (restored, asleep) = keepers.split_at(3);
+        let backups: Vec<_> = restored.iter().map(|&index| cluster.machine(index).drive().copy()).collect();
+        asleep.iter().for_each(|&index| cluster.machine(index).power_cut());
+        cluster.sleep(secs(20)).await;
+        write_block(&cluster.server(restored[0]).open("disk").await.unwrap(), SLOT, 2).await;
+        cluster.sleep(4 * QUIET).await;
+
+        let mut paused = locate(&cluster, "disk").await.0;
+        paused.retain(|index| !keepers.contains(index));
+        assert_eq!(paused.len(), 2);
+        paused.iter().for_each(|&index| cluster.server(index).process.pause());
+        restored.iter().for_each(|&index| cluster.machine(index).power_cut());
+        cluster.sleep(secs(10)).await;
+        asleep.iter().for_each(|&index| cluster.start(index));
+        for (&index, backup) in restored.iter().zip(&backups) {
+            restore_by(Drive::restore_files, &cluster, index, backup);
+        }
+        expect_wait(&cluster, &paused, restored[0]).await;
+        paused.iter().for_each(|&index| cluster.machine(index).process().unwrap().resume());
+        expect_both_writes(&cluster).await;
+    });
 }
 
 async fn until_the_moment_of_health(cluster: &Cluster, asked: usize) {
