@@ -50,5 +50,12 @@ Each node makes, syncs and renames a small file in every epoch, in the backgroun
 - `a_removed_voter_makes_no_epoch_with_two_others_if_all_are_copies_or_empty` copies files into an empty folder and in place, and restarts and reboots the five. It fails without the fix.
 - `two_copies_at_a_time_need_no_operator_and_three_need_one_word`, `a_cluster_whose_folders_were_all_copied_serves_on_the_operators_word` and, with `cp` on a real file system, `up_brings_back_five_whose_folders_were_copied` follow the advice.
 - The logs had the same hole: `old_sets::a_removed_keeper_on_a_copy_serves_nothing_stale_beside_two_other_copies` read stale data without the fix. They have [their own rule](127-keeper-restored-long-ago.md).
-- The swarm's `OlderCopy` now copies files, and its `OlderVolume` leaves no sign. Neither may need an operator.
+- The swarm's rollbacks copy files if the host isn't rebooted, and otherwise leave no sign. Neither may need an operator.
 - `a_removed_voter_on_an_older_copy_makes_no_epoch_with_two_that_are_lost` and `an_empty_folder_under_a_removed_voters_name_makes_no_epoch_with_two_that_are_lost` use snapshots, and are expected to fail.
+
+## Attack
+
+A review read `origin.rs`, and ran nothing against it. A crash while the file is renewed leaves the old one or the new, each with its own time, and a full drive leaves the old one or none. So neither gives a false sign.
+A backup of the present epoch that is copied back in place gives no sign.
+
+The swarm had begun to copy files in some of its rollbacks with a reboot, so that fewer left no sign. They are as many as before again.

@@ -23,3 +23,7 @@ One more small call for each silent member, beside the ping that it already got.
 ## Tests
 
 `status_advises_removing_only_the_dead_host_beside_an_emptied_one` follows the advice and reads the data, on 3, 4, 5 and 20 hosts. Its case of five failed without the fix. `removing_only_the_dead_host_is_enough_beside_an_emptied_one` is the control.
+
+## Attack
+
+A review read the fix and its test, and found nothing. It ran nothing new.

@@ -23,3 +23,7 @@ After a reboot, a log with three or four keepers waits for one new epoch. That n
 ## Tests
 
 `two_removed_keepers_of_three_or_four_serve_nothing_stale_however_many_the_voters_are`, which read a stale block without the fix. `four_nodes_need_no_operator_when_they_are_rebooted_in_turn` is the control.
+
+## Attack
+
+A review read the rule for sets of every size and for both sets of a move, and found nothing. It ran nothing new.

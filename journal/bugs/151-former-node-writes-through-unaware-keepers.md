@@ -23,3 +23,7 @@ A node that starts on an older epoch than the one in which it last served an exp
 ## Tests
 
 `a_replaced_node_writes_nothing_to_its_successors_disk_though_the_keepers_lack_the_epoch`, which failed without the fix.
+
+## Attack
+
+A review read it for a wait without end, and found none: a forced epoch skips 1,000 numbers, and one that a power cut hid is decided again. A successor that attaches between the look-up and the attachment ends the old node's pass. It ran nothing new.

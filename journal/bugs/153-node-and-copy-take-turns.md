@@ -21,3 +21,7 @@ One takeover, in that case alone.
 ## Tests
 
 `logs_settle_after_a_node_and_a_copy_of_its_folder_have_taken_turns`, which failed without the fix.
+
+## Attack
+
+A review read the fix and its test, and found nothing. It ran nothing new.

@@ -21,3 +21,7 @@ Up to four relayed calls when a name is taken from another address. If a voter i
 ## Tests
 
 `a_member_that_any_voter_can_reach_keeps_its_name`, which failed without the fix.
+
+## Attack
+
+A review read the fix and its test, and found nothing. It ran nothing new.

@@ -23,4 +23,8 @@ Protocol: a flag in an installation, and one more refusal. Format: one more kind
 
 ## Tests
 
-`old_sets::a_new_disk_does_not_take_over_the_log_of_one_that_the_catalog_has_forgotten` reads both disks. It was not run without the fix, so the wrong data was found only by reading.
+`old_sets::a_new_disk_does_not_take_over_the_log_of_one_that_the_catalog_has_forgotten` reads both disks. It fails without the fix.
+
+## Attack
+
+A review ran the test without the keepers' refusal. The new disk read as zeros there, and the old one was never listed again. So that run shows a lost disk, and the wrong data was found only by reading.

@@ -31,3 +31,8 @@ Three hosts, whose disks stop anyway while one is down, now stay stopped after a
 
 Tests that reboot or empty one host of three now check that the voters refuse other commands and that `status` gives the advice, follow it, and go on as before. The swarm's and the audit's operators
 confirm only if `status` asks, fewer than three voters are above doubt, and the nodes that it lists are the present members.
+
+## Attack
+
+A review read the quorum rule and every test that now confirms voters, and found nothing. One of those read no data afterwards, and now does.
+A `member remove` of the other two, at one voter that went back to a snapshot, counts as the operator's word and may need no `--yes`, as in [bug 130](130-removed-a-second-time.md). That wasn't run.

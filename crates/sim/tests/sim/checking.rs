@@ -113,6 +113,8 @@ fn a_quick_check_finds_copies_that_are_missing_or_behind() {
         assert!(
             report.findings[0].ends_with("n2 is behind") && report.findings[1].ends_with("n2 has no copy")
         );
+        drop(guest);
+        expect_slots(&open(&cluster, "disk").await, 2, 2).await;
     });
 }
 

@@ -31,9 +31,9 @@ pub enum Fault {
     NewAddress,
     /// Empties as many folders as the limits allow, just after a write was saved.
     Destroy,
-    /// One folder goes back to a copy. Unless its host is rebooted too, it can tell.
+    /// One folder goes back to a copy. Unless its host is rebooted too, it can tell, by its files as well.
     OlderCopy,
-    /// The same by a snapshot, which leaves no sign on the drive, and always with a reboot.
+    /// The same, always with a reboot, and so with no sign at all.
     OlderVolume,
     Rot,
     Join,
@@ -156,14 +156,15 @@ impl Nemesis {
         tracing::info!("n{index} is rolled back");
         let machine = self.cluster.machine(index);
         // Without a reboot the run directory gives the rollback away.
-        if self.cluster.random().chance(0.4) || always_reboots {
+        let reboots = self.cluster.random().chance(0.4) || always_reboots;
+        if reboots {
             machine.reboot();
             self.stage.work.borrow_mut().unaware_rollbacks += 1;
         } else {
             machine.kill();
         }
         for (path, drive) in self.drives_of(index) {
-            let restore = if always_reboots { Drive::restore } else { Drive::restore_files };
+            let restore = if reboots { Drive::restore } else { Drive::restore_files };
             backup.get(&path).inspect(|image| restore(&drive, image));
         }
         self.start(index);
