@@ -8,6 +8,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Stops and needless errors
 
+- A needed voter whose drive hangs between a round's probe and its next step says for ever that it is saving. From the code, the step is then repeated without end, and no operator's order gets a round of its own until that node is stopped.
 - One block map that was unreadable on all three homes stalled all three nodes, and so a cluster of five. It was seen once, in a test that wasn't kept.
 - A whole copy that can't be read, on a far node, may keep far pieces from being joined (bug 70).
 - A merge that is answered `Interrupted`, and lands after its drive returns, may strand a patch as bug 63 did.

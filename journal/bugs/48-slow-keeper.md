@@ -32,6 +32,12 @@ Two new messages, and a flag in votes: the protocol changes. A keeper reads the 
 ## Tests
 
 `slow_keepers`, in the simulator: disks open after a power cut with syncs of 1.1, 3.8, 5 and 12 s, and on three hosts with up to 6 s; a host joins with a needed voter's syncs at 3, 5 and 12 s; a drain ends beside a slow keeper; a log moves off one that is out; and a later try opens a disk with syncs of 7 and 10 s.
-The power cut with 5 s was an expected failure before, and three hosts with 7 s failed until takeovers outlived their callers. The others weren't run without the fix.
+The power cut with 5 s was an expected failure before, and three hosts with 7 s failed until takeovers outlived their callers.
 The power cut was also run once with syncs of 3 to 20 s. At 28 s the slow node still didn't answer ten minutes after its start, which is about a hundred operations, and `status` said that it was waited for.
 The swarm that is meant here had a fault that leaves a slow drive in place until every log has been taken over. That fault hasn't been merged yet. The original case had no script.
+
+## Attack
+
+A review took out each of the four parts in turn. Without the allowance five of the tests fail, and without repeated votes two. The later try fails if a takeover ends with its caller, and the move off a keeper that is out fails if it isn't counted on.
+It read that a repeated step is the same value, and that votes are counted afresh for it. It paused a node whose takeover had outlived its caller while another opened the disk, and that guest came to no harm (`a_takeover_that_outlives_its_caller_harms_no_later_guest`).
+A dead gateway's disk moved in at most 3.6 s beside slow or once frozen drives (`a_dead_gateways_disk_moves_within_five_seconds_beside_a_slow_drive`). The longer limit for appends had caused bug [247](247-lost-append-after-a-stall.md).

@@ -71,7 +71,8 @@ fn append(
     let limit = APPEND_TIMEOUT + slow_drives.as_ref().map_or(Duration::ZERO, |it| it.allowance(node));
     let (logs, receipts): (Vec<_>, Vec<_>) = batch.into_iter().map(Receipt::split).unzip();
     let append = Append { logs, errand };
-    let call = match must_arrive {
+    // A limit that allows for a slow drive is too long to wait for a message that was lost.
+    let call = match must_arrive || limit > APPEND_TIMEOUT {
         true => peers.call_reliably(node, append, limit).left_future(),
         false => peers.call(node, append, limit).right_future(),
     };

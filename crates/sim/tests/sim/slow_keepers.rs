@@ -250,3 +250,102 @@ fn a_sick_bystander_does_not_hold_up_a_move_between_healthy_nodes() {
     }
     assert!(slow.is_empty(), "seconds to move a disk that has no client: {slow:?}");
 }
+
+/// n2's drive stalls once, for `stall`. Soon afterwards n3 is lost, and so are n2's messages for a moment.
+fn lose_an_append_after_a_stall(stall: Duration) {
+    for seed in 0..2 {
+        Cluster::simulate(seed, Layout::of(4), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let writing = async {
+                loop {
+                    let began = cluster.rt().now();
+                    let (outcome, waited) = (guest.write(0, block(1)).await, cluster.rt().now() - began);
+                    assert!(
+                        outcome.is_ok() && waited < secs(5),
+                        "{outcome:?} after {waited:?}, with a stall of {stall:?}"
+                    );
+                    cluster.sleep(Duration::from_millis(50)).await;
+                }
+            };
+            let trouble = async {
+                cluster.sleep(secs(2)).await;
+                for length in [stall, Duration::from_millis(1500)] {
+                    cluster.machine(2).drive().freeze();
+                    cluster.sleep(length).await;
+                    cluster.machine(2).drive().mend();
+                    cluster.sleep(secs(5)).await;
+                }
+                [2, 3].into_iter().for_each(|index| cluster.machine(index).set_isolated(true));
+                cluster.sleep(Duration::from_millis(200)).await;
+                cluster.machine(2).set_isolated(false);
+                cluster.sleep(secs(40)).await;
+            };
+            race(trouble, writing).await;
+        });
+    }
+}
+
+#[test]
+fn a_lost_append_is_sent_again_soon_to_a_keeper_whose_drive_once_stalled() {
+    [9, 20, 4].into_iter().map(secs).for_each(lose_an_append_after_a_stall);
+}
+
+#[test]
+fn a_dead_gateways_disk_moves_within_five_seconds_beside_a_slow_drive() {
+    for slow in [0, 2] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let mut guests = Vec::new();
+            for index in 0..3 {
+                guests.push(create(&cluster, &format!("disk{index}"), CacheMode::Writethrough, index).await);
+            }
+            cluster.machine(slow).drive().set_latency(secs(1)..=secs(1));
+            let writing = join_all(guests.iter().map(async |guest| {
+                for _ in 0..100 {
+                    write_block(guest, 0, 1).await;
+                    cluster.sleep(Duration::from_millis(100)).await;
+                }
+            }));
+            writing.await;
+            cluster.machine(0).set_isolated(true);
+            let began = cluster.rt().now();
+            assert_eq!(read_number(&cluster.server(1).open("disk0").await.unwrap(), 0).await, 1);
+            let took = cluster.rt().now() - began;
+            assert!(took < secs(5), "{took:?} with n{slow} slow");
+        });
+    }
+}
+
+/// The open gives up after 25 s, and the takeover that it began ends later.
+#[test]
+fn a_takeover_that_outlives_its_caller_harms_no_later_guest() {
+    for pause in [0, 3, 10, 60] {
+        Cluster::simulate(pause, Layout::of(3), async |cluster| {
+            write_block(&create(&cluster, "disk", CacheMode::Writeback, 0).await, 0, 1).await;
+            cluster.sleep(2 * QUIET).await;
+            cluster.machine(2).drive().set_latency(secs(5)..=secs(5));
+            assert!(cluster.server(1).open("disk").await.is_err(), "the takeover was too quick");
+            let straggler = cluster.machine(1).process().unwrap();
+            straggler.pause();
+            cluster.machine(2).drive().mend();
+            let later = async {
+                cluster.sleep(secs(pause)).await;
+                straggler.resume();
+                cluster.sleep(secs(15)).await;
+            };
+            let guest = futures::join!(later, async {
+                loop {
+                    if let Ok(guest) = cluster.server(0).open("disk").await {
+                        return guest;
+                    }
+                }
+            })
+            .1;
+            for number in 1..60 {
+                assert_eq!(read_number(&guest, 0).await, number, "wrong answer");
+                write_block(&guest, 0, number + 1).await;
+                cluster.sleep(secs(1)).await;
+            }
+            cluster.until_healthy(RECOVERY).await;
+        });
+    }
+}
