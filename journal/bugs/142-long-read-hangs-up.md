@@ -32,3 +32,7 @@ A long read with DF ends with one more chunk, of 20 bytes.
 `a_connection_outlives_a_long_unfragmented_read_that_fails_midway` failed without the fix.
 
 `a_connection_with_simple_replies_outlives_a_long_read_that_fails_midway` is expected to fail. `a_long_read_that_fails_never_looks_complete` relies on the hang-up, and must change with a fix.
+
+## Attack
+
+A review read the padding for a second chunk of it, for a reply that comes in between, and for memory that is not counted, and found nothing. The test client counts only chunks of data now, which is what DF limits. Spooling a simple reply still has not been tried.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `qemus_queue_rides_out_two_outages_with_a_short_lift_between` failed without the fix, and so did `a_request_fails_only_when_it_may_and_is_answered_in_time`, which plays random schedules. In the original case no write fails.
+
+## Attack
+
+A review ran the random schedules with structured replies too, which found part of bug [245](245-young-request-fails-with-an-old-one.md). It also tightened their judge, which had excused any error beyond the spool once outages had added up: the request must now have met one.

@@ -23,3 +23,7 @@ Up to 24 KiB for a connection whose client is slow.
 ## Tests
 
 `a_slow_reader_gets_no_error_after_a_short_stall` failed without the fix. `a_queue_that_the_limits_built_up_is_served_once_they_are_lifted` now has a stall of 20 s too. In the original case no read fails.
+
+## Attack
+
+A review read the clock and the unit tests that were ported to it, and found nothing. One assertion went with the old rule: a request that the limits hold back no longer fails for an earlier timeout, once another has succeeded.

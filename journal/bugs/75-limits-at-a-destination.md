@@ -22,3 +22,7 @@ A new call, `IsThrottled`. A disk counts as throttled for 3 s after its limits l
 
 `a_wait_for_the_limits_fails_no_write_at_a_migrations_destination` failed without the fix. `a_wait_for_the_limits_fails_no_read_at_a_migrations_destination` has forwarded reads.
 `a_disk_with_limits_fails_requests_on_time_at_a_migrations_destination_in_an_outage` holds the other side. In the original case all 16 succeed, as writes and as reads.
+
+## Attack
+
+A review saw the test of reads fail without the fix, and without the question to the writer alone. It tried to make a forwarded read late in an outage by keeping the limits at work with later ones, and could not (`a_forwarded_read_fails_on_time_in_an_outage_though_later_ones_wait_for_the_limits`).

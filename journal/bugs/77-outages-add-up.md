@@ -31,3 +31,7 @@ After a stall of a second or more, a queue that outgrew the spool has its replie
 `a_deep_queue_survives_short_outages_on_a_drive_too_full_to_spool` failed without the fix. In the original case no write fails.
 
 `young_writes_behind_old_ones_survive_two_outages_on_a_drive_too_full_to_spool` is the second client above, and is expected to fail. Its control has a spool.
+
+## Attack
+
+A review read the proof, and found no gap. It ran a slow disk behind such a queue, which is bug [246](246-slow-disk-is-refused.md).

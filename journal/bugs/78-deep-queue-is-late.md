@@ -2,7 +2,7 @@
 
 Status: open.
 
-Known issue: An NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: it was beyond the spool on a slow link, or in a very deep queue that kept moving, or QEMU held it back while an outage lifted and returned.
+Known issue: An NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: it was beyond the spool on a slow link, or in a very deep queue that kept moving, or QEMU held it back behind some 600 others, or while an outage lifted and returned.
 
 ## How it showed
 
@@ -35,8 +35,12 @@ None.
 
 ## Tests
 
-`a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time` and `a_queue_of_40_seconds_of_work_is_answered_on_time` are expected to fail, and each has a control. They are in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock. The lift has no test.
+`a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time` and `a_queue_of_40_seconds_of_work_is_answered_on_time` are expected to fail, and each has a control. They are in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock.
 
 `a_queue_too_deep_to_spool_is_refused_as_fast_as_its_link_brings_it` no longer accepts 40 s. Each write is answered within 30 s, or as soon as the link has brought it, and the link never stands idle after 25 s.
 
 The original case, with 4 million requests, still shows the bug.
+
+## Attack
+
+A review added two expected failures with controls: `four_thousand_writes_that_qemu_holds_back_fail_on_time`, whose last write waits about 110 s, and `what_qemu_holds_back_through_a_late_lift_fails_on_time`. The first has no proof that it can't be kept: shorter batches would get through more, at the price of more of bug [245](245-young-request-fails-with-an-old-one.md).

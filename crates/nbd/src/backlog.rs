@@ -31,12 +31,14 @@ const TRIAL_TIME: Duration = Duration::from_millis(500);
 const QUIET_MIN: Duration = Duration::from_millis(300);
 /// In an unseen queue, the request that is left running may be overdue itself, so another takes its place this often.
 const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
-/// The same, for each of QEMU's batches.
-const BATCH_TIME_MAX: Duration = Duration::from_millis(40);
+/// The same, for each of QEMU's batches. A draining connection looks at the time every 20 ms.
+const BATCH_TIME_MAX: Duration = Duration::from_millis(30);
 /// A client that replaces each request that fails is never quiet.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
 /// A request that is still queued after this much service is overdue whatever the faults, so they are forgotten.
 const UNSEEN_SERVICE_MAX: Duration = PATIENCE;
+/// An unseen queue that has been due for this long is late whatever is done, and its client may have replaced it all.
+const UNSEEN_OVERDUE_MAX: Duration = Duration::from_secs(10);
 /// Replies are held back for no longer than this, and only while successes follow each other within `HOLD_GAP_MAX`.
 const HOLD_TIME_MAX: Duration = Duration::from_secs(5);
 const HOLD_GAP_MAX: Duration = Duration::from_millis(600);
@@ -86,7 +88,9 @@ pub struct Backlog {
 
 struct Drain {
     began: Instant,
-    last_expiry: Instant,
+    /// When the request that is left running began, or at least when the last one failed.
+    probe_began: Instant,
+    was_idle: bool,
     error: IoError,
     /// The requests that may be older than they look.
     suspects: Came,
@@ -174,7 +178,7 @@ impl Backlog {
             return;
         }
         let now = Instant::now();
-        self.unseen.take_if(|unseen| unseen.has_ended(now, situation.is_idle));
+        self.unseen.take_if(|unseen| unseen.has_ended(now, situation.is_idle, outage));
         self.begin_drain_if_due(now, outage, situation);
         let Some(drain) = &mut self.drain else { return };
 
@@ -184,6 +188,9 @@ impl Backlog {
             return;
         }
         let is_trial_over = !was_refusing;
+        if std::mem::replace(&mut drain.was_idle, situation.is_idle) {
+            drain.probe_began = now;
+        }
         let has_more_to_refuse = situation.has_read_ahead && !matches!(drain.suspects, Came::NotBefore(_));
         if is_trial_over || situation.is_midway || has_more_to_refuse {
             drain.last_activity = now;
@@ -195,12 +202,16 @@ impl Backlog {
         let needs_room =
             situation.is_monopolised || situation.next.is_some_and(|it| !self.trials.has_begun(it));
         let is_probe_over = match self.may_be_qemu && now - drain.began < DRAIN_TIME_MAX {
-            true => now - drain.last_expiry >= BATCH_TIME_MAX,
-            false => self.unseen.is_some() && now - drain.last_expiry >= PROBE_TIME_MAX,
+            true => now - drain.probe_began >= BATCH_TIME_MAX,
+            // In the end it has all its time, or a disk that is back but slow would never be noticed.
+            false => {
+                self.unseen.as_ref().is_some_and(|unseen| !unseen.is_long_overdue(outage))
+                    && now - drain.probe_began >= PROBE_TIME_MAX
+            }
         };
         if is_trial_over || is_probe_over || needs_room || is_over {
             outage.expire(drain.suspects, drain.error);
-            drain.last_expiry = now;
+            drain.probe_began = now;
         }
         if is_over {
             (self.drain, self.unseen) = (None, None);
@@ -225,7 +236,8 @@ impl Backlog {
         let error = outage.timeouts().map_or(IoError::TimedOut, |timeouts| timeouts.error);
         self.drain = Some(Drain {
             began: now,
-            last_expiry: now,
+            probe_began: now,
+            was_idle: situation.is_idle,
             error,
             suspects,
             is_refusing: false,
@@ -262,14 +274,25 @@ impl Unseen {
         self.last_run = Some(Run { first: run.map_or(now, |run| run.first), last: now });
     }
 
-    fn has_ended(&mut self, now: Instant, is_idle: bool) -> bool {
+    fn has_ended(&mut self, now: Instant, is_idle: bool, outage: &Outage<IoError>) -> bool {
         self.idle_since = is_idle.then(|| self.idle_since.unwrap_or(now));
-        self.idle_since.is_some_and(|since| now - since >= QUIET_MIN) || self.in_service >= UNSEEN_SERVICE_MAX
+        self.idle_since.is_some_and(|since| now - since >= QUIET_MIN)
+            || self.in_service >= UNSEEN_SERVICE_MAX
+            || (self.is_long_overdue(outage) && outage.standstill() < STUCK_AFTER)
     }
 
     fn is_due(&self, outage: &Outage<IoError>) -> bool {
+        outage.waited(self.since) >= PATIENCE
+            && self.out_for(outage) >= PATIENCE
+            && outage.standstill() >= STUCK_AFTER
+    }
+
+    fn is_long_overdue(&self, outage: &Outage<IoError>) -> bool {
+        self.out_for(outage) >= PATIENCE + UNSEEN_OVERDUE_MAX
+    }
+
+    fn out_for(&self, outage: &Outage<IoError>) -> Duration {
         // The disk had been stuck for a second before.
-        let out_for = (outage.waited(self.since) + STUCK_AFTER).saturating_sub(self.in_service);
-        outage.waited(self.since) >= PATIENCE && out_for >= PATIENCE && outage.standstill() >= STUCK_AFTER
+        (outage.waited(self.since) + STUCK_AFTER).saturating_sub(self.in_service)
     }
 }

@@ -158,3 +158,25 @@ impl Client {
         reply
     }
 }
+
+/// Takes one reply of either kind, or one chunk, and drops its data. Gives the cookie and error of a request that
+/// is thereby answered. `data_length` says what follows a simple reply of success, by its cookie.
+pub async fn skim_reply(
+    input: &mut (impl AsyncReadExt + Unpin),
+    data_length: impl Fn(u64) -> u64,
+) -> Option<(u64, u32)> {
+    let (magic, word) = (input.read_u32().await.unwrap(), input.read_u32().await.unwrap());
+    let cookie = input.read_u64().await.unwrap();
+    if magic == 0x6744_6698 {
+        input
+            .read_exact(&mut vec![0; if word == 0 { data_length(cookie) as usize } else { 0 }])
+            .await
+            .unwrap();
+        return Some((cookie, word));
+    }
+    let mut payload = vec![0; input.read_u32().await.unwrap() as usize];
+    input.read_exact(&mut payload).await.unwrap();
+    let (is_last, is_error) = (word >> 16 == 1, word & 0x8000 != 0);
+    assert!(is_last || !is_error, "an error that isn't a reply's last chunk");
+    is_last.then(|| (cookie, if is_error { (&payload[..]).get_u32() } else { 0 }))
+}

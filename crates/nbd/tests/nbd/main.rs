@@ -2,6 +2,7 @@
 
 mod client;
 mod deadlines;
+mod drains;
 mod evidence;
 mod handshake;
 mod limits;

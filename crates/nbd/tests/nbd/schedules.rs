@@ -14,7 +14,7 @@ use kelpie_nbd::Options;
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::{Config, RngSeed};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -94,10 +94,10 @@ struct History {
     answers: Vec<Answer>,
 }
 
-async fn play(rig: &Rig, schedule: &Schedule) -> History {
+async fn play(rig: &Rig, schedule: &Schedule, structured: bool) -> History {
     let length = schedule.length;
     let command = |offset| schedule.commands[(offset / SLOT) as usize % schedule.commands.len()];
-    let (mut input, mut output) = tokio::io::split(rig.open("disk", false).await.stream);
+    let (mut input, mut output) = tokio::io::split(rig.open("disk", structured).await.stream);
     let (began, millis) = (Instant::now(), Duration::from_millis);
     let (history, is_over) = (RefCell::new(History::default()), Cell::new(false));
     let (window, has_queued) = (Semaphore::new(schedule.window), Notify::new());
@@ -147,12 +147,10 @@ async fn play(rig: &Rig, schedule: &Schedule) -> History {
         }
     };
     let receiving = async {
-        let mut data = vec![0; length as usize];
+        let data_length = |offset| if command(offset) == READ { length } else { 0 };
         loop {
-            input.read_u32().await.unwrap();
-            let (errno, offset) = (input.read_u32().await.unwrap(), input.read_u64().await.unwrap());
+            let Some((offset, errno)) = skim_reply(&mut input, data_length).await else { continue };
             let has_data = command(offset) == READ && errno == 0;
-            input.read_exact(if has_data { &mut data } else { &mut [] }).await.unwrap();
             let mailbox = &mailboxes[(offset / SLOT) as usize];
             mailbox.0.set(errno);
             mailbox.1.notify_one();
@@ -194,9 +192,11 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool)
         let was_out = spells
             .iter()
             .any(|outage| (outage.start + ERROR_AFTER).max(made) <= (outage.end + NOTICE_MAX).min(answered));
+        let met_outage = outages.iter().any(|it| it.start <= answered && made <= it.end + NOTICE_MAX);
         // Beyond the node's sight, the limit of 30 s comes first (bug 77).
-        let outages_add_up =
-            !is_all_in_sight && covered(Duration::ZERO..answered, outages) >= ERROR_AFTER - SERVICE_MAX;
+        let outages_add_up = !is_all_in_sight
+            && met_outage
+            && covered(Duration::ZERO..answered, outages) >= ERROR_AFTER - SERVICE_MAX;
         assert!(
             errno == 0 || has_waited || was_out || outages_add_up,
             "an early error: {answer:?} in {outages:?}"
@@ -215,6 +215,16 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool)
     }
 }
 
+fn check(schedule: &Schedule, structured: bool) {
+    let options = if schedule.has_spool { spooling() } else { Options::default() };
+    let written = if schedule.commands.contains(&WRITE) { schedule.length } else { 0 };
+    let is_all_in_sight =
+        schedule.has_spool || written * schedule.jobs.len().min(schedule.window) as u64 <= SIGHT;
+    run(Options { memory: MEMORY, ..options }, async |rig| {
+        judge(&play(&rig, schedule, structured).await, is_all_in_sight)
+    });
+}
+
 proptest! {
     #![proptest_config(Config {
         rng_seed: RngSeed::Fixed(1),
@@ -225,9 +235,11 @@ proptest! {
 
     #[test]
     fn a_request_fails_only_when_it_may_and_is_answered_in_time(schedule in schedules()) {
-        let options = if schedule.has_spool { spooling() } else { Options::default() };
-        let written = if schedule.commands.contains(&WRITE) { schedule.length } else { 0 };
-        let is_all_in_sight = schedule.has_spool || written * schedule.jobs.len().min(schedule.window) as u64 <= SIGHT;
-        run(Options { memory: MEMORY, ..options }, async |rig| judge(&play(&rig, &schedule).await, is_all_in_sight));
+        check(&schedule, false);
+    }
+
+    #[test]
+    fn the_same_holds_with_structured_replies(schedule in schedules()) {
+        check(&schedule, true);
     }
 }

@@ -669,3 +669,28 @@ fn a_rolled_back_keeper_does_not_bring_a_deleted_disk_back_after_the_others_were
         });
     }
 }
+
+/// The first passes the limits at once, and the others keep those at work for half a minute.
+#[test]
+fn a_forwarded_read_fails_on_time_in_an_outage_though_later_ones_wait_for_the_limits() {
+    for at_destination in [false, true] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let (source, destination) = begin_migration(&cluster).await;
+            let limits = Limits { bytes_per_second: Some(200 << 10), ..Limits::default() };
+            execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+            cluster.sleep(secs(5)).await;
+            (2..5).for_each(|node| cluster.machine(node).kill());
+            let (guest, began) = (if at_destination { destination } else { source }, cluster.rt().now());
+            let first = async { (guest.read(0, BLOCK).await.err(), cluster.rt().now() - began) };
+            let others = async {
+                cluster.sleep(Duration::from_millis(100)).await;
+                futures::future::join_all((0..15).map(|_| guest.read(0, 400 << 10))).await;
+            };
+            let (error, waited) = futures::join!(first, others).0;
+            assert!(
+                error == Some(IoError::TimedOut) && (secs(24)..secs(30)).contains(&waited),
+                "{error:?} after {waited:?}, at the destination: {at_destination}"
+            );
+        });
+    }
+}
