@@ -21,14 +21,12 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.
-- In one seed of a swarm that retires nodes, which hasn't been merged yet, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
+- In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - In one of about 650 seeds with `--fill`, `status` still said that writes through a node were held up two minutes after there was room. `Disk::lacks_space` also looks at a session that has ended. It wasn't traced.
 - When a dead host of three is replaced under its name, at a new address, the first `confirm-voter` exits 3 with "too few nodes answer", and a repeat works. It wasn't traced.
 
 ## The checks
 
-- Now that only reservations cache writes, the swarm does so only on its VM's disk.
-- The swarm's operator removes a dead node after any harm, where bug 1 needs that only for a lost seat.
 - The hand-over of a vhost-user guest has no model.
 - A second salvage that missed the first has only unit tests.
 - Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.

@@ -147,3 +147,20 @@ at most doubles during repair, which after one host's loss is the fifth longest 
 
 `IgnoreAuthorOrder` needs two takeovers in a row, with one keeper away for the first and a longer tail on it. By now 2 seeds of 600 caught it, so its test of 400 seeds failed on an unrelated change.
 We tried two ways of having the swarm arrange that, and they caught it in 3 and 2 seeds of 300. Neither was kept. A script now catches it every time, and the seeds are no longer asked to.
+
+## Operators, old folders and slow syncs
+
+With `--chores`, seeds add *chores* to their faults (`nemesis/chores.rs`): nodes are added, drained and undrained, retired, evicted and replaced; folders that were removed or replaced start again; two nodes go back to their oldest backups;
+recovery is paused, limited and resumed; syncs take seconds, or all fail; and a drive is drained, undrained or forced out while one stalls or opens late. Most such seeds with three or four nodes grow and shrink.
+
+- An operator's command is given amid the faults, and then repeated until it is known to have worked, so that the budget knows the members. Nobody confirms or removes on a list of members that isn't the true one.
+- A slow drive stays after the other faults are undone, until every log has been taken over. That is what found the rest of bug 48, and bugs 185 and 186, whose cases it now leaves out.
+  Only syncs of up to 2.2 s stay on. Those of 3.8 and 5 s failed 9 seeds of 2,450 before the last fixes to bug 48, and have had under 800 seeds since, so for now they end with their episode.
+
+Every seed has these, with or without chores:
+
+- Whenever health is ok, every disk is checked for three good copies while its guests go on. The check is left out only if the next fault destroys folders, which it would delay.
+- There are as many more VMs with `writeback` disks as there were caching tenants when bare names still cached.
+- A node that went before the last healthy moment is removed only on advice, as before, and now only after harm to a data folder: harm to a drive of objects can't lose a keeper's seat.
+
+Nobody has yet undone old fixes to see whether the chores find them.

@@ -372,6 +372,11 @@ impl Cluster {
         }
     }
 
+    /// The index of some running node. For a folder that has been replaced, it is that of its successor.
+    pub async fn any_member(&self) -> usize {
+        self.index_of(&self.member(self.any_server().await.index).name)
+    }
+
     /// Waits until some node says that health is ok, with just the running nodes reporting.
     ///
     /// # Panics

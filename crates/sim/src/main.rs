@@ -27,12 +27,23 @@ struct Arguments {
     /// Replay one seed, with its logs.
     #[arg(long)]
     seed: Option<u64>,
-    /// End each seed with guests that fill the drives.
-    #[arg(long)]
-    fill: bool,
+    #[command(flatten)]
+    additions: Additions,
     /// How much a replay logs: `trace` shows every request.
     #[arg(long, default_value = "debug")]
     log: Level,
+}
+
+/// Faults that a few seeds still fail under, and that are left out unless asked for.
+#[derive(Clone, Copy, clap::Args)]
+#[group(multiple = false)]
+struct Additions {
+    /// End each seed with guests that fill the drives.
+    #[arg(long)]
+    fill: bool,
+    /// Add operators' commands, old folders and slow syncs to each seed's faults.
+    #[arg(long)]
+    chores: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -44,27 +55,31 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     match (arguments.seed, arguments.seeds) {
-        (Some(seed), _) => replay(seed, arguments.log, arguments.fill),
+        (Some(seed), _) => replay(seed, arguments.log, arguments.additions),
         (None, seeds) => {
-            run_all(seeds.unwrap_or_default(), arguments.jobs.unwrap_or_else(cores), arguments.fill)
+            run_all(seeds.unwrap_or_default(), arguments.jobs.unwrap_or_else(cores), arguments.additions)
         }
     }
 }
 
-fn replay(seed: u64, level: Level, fill: bool) -> ExitCode {
+fn replay(seed: u64, level: Level, Additions { fill, chores }: Additions) -> ExitCode {
     std::thread::spawn(|| {
         std::thread::sleep(SEED_TIME_MAX);
         eprintln!("still running after {SEED_TIME_MAX:?} of real time");
         std::process::exit(1);
     });
     kelpie_sim::print_logs(level);
-    let run = if fill { kelpie_sim::run_seed_and_fill } else { kelpie_sim::run_seed };
+    let run = match (fill, chores) {
+        (true, _) => kelpie_sim::run_seed_and_fill,
+        (_, true) => kelpie_sim::run_seed_with_chores,
+        _ => kelpie_sim::run_seed,
+    };
     println!("{:?}", run(seed));
     ExitCode::SUCCESS
 }
 
 /// Each seed gets a process of its own, because a node that panics aborts.
-fn run_all(seeds: Range<u64>, jobs: usize, fill: bool) -> ExitCode {
+fn run_all(seeds: Range<u64>, jobs: usize, Additions { fill, chores }: Additions) -> ExitCode {
     let program = std::env::current_exe().expect("this program has a path");
     let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
     let work = || {
@@ -73,7 +88,7 @@ fn run_all(seeds: Range<u64>, jobs: usize, fill: bool) -> ExitCode {
         {
             let mut child = Command::new(&program);
             child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
-            child.args(fill.then_some("--fill"));
+            child.args(fill.then_some("--fill")).args(chores.then_some("--chores"));
             let output = child.output().expect("this program can be run again");
             if !output.status.success() {
                 failed.fetch_add(1, Ordering::Relaxed);

@@ -56,13 +56,21 @@ pub fn run_seed_and_fill(seed: u64) -> Summary {
     run(seed, Plan { filling: Some(Filling::draw(seed)), ..Plan::draw(seed) })
 }
 
+/// The same seed, with operators' commands, old folders and slow syncs between its faults. A few seeds still fail.
+///
+/// # Panics
+/// As [`run_seed`] does.
+pub fn run_seed_with_chores(seed: u64) -> Summary {
+    let plan = Plan::draw(seed);
+    run(seed, Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan })
+}
+
 fn run(seed: u64, plan: Plan) -> Summary {
     tracing::info!("{plan:?}");
     Cluster::simulate(seed, plan.layout.clone(), async |cluster| {
         let stage = Rc::new(Stage::new(cluster.clone(), plan));
-        let mut tenants: Vec<_> = (0..stage.plan.tenants + usize::from(stage.plan.has_vm))
-            .map(|number| Tenant::new(&stage, number))
-            .collect();
+        let mut tenants: Vec<_> =
+            (0..stage.plan.all_tenants()).map(|number| Tenant::new(&stage, number)).collect();
         let trouble = async {
             let rotted = Nemesis::new(&stage).run().await;
             stage.phase.set(Phase::CatchingUp);

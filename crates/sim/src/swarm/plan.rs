@@ -8,7 +8,7 @@ use kelpie_fake::{Conditions, Random};
 use kelpie_node::StagingPolicy;
 use strum::VariantArray;
 
-use super::nemesis::{DriveFault, Fault, Filling};
+use super::nemesis::{Chore, DriveFault, Fault, Filling};
 use super::scaled_bounds;
 use super::tenant::Deed;
 use crate::Layout;
@@ -27,6 +27,8 @@ pub struct Plan {
     pub tenants: usize,
     /// One more tenant reserves its disk for a VM.
     pub has_vm: bool,
+    /// So do these further ones, whose disks are always `writeback`. Only a reservation's writes are cached.
+    pub caching_vms: usize,
     /// The most requests that a client has under way.
     pub depth: u64,
     /// The mean wait between a client's bursts, and between a tenant's deeds.
@@ -40,6 +42,8 @@ pub struct Plan {
     pub faults: Vec<Fault>,
     /// None unless the nodes have drives for objects.
     pub drive_faults: Vec<DriveFault>,
+    /// They come between the faults, and only when asked for.
+    pub chores: Vec<Chore>,
     pub episodes: u64,
     /// It comes after the last episode.
     pub filling: Option<Filling>,
@@ -77,6 +81,17 @@ fn some_of<T: Copy>(random: &Random, all: &[T], rarity: f64) -> Vec<T> {
     chosen
 }
 
+/// Drawn apart, so that it leaves the rest of a seed's plan as it is.
+pub fn draw_chores(seed: u64, nodes: usize) -> Vec<Chore> {
+    let random = Random::new(seed.rotate_left(24) ^ 7);
+    let mut chores = some_of(&random, Chore::VARIANTS, 0.6);
+    // Small clusters grow and shrink, which changes how many voters they have.
+    if nodes < 5 && random.chance(0.7) {
+        chores.extend([Chore::Add, Chore::Add, Chore::Retire, Chore::Evict, Chore::Return]);
+    }
+    chores
+}
+
 /// What a seed has that takes pressure off elsewhere: lulls keep faults away from busy disks, and a
 /// lasting cut slows the guests behind it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +110,11 @@ impl Extras {
 }
 
 impl Plan {
+    /// The plain tenants come first, and those that always cache last.
+    pub fn all_tenants(&self) -> usize {
+        self.tenants + usize::from(self.has_vm) + self.caching_vms
+    }
+
     pub fn has_lulls(&self) -> bool {
         self.lull_share > 0.0
     }
@@ -145,6 +165,7 @@ impl Plan {
             tenants: 1 + random.below(3) as usize,
             // Drawn apart, from the limits too.
             has_vm: Random::new(seed.rotate_left(16) ^ 3).chance(0.4),
+            caching_vms: 0,
             depth: *random.pick(&[4, 8, 16, 32]),
             burst_gap: millis(&[700, 1500, 4000]),
             deed_gap: millis(&[300, 1000, 2500]),
@@ -160,12 +181,12 @@ impl Plan {
                 Vec::new()
             },
             filling: None,
+            chores: Vec::new(),
             lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),
             drift_max: *random.pick(&[0, 100, 30_000]),
         };
-        // Only a reservation's writes are cached.
-        Self { has_vm: plan.has_vm || plan.writeback_share == 1.0, ..plan }
+        Self { caching_vms: (plan.tenants as f64 * plan.writeback_share).ceil() as usize, ..plan }
     }
 }

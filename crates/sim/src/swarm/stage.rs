@@ -33,6 +33,11 @@ pub struct Work {
     pub drive_faults: u64,
     /// Times that a guest wrote until full drives stopped it.
     pub fillings: u64,
+    pub chores: u64,
+    /// Folders that were started after they had been removed or replaced.
+    pub returns: u64,
+    /// Disks whose copies were checked when health was ok.
+    pub checks: u64,
     /// Attempts to attach beside a healthy client, which were duly refused.
     pub refusals: u64,
     pub at_rest: AtRest,

@@ -1,6 +1,6 @@
 //! A sample of seeds. `kelpie-sim --seeds` runs thousands.
 
-use kelpie_sim::{Extras, run_seed, run_seed_and_fill};
+use kelpie_sim::{Extras, run_seed, run_seed_and_fill, run_seed_with_chores};
 
 #[test]
 fn a_seed_replays_exactly() {
@@ -98,4 +98,9 @@ fn seeds_give_nodes_several_drives_and_lose_some() {
 #[test]
 fn disks_that_fill_the_drives_can_be_read_and_deleted() {
     assert!((0..40).filter(|&seed| run_seed_and_fill(seed).work.fillings > 0).take(3).count() == 3);
+}
+
+#[test]
+fn the_promises_hold_amid_operators_commands_and_returning_folders() {
+    assert!((0..40).any(|seed| run_seed_with_chores(seed).work.returns > 0));
 }

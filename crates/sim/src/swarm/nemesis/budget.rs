@@ -5,6 +5,8 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use kelpie_front::Status;
+
 use crate::Cluster;
 
 /// How many nodes may be harmed between one healthy moment and the next.
@@ -15,6 +17,8 @@ pub struct Budget {
     cluster: Rc<Cluster>,
     /// Nodes whose data was lost or rolled back since health was last ok.
     harmed: BTreeSet<usize>,
+    /// Those of them whose data folder it was, and so whose keeper may have lost its seats.
+    harmed_folders: BTreeSet<usize>,
     /// Nodes with flipped bits. Health can't know of those, so they count until the folder is emptied.
     rotten: BTreeSet<usize>,
     drained: Option<usize>,
@@ -30,6 +34,7 @@ impl Budget {
             hosts: (0..cluster.layout.hosts).collect(),
             cluster,
             harmed: BTreeSet::new(),
+            harmed_folders: BTreeSet::new(),
             rotten: BTreeSet::new(),
             drained: None,
             gone: BTreeSet::new(),
@@ -37,15 +42,30 @@ impl Budget {
     }
 
     /// Health is ok, so what was lost has been made up for on the hosts that are left.
-    pub fn renew(&mut self) {
+    pub fn renew(&mut self, status: &Status) {
+        let is_draining = |&index: &usize| {
+            status.nodes.iter().any(|node| node.draining && node.name == self.cluster.member(index).name)
+        };
+        self.drained = self.drained.filter(is_draining);
         self.hosts = self.hosts_without(None);
         self.harmed.clear();
+        self.harmed_folders.clear();
+    }
+
+    pub fn may_harm(&self, index: usize) -> bool {
+        self.harmed.iter().chain(&self.rotten).chain([&index]).collect::<BTreeSet<_>>().len() <= HARMED_MAX
     }
 
     /// Counts the node as harmed, if the limits allow that.
     pub fn try_harm(&mut self, index: usize) -> bool {
-        let harmed: BTreeSet<_> = self.harmed.iter().chain(&self.rotten).chain([&index]).collect();
-        let allowed = harmed.len() <= HARMED_MAX;
+        let allowed = self.try_harm_drive(index);
+        self.harmed_folders.extend(allowed.then_some(index));
+        allowed
+    }
+
+    /// The same, for harm to a drive that has only objects.
+    pub fn try_harm_drive(&mut self, index: usize) -> bool {
+        let allowed = self.may_harm(index);
         self.harmed.extend(allowed.then_some(index));
         allowed
     }
@@ -70,10 +90,19 @@ impl Budget {
     pub fn note_emptied(&mut self, index: usize) {
         self.rotten.remove(&index);
         self.harmed.insert(index);
+        self.harmed_folders.insert(index);
     }
 
     pub fn note_gone(&mut self, index: usize) {
         self.gone.insert(index);
+    }
+
+    pub fn drained(&self) -> Option<usize> {
+        self.drained
+    }
+
+    pub fn may_have_lost_seats(&self) -> bool {
+        !self.harmed_folders.is_empty() || !self.rotten.is_empty()
     }
 
     pub fn is_rotten(&self, index: usize) -> bool {

@@ -52,7 +52,7 @@ impl Nemesis {
             DriveFault::Added => command(&cluster, index, SPARE_PATH, DriveAction::Add),
             DriveFault::Drained => command(&cluster, index, path, DriveAction::Drain { on: true }),
             // Its flipped bits would go on to count against whoever has it next.
-            _ if self.budget.is_rotten(index) || !self.budget.try_harm(index) => return,
+            _ if self.budget.is_rotten(index) || !self.budget.try_harm_drive(index) => return,
             DriveFault::Dies => {
                 drive.die();
                 machine.unmount(path);
@@ -88,7 +88,7 @@ impl Nemesis {
         let (cluster, other) = (self.cluster.clone(), self.any_node());
         let other_path = cluster.random().pick(&cluster.layout.drive_paths()).clone();
         let Some(other_drive) = cluster.machine(other).mounted(&other_path) else { return };
-        if self.budget.is_rotten(other) || self.budget.is_gone(other) || !self.budget.try_harm(other) {
+        if self.budget.is_rotten(other) || self.budget.is_gone(other) || !self.budget.try_harm_drive(other) {
             return;
         }
         tracing::info!("it changes places with {other_path} of n{other}");
@@ -151,7 +151,7 @@ impl Nemesis {
     }
 }
 
-fn command(cluster: &Rc<Cluster>, index: usize, path: &str, action: DriveAction) {
+pub(super) fn command(cluster: &Rc<Cluster>, index: usize, path: &str, action: DriveAction) {
     let (cluster, path) = (cluster.clone(), path.to_owned());
     cluster.rt().spawn(async move {
         let outcome = cluster.change_drive(index, &path, action).await;

@@ -163,9 +163,10 @@ impl Nemesis {
         } else {
             machine.kill();
         }
-        for (path, drive) in self.drives_of(index) {
-            let restore = if reboots { Drive::restore } else { Drive::restore_files };
-            backup.get(&path).inspect(|image| restore(&drive, image));
+        self.restore_drives(index, backup, if reboots { Drive::restore } else { Drive::restore_files });
+        // The copy may be of an empty folder, and then the node's old identity is replaced.
+        if self.cluster.machine(index).drive().files().is_empty() {
+            self.old_folders.forget_backup(index);
         }
         self.start(index);
     }

@@ -4,22 +4,30 @@
 //! some episodes, so the next often strikes a cluster that is still recovering.
 
 mod budget;
+mod chores;
+mod copies;
 mod drives;
 mod faults;
 mod filling;
+mod old_folders;
 mod operator;
+mod orders;
+mod slow_drives;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use budget::Budget;
+pub use chores::Chore;
 pub use drives::DriveFault;
 pub use faults::Fault;
 pub use filling::Filling;
 use kelpie_env::Task;
 use kelpie_fake::{Drive, DriveImage, Process};
+use old_folders::OldFolders;
 use operator::{Disturbed, Doubts};
+use orders::Orders;
 
 use super::RECOVERY;
 use super::stage::Stage;
@@ -32,6 +40,9 @@ const LINGER_MILLIS: [u64; 8] = [0, 500, 3000, 6000, 6000, 12_000, 12_000, 32_00
 /// How often the operator looks at the status while health is awaited.
 const OPERATOR_SECONDS: u64 = 30;
 
+/// Of each of a node's drives, by its path. The data directory's has none.
+type Images = BTreeMap<Option<String>, DriveImage>;
+
 pub struct Nemesis {
     stage: Rc<Stage>,
     cluster: Rc<Cluster>,
@@ -41,8 +52,11 @@ pub struct Nemesis {
     has_rotted: bool,
     /// Nodes whose drives give them a reason to exit.
     ailing: BTreeSet<usize>,
-    /// Of each of the node's drives, by its path. The data directory's has none.
-    backups: BTreeMap<usize, BTreeMap<Option<String>, DriveImage>>,
+    backups: BTreeMap<usize, Images>,
+    old_folders: OldFolders,
+    orders: Rc<Orders>,
+    /// The node, and how long each operation takes.
+    slow_drive: Option<(usize, Duration)>,
     /// Drives that have died, perhaps unnoticed.
     dead_drives: Vec<Drive>,
     /// Drives that have been taken out, with the node and the path that they were at.
@@ -65,6 +79,9 @@ impl Nemesis {
             has_rotted: false,
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
+            old_folders: OldFolders::default(),
+            orders: Orders::new(&stage.cluster),
+            slow_drive: None,
             dead_drives: Vec::new(),
             unplugged: Vec::new(),
             wrong_clocks: BTreeSet::new(),
@@ -81,17 +98,25 @@ impl Nemesis {
         cluster.nodes().for_each(|index| self.set_usual_drift(index));
         self.begin_calm();
         cluster.sleep(random.duration(&(Duration::ZERO..=Duration::from_secs(4)))).await;
+        self.renew_old_folders();
+        let mut first_fault = *random.pick(&plan.faults);
         for _ in 0..plan.episodes {
-            self.episode().await;
+            self.episode(first_fault).await;
+            first_fault = *random.pick(&plan.faults);
             if random.chance(0.5) {
                 self.until_healthy().await;
                 self.begin_calm();
+                // Two losses in the very instant are a check of their own, which this one would delay.
+                if first_fault != Fault::Destroy {
+                    self.check_copies().await;
+                }
             }
             if random.chance(0.6) {
                 stage.dally(Duration::from_secs(12)).await;
             }
         }
         self.until_healthy().await;
+        self.check_copies().await;
         if let Some(filling) = plan.filling {
             self.fill_up(filling).await;
         }
@@ -106,7 +131,7 @@ impl Nemesis {
         self.cluster.machine(index).set_drift(drift);
     }
 
-    async fn episode(&mut self) {
+    async fn episode(&mut self, first_fault: Fault) {
         let stage = self.stage.clone();
         let random = stage.random();
         if stage.plan.has_lulls() {
@@ -115,9 +140,12 @@ impl Nemesis {
         }
         stage.calm_since.set(NEVER);
         self.keep_cut();
-        for _ in 0..=random.below(4) {
+        for nth in 0..=random.below(4) {
             self.back_up();
-            self.strike(*random.pick(&stage.plan.faults)).await;
+            self.strike(if nth == 0 { first_fault } else { *random.pick(&stage.plan.faults) }).await;
+            if !stage.plan.chores.is_empty() && random.chance(0.7) {
+                self.do_chore(*random.pick(&stage.plan.chores)).await;
+            }
             if !stage.plan.drive_faults.is_empty() && random.chance(0.6) {
                 self.strike_drive(*random.pick(&stage.plan.drive_faults)).await;
             }
@@ -125,6 +153,7 @@ impl Nemesis {
         }
         stage.cluster.sleep(Duration::from_millis(*random.pick(&LINGER_MILLIS))).await;
         self.undo();
+        self.outlast_slow_drive().await;
     }
 
     async fn strike(&mut self, fault: Fault) {
@@ -159,6 +188,7 @@ impl Nemesis {
         std::mem::take(&mut self.wrong_clocks).into_iter().for_each(|index| self.set_usual_drift(index));
         self.plug_some_back_in();
         self.restart_the_dead();
+        self.keep_slow_drive();
     }
 
     fn keep_cut(&self) {
@@ -169,26 +199,36 @@ impl Nemesis {
         }
     }
 
-    async fn until_healthy(&mut self) {
-        let cluster = self.cluster.clone();
-        let dead_drives = std::mem::take(&mut self.dead_drives);
-        let operator = async {
-            for second in 1.. {
-                cluster.sleep(Duration::from_secs(1)).await;
-                self.restart_the_dead();
-                if second % OPERATOR_SECONDS == 0 {
-                    self.call_operator_if_due().await;
-                }
+    /// Restarts the nodes that exit, and calls the operator, until it is dropped.
+    async fn attend<T>(&mut self) -> T {
+        for second in 1.. {
+            self.cluster.sleep(Duration::from_secs(1)).await;
+            self.restart_the_dead();
+            self.keep_slow_drive();
+            if second % OPERATOR_SECONDS == 0 {
+                self.call_operator_if_due().await;
             }
-            unreachable!("health comes first, or the time limit")
-        };
+        }
+        unreachable!("what is waited for comes first, or its time limit")
+    }
+
+    async fn until_healthy(&mut self) {
+        let (cluster, orders) = (self.cluster.clone(), self.orders.clone());
+        let dead_drives = std::mem::take(&mut self.dead_drives);
         let health = async {
             drives::until_noticed(&cluster, &dead_drives).await;
+            orders.settle().await;
             cluster.until_healthy(RECOVERY).await
         };
-        let status = kelpie_env::race(health, operator).await;
+        let status = kelpie_env::race(health, self.attend()).await;
         tracing::info!("healthy in epoch {}", status.epoch);
-        self.budget.renew();
+        cluster
+            .nodes()
+            .filter(|&index| orders.is_leaver(index))
+            .for_each(|index| self.budget.note_gone(index));
+        self.budget.renew(&status);
+        orders.renew();
+        self.renew_old_folders();
         self.disturbed = Disturbed::default();
         self.doubts = Doubts::begin(&cluster);
     }
@@ -215,20 +255,32 @@ impl Nemesis {
 
     fn back_up(&mut self) {
         for index in self.victim_and_share(0.3) {
-            if !self.budget.is_rotten(index) {
-                let images = self.drives_of(index).into_iter().map(|(path, drive)| (path, drive.copy()));
-                self.backups.insert(index, images.collect());
+            if !self.budget.is_rotten(index) && !self.orders.is_leaver(index) {
+                self.backups.insert(index, self.copy_drives(index));
             }
         }
     }
 
-    /// A node may have exited by itself only because of its drive.
+    fn copy_drives(&self, index: usize) -> Images {
+        self.drives_of(index).into_iter().map(|(path, drive)| (path, drive.copy())).collect()
+    }
+
+    fn restore_drives(&self, index: usize, images: &Images, restore: fn(&Drive, &DriveImage)) {
+        for (path, drive) in self.drives_of(index) {
+            images.get(&path).inspect(|image| restore(&drive, image));
+        }
+    }
+
+    /// A node may have exited by itself only because of its drive, or because it was told to leave.
     fn start(&mut self, index: usize) {
         if self.budget.is_gone(index) {
             return;
         }
         if let Some(reason) = self.cluster.member(index).exit_reason() {
             tracing::info!("n{index} had exited: {reason}");
+            if self.orders.is_leaver(index) && reason.contains("removed") {
+                return self.budget.note_gone(index);
+            }
             let is_ruined =
                 reason.contains("identity are damaged") || reason.contains("`drives-b` is damaged");
             if self.budget.is_rotten(index) && is_ruined {
@@ -237,7 +289,9 @@ impl Nemesis {
                 assert!(self.ailing.contains(&index), "needless exit: n{index}: {reason}");
             }
         }
-        self.cluster.start(index);
+        if !self.budget.is_gone(index) {
+            self.cluster.start(index);
+        }
     }
 
     fn restart_the_dead(&mut self) {
@@ -257,6 +311,12 @@ impl Nemesis {
     fn empty_folder(&mut self, index: usize) {
         self.cluster.destroy(index);
         self.backups.remove(&index);
+        self.old_folders.forget_backup(index);
         self.budget.note_emptied(index);
+        // Its empty folder would join as a newcomer.
+        if self.orders.is_leaver(index) {
+            self.orders.note_evicted(index);
+            self.budget.note_gone(index);
+        }
     }
 }

@@ -108,6 +108,9 @@ impl Nemesis {
         let is_listed = |index| status.nodes.iter().any(|node| node.name == self.cluster.member(index).name);
         let is_complete =
             self.cluster.nodes().filter(|&it| self.cluster.try_server(it).is_some()).all(is_listed);
+        if is_due && !self.orders.can_vouch_for(&status) && server.is_confirmation_advised().await {
+            return self.orders.stop_formers();
+        }
         if is_due && is_complete && server.is_confirmation_advised().await {
             let outcome = server.administer(ClusterCommand::ConfirmVoter).await;
             tracing::info!("confirming the voters ended with {outcome:?}");
@@ -119,7 +122,7 @@ impl Nemesis {
         let cluster = &self.cluster;
         // Whatever was on a node that went earlier had left it by the time that health was ok. So it is waited
         // for only by a set that has lost a keeper since.
-        let has_new_loss = cluster.nodes().any(|index| self.budget.is_harmed(index));
+        let has_new_loss = self.budget.may_have_lost_seats();
         let may_be_awaited = |index| self.budget.is_gone(index) && has_new_loss;
         if !cluster.nodes().any(may_be_awaited) || !self.may_lack_a_quorum() || !self.lacks_a_quorum().await {
             return;
@@ -136,6 +139,10 @@ impl Nemesis {
         if nodes.is_empty() {
             return;
         }
+        if !self.orders.can_vouch_for(&status) {
+            return self.orders.stop_formers();
+        }
+        nodes.iter().for_each(|name| self.orders.note_given_up(cluster.index_of(name)));
         tracing::info!("removing {nodes:?}");
         self.stage.work.borrow_mut().removals += 1;
         let command = ClusterCommand::Remove { nodes, yes: true };

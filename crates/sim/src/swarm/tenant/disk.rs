@@ -40,7 +40,7 @@ impl Tenant {
     /// Usually as a clone of any tenant's snapshot. An attempt to clone may come to nothing.
     pub(super) async fn make_disk(&mut self) {
         let random = self.stage.random();
-        let writeback = random.chance(self.stage.plan.writeback_share);
+        let writeback = self.always_caches || random.chance(self.stage.plan.writeback_share);
         let cache = if writeback { CacheMode::Writeback } else { CacheMode::Writethrough };
         let mut parents = self.stage.known_snapshots();
         parents.retain(|snapshot| !snapshot.doomed.get());

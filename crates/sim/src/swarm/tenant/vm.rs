@@ -148,7 +148,7 @@ impl Tenant {
         slot.iter().flat_map(|old| &old.hosts).for_each(|host| host.doomed.set(true));
         let (reserved_at, mut force) = (stage.tick(), slot.is_some());
         let (index, export) = loop {
-            let index = stage.cluster.any_server().await.index;
+            let index = stage.cluster.any_member().await;
             let (node, owner) = (self.node_name(index), Some(OWNER.into()));
             let command =
                 ReservationCommand::Attach { node, owner, socket: None, outage: Some(outage), force };
@@ -269,7 +269,7 @@ impl Tenant {
     }
 
     async fn begin_migration(&mut self, vm: &mut Vm) {
-        let index = self.stage.cluster.any_server().await.index;
+        let index = self.stage.cluster.any_member().await;
         if index == vm.hosts[0].index {
             return;
         }
