@@ -397,6 +397,10 @@ pub fn drain_under_load() {
         let longest = disk.under_load(&cluster, drains).await;
         cluster.sleep(2 * QUIET).await;
         expect_three_copies(&cluster, "disk").await;
+        // A dropped write leaves a gap in its copy, even if the guest has overwritten its blocks since.
+        let problems = cluster.server(0).status().await.unwrap().problems;
+        let has_gap = |problem: &String| problem.contains("hold only recent writes");
+        assert!(!problems.iter().any(has_gap), "missing copies: {problems:?}");
         disk.expect_whole(&cluster).await;
         // Last, so that a long wait doesn't hide a missing copy.
         assert!(longest < secs(1), "a guest waited {longest:?}");
