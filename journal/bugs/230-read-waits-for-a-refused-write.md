@@ -18,3 +18,7 @@ It wasn't traced. Reads seem to wait for unanswered writes that overlap them, ev
 ## What was tried
 
 Nothing.
+
+## Tests
+
+`a_block_can_be_read_while_a_write_to_it_waits_for_room` is expected to fail. Its control, which reads another block, passes.

@@ -18,3 +18,7 @@ By bug 64's account, the staged write is written back as damaged while its hosts
 ## What was tried
 
 Nothing.
+
+## Tests
+
+`a_staged_write_is_read_again_once_its_hosts_have_rejoined` is expected to fail.

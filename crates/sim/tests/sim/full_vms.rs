@@ -205,3 +205,30 @@ fn a_sigterm_waits_for_room_for_cached_writes() {
         guest.flush().await.unwrap();
     });
 }
+
+/// Reads the block at `offset` while a write to the first block waits for room.
+fn read_beside_a_refused_write(offset: u64) {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        fill(&guest).await;
+        let read = async {
+            cluster.sleep(secs(1)).await;
+            cluster.rt().timeout(secs(5), guest.read(offset, BLOCK)).await
+        };
+        let (written, read) = futures::join!(write_piece(&guest, 0), read);
+        assert_eq!(written, Err(IoError::NoSpace));
+        assert!(read.is_ok_and(|read| read.is_ok()), "a read waited for a write that had no room");
+    });
+}
+
+// Known issue: bug 230.
+#[test]
+#[should_panic(expected = "a read waited for a write that had no room")]
+fn a_block_can_be_read_while_a_write_to_it_waits_for_room() {
+    read_beside_a_refused_write(0);
+}
+
+#[test]
+fn a_block_can_be_read_while_a_write_to_another_waits_for_room() {
+    read_beside_a_refused_write(PIECE);
+}

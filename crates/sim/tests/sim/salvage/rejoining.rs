@@ -244,9 +244,9 @@ fn a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_t
     expect_one_reading(9, false, false);
 }
 
-/// Three hosts had all the copies of a staged write, and of some slots of another disk.
-#[test]
-fn disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_damaged() {
+/// Three hosts had all the copies of a staged write, and of some slots of another disk. They are given up, and
+/// rejoin. `then` is told the write's slot and a host that stayed.
+fn lose_a_staged_write_and_rejoin(then: impl AsyncFnOnce(&Cluster, u64, usize)) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(7) }, async |cluster| {
         write_slots(&create(&cluster, "whole", CacheMode::Writethrough, 0).await, 100, 1).await;
@@ -270,11 +270,30 @@ fn disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_dam
 
         rejoin(&cluster, &lost).await;
         cluster.sleep(RECOVERY).await;
-        assert!(loss().await.contains("in: disk;"), "{}", loss().await);
-        assert_eq!(cluster.server(rest[0]).status().await.unwrap().recovery.objects_left, 0);
-        open(&cluster, "disk").await.write(slot * SLOT, block(3).repeat(32)).await.unwrap();
+        then(&cluster, slot, rest[0]).await;
+    });
+}
+
+// Known issue: bug 231.
+#[test]
+#[should_panic(expected = "a write that came back with its hosts stays lost")]
+fn a_staged_write_is_read_again_once_its_hosts_have_rejoined() {
+    lose_a_staged_write_and_rejoin(async |cluster, slot, _| {
+        let read = open(cluster, "disk").await.read(slot * SLOT, BLOCK).await;
+        let read = read.expect("a write that came back with its hosts stays lost");
+        assert!(read == block(2), "wrong answer");
+    });
+}
+
+#[test]
+fn disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_damaged() {
+    lose_a_staged_write_and_rejoin(async |cluster, slot, survivor| {
+        let loss = cluster.server(survivor).status().await.unwrap().problems.remove(0);
+        assert!(loss.contains("in: disk;"), "{loss}");
+        assert_eq!(cluster.server(survivor).status().await.unwrap().recovery.objects_left, 0);
+        open(cluster, "disk").await.write(slot * SLOT, block(3).repeat(32)).await.unwrap();
         cluster.until_healthy(2 * RECOVERY).await;
-        expect_slots(&open(&cluster, "whole").await, 100, 1).await;
+        expect_slots(&open(cluster, "whole").await, 100, 1).await;
     });
 }
 
