@@ -1,7 +1,7 @@
 # Journal
 
 One file for each decision: the problem, what was tried, what was chosen, and what went wrong.
-[Bugs](bugs/README.md) have a file each, and [the checks of the promises](promise-checks.md) one of their own.
+[Bugs](bugs/README.md) have a file each, and [the checks of the promises](promise-checks.md) one of their own. [The leads](leads.md) are suspicions that nobody has settled.
 
 | The design | |
 |---|---|
@@ -39,6 +39,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [bounds](bounds.md) | cancelling calls, charging trims, and limits in the simulator |
 | [stopped-logs](stopped-logs.md) | a log that can't be replayed stops one disk |
 | [checking](checking.md) | reading each copy once, and a scrubber with a deadline |
+| [request-time](request-time.md) | one rule for when a request may fail |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [connections](connections.md) | one lasting connection that all lanes share, and dedicated ones for busy peers |
 | [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |
@@ -72,3 +73,4 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | Proof | |
 |---|---|
 | [models](models.md), [simulator](simulator.md), [audit](audit.md), [fuzzing](fuzzing.md) | each check, and the bugs that it found |
+| [hostile](hostile.md), [migrations](migrations.md) | every attack at once beside a neighbour; real guests moved under random faults |

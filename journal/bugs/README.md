@@ -50,17 +50,17 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [41](41-dashboard-secret.md) | The dashboard takes the cluster's secret in a plain-HTTP page, and any local user can take its port | **partly fixed** |
 | [42](42-openapi-flood.md) | A stranger's requests for /openapi.json keep the operator out of a node's API | fixed |
 | [43](43-retired-newcomers.md) | A power cut and one lost gateway strand its disks until `accept-loss` | fixed |
-| [44](44-two-full-keepers.md) | Two full keepers and a dead gateway stop a disk, however much room the cluster has | **open** |
+| [44](44-two-full-keepers.md) | Two full keepers and a dead gateway stop a disk, however much room the cluster has | fixed |
 | [45](45-refused-writes-jam-keepers.md) | Some 25 refused writes on full drives jam the keepers, for every disk | fixed |
-| [46](46-full-writeback-disk.md) | A `writeback` disk that fills the cluster can't be opened, trimmed or deleted | **open** |
-| [47](47-rollback-on-full-drives.md) | After a rollback on full drives, the disk can't be read | **open** |
-| [48](48-slow-keeper.md) | One keeper whose syncs take 1.1 s stops every takeover that needs it | **partly fixed** |
+| [46](46-full-writeback-disk.md) | A `writeback` disk that fills the cluster can't be opened, trimmed or deleted | fixed |
+| [47](47-rollback-on-full-drives.md) | After a rollback on full drives, the disk can't be read | fixed |
+| [48](48-slow-keeper.md) | One keeper whose syncs take 1.1 s stops every takeover that needs it | fixed |
 | [49](49-stuck-on-sick-gateway.md) | A VM can't be moved off a gateway that is sick in two ways, and health is `ok` | fixed |
 | [50](50-mistaken-founder-sticks.md) | After a power cut, an emptied founder with `--bootstrap` can stop every disk for ever | fixed |
 | [51](51-unreadable-log-tail.md) | One unreadable sector in one mirror keeps a store from ever opening | fixed |
 | [52](52-hung-drive-blocks-restart.md) | With one drive hung in a flush, a node can't be stopped or restarted | **open** |
 | [53](53-failed-start-hangs-guests.md) | A node that keeps failing to start hangs its running vhost-user guests for ever | fixed |
-| [54](54-restart-during-a-reboot.md) | A node's restart while a guest reboots hangs that guest for ever | **open** |
+| [54](54-restart-during-a-reboot.md) | A node's restart while a guest reboots hangs that guest for ever | **partly fixed** |
 | [55](55-save-during-a-restart.md) | A VM that is saved during its node's restart can't be restored | **open** |
 | [56](56-boot-before-network.md) | A host that boots before its network never starts its node | fixed |
 | [57](57-accept-loss-refused-beside-returned-node.md) | `accept-loss` is impossible while a node that was marked down runs again | fixed |
@@ -71,19 +71,19 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [62](62-relabelled-host.md) | After a `--host` label changes, a log's move sticks, and health is never `ok` | fixed |
 | [63](63-patch-dropped-while-moving.md) | A patch that is dropped while it moves between drives keeps health `degraded` | fixed |
 | [64](64-recovery-never-ends-after-rejoin.md) | After `--rejoin`, recovery never ends, and `status` tells the operator to delete disks that are whole | fixed |
-| [65](65-sole-voter-lost.md) | On three hosts, a removal and a second loss need `accept-loss`, and `status` names a command that is refused | **partly fixed** |
+| [65](65-sole-voter-lost.md) | On three hosts, a removal and a second loss need `accept-loss`, and `status` names a command that is refused | fixed |
 | [66](66-refused-deletes.md) | Days of refused deletes in a full cluster make a log too long to take over | fixed |
 | [67](67-ok-after-check-found-rot.md) | Health says "Everything has three copies" after `check` has found one good copy, or none | fixed |
 | [68](68-check-excuses-rotten-patch.md) | `kelpie check` passes with a block rotten in all three copies of a patch | fixed |
 | [69](69-false-alarm-at-removal.md) | `member remove` falsely says that saved writes would be lost | fixed |
 | [70](70-search-stops-at-unreadable-copy.md) | A read fails although running nodes have the block | fixed |
-| [71](71-two-short-outages.md) | Two outages of 15 s fail a reserved VM's writes after 10 s | **open** |
-| [72](72-slow-reader.md) | A stall of 2 s fails a slow reader's requests 27 s later, on a healthy cluster | **open** |
+| [71](71-two-short-outages.md) | Two outages of 15 s fail a reserved VM's writes after 10 s | fixed |
+| [72](72-slow-reader.md) | A stall of 2 s fails a slow reader's requests 27 s later, on a healthy cluster | fixed |
 | [73](73-paused-client.md) | A gateway hangs up on a live client that is paused for 30 s, and gives its disk away | fixed |
 | [74](74-slow-start-fails-requests.md) | A start of over 25 s gives vhost-user guests I/O errors | fixed |
-| [75](75-limits-at-a-destination.md) | At a migration's destination, a wait for the disk's limits ends in errors | **open** |
-| [76](76-qemus-own-queue.md) | In an outage, 64 writes that QEMU's NBD driver has queued wait up to 100 s | **open** |
-| [77](77-outages-add-up.md) | With under 2 GiB free for the spool, short outages add up and fail writes early | **open** |
+| [75](75-limits-at-a-destination.md) | At a migration's destination, a wait for the disk's limits ends in errors | fixed |
+| [76](76-qemus-own-queue.md) | In an outage, 64 writes that QEMU's NBD driver has queued wait up to 100 s | fixed |
+| [77](77-outages-add-up.md) | With under 2 GiB free for the spool, short outages add up and fail writes early | **partly fixed** |
 | [78](78-deep-queue-is-late.md) | A deep NBD queue waits over 30 s | **open** |
 | [79](79-write-fails-in-last-challenge.md) | A bare-name write fails with no fault, during its last challenge | fixed |
 | [80](80-snapshot-refused-while-node-is-silent.md) | A snapshot or migration is refused while a reserved `writeback` disk's node is silent | **open** |
@@ -93,14 +93,14 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [84](84-staged-copy-buried.md) | The store's writer buries a staged copy that it has answered for, and then miscounts | fixed |
 | [85](85-idle-nbd-guest.md) | Under libvirt 9.0, an idle NBD guest pauses long after its node's restart | **open** |
 | [86](86-forwarded-read-as-a-client.md) | `detach` is refused as in use after its client has left | fixed |
-| [90](90-two-of-three-cut-off-and-given-up.md) | Two of three hosts that were given up while only cut off can fork the cluster | **open** |
+| [90](90-two-of-three-cut-off-and-given-up.md) | Two of three hosts that were given up while only cut off can fork the cluster | fixed |
 | [99](99-two-histories-on-surviving-holder.md) | After a salvage, copies can disagree with a holder that survived | fixed |
-| [108](108-lingering-descriptor.md) | A compromised QEMU freezes its node by sending it a socket that is slow to close | **open** |
-| [111](111-restart-strands-a-migration.md) | A node's restart at the end of a vhost-user migration leaves the guest stranded | **open** |
+| [108](108-lingering-descriptor.md) | A compromised QEMU freezes its node by sending it a socket that is slow to close | fixed |
+| [111](111-restart-strands-a-migration.md) | A node's restart at the end of a vhost-user migration leaves the guest stranded | **partly fixed** |
 | [112](112-suspended-guest-moves.md) | A guest that is moved while it is suspended has its fsync succeed over a lost write | **partly fixed** |
-| [113](113-snapshot-blocks-migration.md) | A VM that has a snapshot over vhost-user can't be migrated or saved | **open** |
-| [114](114-huge-pages-refused.md) | A VM with huge pages, or with its memory in a file, can't use vhost-user | **open** |
-| [115](115-delete-under-a-silent-gateway.md) | A delete or rollback goes ahead under a bare name's client whose gateway is silent | **open** |
+| [113](113-snapshot-blocks-migration.md) | A VM that has a snapshot over vhost-user can't be migrated or saved | **partly fixed** |
+| [114](114-huge-pages-refused.md) | A VM with huge pages, or with its memory in a file, can't use vhost-user | **partly fixed** |
+| [115](115-delete-under-a-silent-gateway.md) | A delete or rollback goes ahead under a bare name's client whose gateway is silent | fixed |
 | [116](116-command-skips-the-gateway.md) | A rollback goes ahead under a healthy client, if another command has just made it possible | fixed |
 | [117](117-late-answers-pass-for-silence.md) | A gateway whose round trips take 0.3 s loses its bare-name disk | fixed |
 | [119](119-foreign-files-beside-a-good-label.md) | Another cluster's `store-*` or `wal*`, copied beside a good identity and label, are served | fixed |
@@ -112,18 +112,56 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [127](127-keeper-restored-long-ago.md) | A keeper that was restored long ago, and left switched off, helps two rollbacks bring an old log back | **partly fixed** |
 | [128](128-old-roster-after-removal.md) | Removing the nodes that a disk waits for has it served as of a backup, with no salvage | fixed |
 | [129](129-deleted-disk-at-stake.md) | `member remove` says that a deleted disk would lose saved writes | fixed |
-| [130](130-removed-a-second-time.md) | After two rollbacks, removing a long-gone node a second time brings the old cluster back | **open** |
-| [131](131-bare-accept-loss-takes-a-restarting-node.md) | `accept-loss --yes` without names gives up a node that fell silent after the preview | **open** |
+| [130](130-removed-a-second-time.md) | After two rollbacks, removing a long-gone node a second time brings the old cluster back | **partly fixed** |
+| [131](131-bare-accept-loss-takes-a-restarting-node.md) | `accept-loss --yes` without names gives up a node that fell silent after the preview | fixed |
 | [132](132-rejoin-misses-a-copy-that-is-out.md) | Hosts that rejoin destroy surviving blocks whose only copy is on a node that is out | fixed |
-| [135](135-power-cut-needs-an-operator.md) | With three or four voters, a power cut needs an operator | **open** |
-| [136](136-five-voters-rolled-back-with-former-ones.md) | Five voters fork if two are rolled back and three that had left come back without their memory of it | **open** |
+| [135](135-power-cut-needs-an-operator.md) | With three or four voters, a power cut needs an operator, and with three so does any reboot | **open** |
+| [136](136-five-voters-rolled-back-with-former-ones.md) | Five voters fork if two are rolled back and three that had left come back without their memory of it | **partly fixed** |
 | [137](137-removed-node-takes-namesakes-disk.md) | A removed node wakes, and its old VM writes to the disk of a new node with its name | fixed |
 | [138](138-out-early.md) | A node is put out before `--repair-after` has passed | fixed |
 | [139](139-drain-without-pauses.md) | A guest waits over a second while a drive is drained onto a slow one | fixed |
-| [140](140-advice-to-remove-a-running-node.md) | `status` calls an emptied, running node "not answering", and advises removing it | **open** |
-| [141](141-sigterm-without-keepers.md) | A SIGTERM loses a reserved `writeback` disk's answered writes if its keepers are gone | **open** |
-| [142](142-long-read-hangs-up.md) | A long read with simple replies that fails midway makes the gateway hang up | **open** |
-| [143](143-false-last-copies-after-a-power-cut.md) | After a power cut, a harmless removal is said to take a disk's last copies | **open** |
+| [140](140-advice-to-remove-a-running-node.md) | `status` calls an emptied, running node "not answering", and advises removing it | fixed |
+| [141](141-sigterm-without-keepers.md) | A SIGTERM loses a reserved `writeback` disk's answered writes if its keepers are gone | fixed |
+| [142](142-long-read-hangs-up.md) | A long read with simple replies that fails midway makes the gateway hang up | **partly fixed** |
+| [143](143-false-last-copies-after-a-power-cut.md) | After a power cut, a harmless removal is said to take a disk's last copies | fixed |
 | [144](144-rejoin-trusts-an-unread-copy.md) | Hosts that rejoin drop the last good copies of a block that has rotted unread | fixed |
-| [145](145-rejoin-drops-a-copy-before-it-is-used.md) | Hosts that rejoin drop the last good copies of a block that the survivor could not mend | **open** |
-| [146](146-salvage-without-room.md) | A disk that is salvaged with no room for its latest writes can't be read | **open** |
+| [145](145-rejoin-drops-a-copy-before-it-is-used.md) | Hosts that rejoin drop the last good copies of a block that the survivor could not mend | fixed |
+| [146](146-salvage-without-room.md) | A disk that is salvaged with no room for its latest writes can't be read | fixed |
+| [147](147-flattened-clone-waits-for-its-parent.md) | A flattened clone's commands wait for its former parent | fixed |
+| [150](150-small-set-of-keepers-forks.md) | Two removed keepers of three or four serve stale data once the rest are rolled back | fixed |
+| [151](151-former-node-writes-through-unaware-keepers.md) | A replaced node's old VM writes to its successor's disk, if the keepers haven't heard of the replacement | fixed |
+| [152](152-ok-on-reports-from-before-the-epoch.md) | `status` says `ok` on reports that were made before every node had the epoch | fixed |
+| [153](153-node-and-copy-take-turns.md) | After a node and a copy of its folder have taken turns, health never returns to `ok` | fixed |
+| [154](154-replaced-though-other-voters-reach-it.md) | A newcomer replaces a member that it and one voter can't reach | fixed |
+| [155](155-new-disk-takes-a-forgotten-log.md) | A new disk can come with the data of one that the catalog has forgotten | fixed |
+| [160](160-last-copies-missed-after-a-checkpoint.md) | After a power cut, hosts that have a saved write's last copies are not said to | fixed |
+| [161](161-accept-loss-skips-sick-nodes.md) | `accept-loss` succeeds, and leaves a disk stopped whose last keeper is sick | fixed |
+| [162](162-exit-on-rejoin.md) | A node that is started with `--rejoin` exits | fixed |
+| [163](163-salvaged-roster-taken-for-old.md) | A log that has been salvaged needs a second `accept-loss` | fixed |
+| [165](165-no-room-for-inherited-tail.md) | A disk stops if a keeper is lost while no other host has room for its latest writes | **open** |
+| [166](166-too-many-opens-while-full.md) | After thousands of connections or commands on full drives, a disk can't be opened | **open** |
+| [167](167-pieces-need-room-to-be-read.md) | On full drives, blocks of an object that is in two pieces can't be read | **open** |
+| [175](175-qemu-fills-holes.md) | A compromised QEMU has its node allocate memory without limit | **open** |
+| [176](176-many-processes-slow-the-node.md) | A compromised QEMU slows its node, by forking and connecting again and again | fixed |
+| [177](177-descriptors-left-unread.md) | A compromised QEMU keeps every other vhost-user guest of its node from starting its disk | fixed |
+| [178](178-slow-hole-freezes-node.md) | A compromised QEMU freezes its node by punching a hole in its guest's memory | **open** |
+| [185](185-takeovers-beside-a-slow-newcomer.md) | After two folders are lost, takeovers beside a slow drive can go on failing | **open** |
+| [186](186-slow-keeper-fills-its-lane.md) | A slow keeper with very many logs being taken over seems silent | **open** |
+| [200](200-rejoin-discards-what-another-host-has.md) | A host that rejoins writes off a block that the next one has intact | fixed |
+| [201](201-rejoin-keeps-a-lost-records-block.md) | Which blocks a rejoin brings back depends on the order of the hosts | **open** |
+| [202](202-rejoin-trusts-its-own-bad-read.md) | A host that rejoins drops the last good copy of a block after a few seconds of bad reads | fixed |
+| [203](203-gateway-without-its-address-taken-for-gone.md) | A rollback goes ahead under a client whose paused gateway's address has been given away | fixed |
+| [204](204-last-copies-of-replaced-blocks.md) | A removal is said to take last copies that the disk no longer needs | **open** |
+| [205](205-reboot-does-not-end-a-loss.md) | A vhost-user VM that has lost cached writes needs an operator before it can boot | **open** |
+| [206](206-ring-without-its-random-number.md) | A vhost-user guest runs with stale pages, or is stranded, depending on what its ring holds | fixed |
+| [207](207-guest-lost-at-both-ends.md) | A crash of the destination's node leaves a vhost-user guest that can run at neither end | fixed |
+| [208](208-guest-evicts-hand-overs.md) | A guest that keeps resetting its snapshot's device strands other guests of that disk's snapshots | fixed |
+| [220](220-evacuation-cannot-reseat.md) | A disk stops if a host reboots while its log is being evacuated to it | **open** |
+| [230](230-read-waits-for-a-refused-write.md) | On full drives, a read waits for a write that finds no room, and can fail with it | **open** |
+| [231](231-staged-write-stays-lost.md) | A large write stays lost after the hosts that have it rejoin | **open** |
+| [240](240-sole-voter-removed-by-a-stale-survivor.md) | A `member remove` without `--yes`, at one rolled-back node, replaces the cluster's epoch with an old one | fixed |
+| [241](241-three-copies-beside-sound-voters.md) | Three keepers on copies serve a disk as of their backups, once sound voters have listed them | fixed |
+| [242](242-slow-node-called-silent.md) | The first `status` of an epoch calls a slow node silent | fixed |
+| [245](245-young-request-fails-with-an-old-one.md) | A new NBD request can fail because an old one has just timed out | **open** |
+| [246](246-slow-disk-is-refused.md) | After an outage, a deep NBD queue on a slow disk is refused for ever | **partly fixed** |
+| [247](247-lost-append-after-a-stall.md) | After a keeper's drive has stalled once, one lost message holds a disk up for many seconds | fixed |
