@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::{
-    BLOCK_SIZE, CacheMode, DeviceChange, DeviceRecord, DeviceState, Error, Exports, Extent, IoError,
-    OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+    BLOCK_SIZE, CacheMode, Departing, DeviceChange, DeviceRecord, DeviceState, Error, Exports, Extent,
+    IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
 };
 use tokio::sync::watch;
 
@@ -79,6 +79,10 @@ impl Exports for RamDisks {
         Ok(volume)
     }
 
+    async fn awaited_device(&self, export: &str) -> Result<Option<Departing>, Error> {
+        Ok(self.find(export)?.awaited.get())
+    }
+
     async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
         self.describe(export).await?;
         let disk = self.find(export)?;
@@ -97,6 +101,7 @@ pub struct RamDisk {
     read_only: bool,
     writeback: Cell<bool>,
     throttled: Cell<bool>,
+    awaited: Cell<Option<Departing>>,
     outage: Cell<OutagePolicy>,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
@@ -130,6 +135,11 @@ impl AsRef<[u8]> for Lent {
 }
 
 impl RamDisk {
+    /// As at a migration's destination.
+    pub fn await_device(&self, device: Departing) {
+        self.awaited.set(Some(device));
+    }
+
     pub fn resize(&self, size: u64) {
         self.size.set(size);
     }

@@ -101,12 +101,14 @@ impl Control {
         });
         let (decoded, peeked) = (stream.try_clone()?, stream.try_clone()?);
         let thread = std::thread::Builder::new().name("vhost-control".into()).spawn(move || {
-            let Err(end) = relay.decode(decoded, &peeked);
+            let mut notices = Notices::default();
+            let Err(end) = relay.decode(decoded, &peeked, &mut notices);
             if !matches!(end, Error::Disconnected | Error::SocketBroken(_)) && !relay.session.is_closed() {
                 warn!(error = %end, "refused a vhost-user client");
             }
             drop(relay);
             wait_until_read(&peeked);
+            drop(notices);
         })?;
         Ok(Self { messages, stream, closing: Shutdown::Both, is_left_tethered, thread: Some(thread) })
     }
@@ -145,7 +147,7 @@ impl Drop for Control {
 ///
 /// Some replies carry a descriptor, and Linux limits how many the node's user may have unread, over all its sockets.
 /// A client that left them in one old connection after another would leave none for other guests.
-fn wait_until_read(stream: &UnixStream) {
+fn wait_until_read(stream: &impl AsRawFd) {
     let has_unread = || {
         let mut bytes: libc::c_int = 0;
         // SAFETY: it writes one int, and `bytes` is one.
@@ -153,6 +155,19 @@ fn wait_until_read(stream: &UnixStream) {
     };
     while has_unread() {
         std::thread::sleep(LOOK_AGAIN_AFTER);
+    }
+}
+
+/// The thread's copy of the socket for notices. A tether in it is an unread descriptor like any other.
+#[derive(Default)]
+struct Notices {
+    socket: Option<OwnedFd>,
+    has_carried_tether: bool,
+}
+
+impl Drop for Notices {
+    fn drop(&mut self) {
+        self.socket.iter().filter(|_| self.has_carried_tether).for_each(wait_until_read);
     }
 }
 
@@ -166,8 +181,13 @@ struct Relay {
 
 impl Relay {
     /// The two streams are the same connection.
-    fn decode(self: &Arc<Self>, decoded: UnixStream, peeked: &UnixStream) -> Result<Infallible> {
-        let mut code = self.peek(peeked)?;
+    fn decode(
+        self: &Arc<Self>,
+        decoded: UnixStream,
+        peeked: &UnixStream,
+        notices: &mut Notices,
+    ) -> Result<Infallible> {
+        let mut code = self.peek(peeked, notices)?;
         let mut handler = if handshake::begins_with(code) {
             self.tell(Command::Greeting)?;
             BackendReqHandler::from_stream(decoded, self.clone())
@@ -188,11 +208,12 @@ impl Relay {
             } else {
                 if code == u32::from(FrontendReq::GET_INFLIGHT_FD) && std::mem::take(&mut is_tethered) {
                     let stream = peeked.try_clone().map_err(Error::SocketError)?;
+                    notices.has_carried_tether = true;
                     self.tell(Command::ExtendTether(self.mapper.closer.guard(stream)))?;
                 }
                 handler.handle_request()?;
             }
-            code = self.peek(peeked)?;
+            code = self.peek(peeked, notices)?;
         }
     }
 
@@ -223,7 +244,7 @@ impl Relay {
     ///
     /// The `vhost` crate hides the notice socket in a type that can't announce a new config, so take a
     /// copy while its message is still waiting to be read.
-    fn peek(&self, stream: &UnixStream) -> Result<u32> {
+    fn peek(&self, stream: &UnixStream, notices: &mut Notices) -> Result<u32> {
         let mut code = [0; 4];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut attached = RecvAncillaryBuffer::new(&mut space);
@@ -237,6 +258,8 @@ impl Relay {
             && let Some(socket) = sockets.next()
         {
             check_unix_socket(&socket)?;
+            let copy = socket.try_clone().map_err(Error::SocketError)?;
+            *notices = Notices { socket: Some(copy), has_carried_tether: false };
             self.tell(Command::Notices(self.mapper.closer.guard(socket)))?;
         }
         Ok(u32::from_ne_bytes(code))

@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::time::{Duration, Instant};
 
+use kelpie_front::{Departing, OutagePolicy};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
@@ -17,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use vhost::vhost_user::message::{FrontendReq, VhostUserProtocolFeatures};
 
 use crate::driver::*;
-use crate::{Node, SIZE, run, until};
+use crate::{Node, SIZE, reserved, run, until};
 
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -156,6 +157,49 @@ fn a_socket_takes_no_more_clients_while_the_last_one_leaves_descriptors_unread()
         drop(first);
         assert!(second.await);
     });
+}
+
+/// As a migration's destination that starts its device. Returns its end of the channel for notices, with a tether in it.
+async fn leave_a_tether_unread(qemu: &UnixStream) -> UnixStream {
+    let (ours, theirs) = UnixStream::pair().unwrap();
+    offer_notices(qemu, theirs);
+    let features = VhostUserProtocolFeatures::INFLIGHT_SHMFD | VhostUserProtocolFeatures::STATUS;
+    let shape = [0, 0, 1 | u64::from(RING_SIZE) << 16].map(u64::to_ne_bytes);
+    let questions = [
+        message(FrontendReq::SET_PROTOCOL_FEATURES, &features.bits().to_ne_bytes()),
+        // None of the config space.
+        message(FrontendReq::GET_CONFIG, &[0; 12]),
+        message(FrontendReq::GET_INFLIGHT_FD, shape.as_flattened()),
+    ];
+    let mut qemu = qemu.try_clone().unwrap();
+    let talk = move || qemu.write_all(&questions.concat()).and_then(|()| qemu.read_exact(&mut [0; 24 + 36]));
+    spawn_blocking(talk).await.unwrap().unwrap();
+    assert_ne!(rustix::io::ioctl_fionread(&ours), Ok(0), "no tether was sent");
+    ours
+}
+
+#[test]
+fn a_migrations_destination_gets_no_further_while_it_leaves_a_tether_unread() {
+    for reconnects in [false, true] {
+        run(async |node, _| {
+            let (socket, disk) = reserved::listen(&node, OutagePolicy::Fail);
+            disk.await_device(Departing::Running);
+            let mut qemu = UnixStream::connect(&socket).unwrap();
+            let unread = leave_a_tether_unread(&qemu).await;
+            if reconnects {
+                qemu.shutdown(Shutdown::Write).unwrap();
+                let mut hang_up = [PollFd::new(&qemu, PollFlags::RDHUP)];
+                until(|| poll(&mut hang_up, Some(&Timespec::default())) == Ok(1)).await;
+                qemu = UnixStream::connect(&socket).unwrap();
+            } else {
+                offer_notices(&qemu, UnixStream::pair().unwrap().0);
+            }
+            let mut next = Box::pin(is_answered(&qemu));
+            assert!(timeout(Duration::from_millis(500), &mut next).await.is_err(), "tethers can pile up");
+            drop(unread);
+            assert!(next.await);
+        });
+    }
 }
 
 #[test]

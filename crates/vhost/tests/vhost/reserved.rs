@@ -29,7 +29,12 @@ impl Server {
         let (listener, disks) = (UnixListener::bind(socket).unwrap(), node.disks.clone());
         listener.set_nonblocking(true).unwrap();
         let listener = GuardedListener::new(listener).unwrap();
-        let target = Target { name: "vm".into(), export: EXPORT.into(), outage, note_tether: None };
+        let target = Target {
+            name: "vm".into(),
+            export: EXPORT.into(),
+            outage,
+            note_tether: Some(Rc::new(|_| Ok(()))),
+        };
         let stop = Rc::new(Notify::new());
         let stopping = stop.clone();
         let task = spawn_local(async move {
@@ -72,7 +77,7 @@ async fn reserve_anew(disk: &RamDisk) {
     disk.fail(0..0, IoError::WritesLost);
 }
 
-fn listen(node: &Node, outage: OutagePolicy) -> (PathBuf, Rc<RamDisk>) {
+pub fn listen(node: &Node, outage: OutagePolicy) -> (PathBuf, Rc<RamDisk>) {
     let (socket, disk) = reserve(node);
     Server::start(node, &socket, outage);
     (socket, disk)
