@@ -200,7 +200,7 @@ impl DeviceState {
         match record.change {
             DeviceChange::Start(run, origin) => {
                 // A source whose QEMU only reconnects leaves the guest at the destination as it was.
-                self.stranded_at.take_if(|_| origin != Origin::Resume);
+                self.stranded_at.take_if(|stranded| origin != Origin::Resume || *stranded == node);
                 self.silent_at.take_if(|silent| *silent == node);
                 let last = self.served.replace(Served { run, node, handed_over: None });
                 if last.as_ref().is_none_or(|last| last.run.device != run.device) {
@@ -258,6 +258,21 @@ mod tests {
         change(&mut state, "a", Start(run(1, 1), Origin::Boot)).unwrap();
         change(&mut state, "a", Strand(run(1, 1))).unwrap();
         assert_eq!(state, before);
+    }
+
+    #[test]
+    fn a_guest_that_is_served_at_its_destination_is_no_longer_reported_as_stranded_there() {
+        let mut state = booted();
+        change(&mut state, "b", Strand(run(9, 0))).unwrap();
+        change(&mut state, "a", Start(run(1, 2), Origin::Resume)).unwrap();
+        assert_eq!(state.stranded_at.as_deref(), Some("b"), "the source has only reconnected");
+
+        change(&mut state, "a", HandOver(run(1, 2), WHOLE)).unwrap();
+        change(&mut state, "b", Start(run(2, 1), Origin::Arrival { rings: 7 })).unwrap();
+        // The node has died with its tether still noted, and QEMU is slow to reconnect.
+        change(&mut state, "b", Strand(run(9, 0))).unwrap();
+        change(&mut state, "b", Start(run(2, 2), Origin::Resume)).unwrap();
+        assert_eq!(state.stranded_at, None);
     }
 
     #[test]
