@@ -8,6 +8,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Stops and needless errors
 
+- A vhost-user destination serves a disk's waiting requests once that disk has arrived, even while another disk of the VM holds the guest. If one was a write, the guest can't be resumed at its source either (bug 207).
+- Any connection to a VM's socket in the 3 s after its node's restart clears the note of a tether, so a QEMU that is blocked would go unreported (bug 25).
 - A needed voter whose drive hangs between a round's probe and its next step says for ever that it is saving. From the code, the step is then repeated without end, and no operator's order gets a round of its own until that node is stopped.
 - One block map that was unreadable on all three homes stalled all three nodes, and so a cluster of five. It was seen once, in a test that wasn't kept.
 - A whole copy that can't be read, on a far node, may keep far pieces from being joined (bug 70).
@@ -28,5 +30,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## The checks
 
 - The hand-over of a vhost-user guest has no model.
+- The swarm's check of copies comes between health and the next episode, unless that begins by destroying folders. So a rollback, a power cut or a drive's death no longer comes in the very instant that health is ok.
 - A second salvage that missed the first has only unit tests.
 - Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.

@@ -37,5 +37,5 @@ The controls are `hosts_that_rejoin_mend_a_block_that_is_known_to_have_rotted` a
 
 ## Attack
 
-A review ran three cases that broke the rule: [bug 200](200-rejoin-discards-what-another-host-has.md) and [bug 202](202-rejoin-trusts-its-own-bad-read.md), which are fixed, and [bug 201](201-rejoin-keeps-a-lost-records-block.md).
+A review ran three cases that broke the rule: [bug 202](202-rejoin-trusts-its-own-bad-read.md), which is fixed, and [bug 200](200-rejoin-discards-what-another-host-has.md) and [bug 201](201-rejoin-keeps-a-lost-records-block.md).
 It read for waits that nothing can end, and found none. The rewritten tests still have the three earlier cases, with their assertion.

@@ -23,3 +23,7 @@ A QEMU that is frozen with an answer unread, and that the node has hung up on, k
 ## Tests
 
 `a_socket_takes_no_more_clients_while_the_last_one_leaves_descriptors_unread`, which failed without the fix. In the original case the client's second connection now waits, and the other VM gets its records.
+
+## Attack
+
+A review showed that the socket for notices got round the wait, which is [bug 250](250-unread-tethers-pile-up.md).

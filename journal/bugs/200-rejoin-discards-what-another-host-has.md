@@ -1,6 +1,8 @@
 # Bug 200: a host that rejoins writes off a block that the next one has intact
 
-Status: fixed.
+Status: open.
+
+Known issue: After `accept-loss`, a block that a lost write overwrote on some of the hosts which were given up stays an error if one of those rejoins before a host that has it intact, or together with it.
 
 ## How it showed
 
@@ -11,17 +13,14 @@ If the two rejoined first, the block was an error for good, although the third b
 
 The first to rejoin filled the hole, with a *discarded* block for the write that it no longer had. That counts as neither a hole nor damage, so the third dropped its copy. Nor could its block have been merged, since *discarded* beats *data*.
 
-## Fix
+## What was tried
 
-The block that stands in is *damaged* instead (`Part::cut`). Any later rejoin mends it, and keeps its copy until it has.
+The block that stands in was made *damaged*, so that a later rejoin mended it. That passed this bug's test, but an older write could mend it too, and was then read ([bug 251](251-rejoin-brings-back-an-overwritten-block.md)). So it was undone.
 
-Most such blocks stand for no write at all. So a holder's audit now also discards the damaged blocks that no inode needs, which it used to do only along with leaked data (`node/src/leaks.rs`).
-
-## Cost
-
-After a rejoin, `status` may report damaged copies, and name their disk, until the audit has run, which it does every 5 s. By reading, a disk whose salvage lost a clone's hold frees nothing, so there that lasts until the clone is flattened or deleted.
+A fix must take a block only from a host whose copy covers the hole from that block to its end. So the stand-in would have to record that end, and the block be stored under a position that isn't its own, or the hole would have to stay open for one block.
+Both were only thought about.
 
 ## Tests
 
-In `salvage::rejoining`, `a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_in_whatever_order_they_come` fails without the fix. `health_returns_when_a_block_that_no_rejoin_brought_back_is_overwritten` checks the way out
-if nobody has the block. Without the audit's part, health never returned in four tests of that module. [Bug 201](201-rejoin-keeps-a-lost-records-block.md) is what is left.
+In `salvage::rejoining`, `a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_in_whatever_order_they_come` is expected to fail, and `..._returns_if_that_one_comes_first` is its control.
+`health_returns_when_a_block_that_no_rejoin_brought_back_is_overwritten` checks the way out. [Bug 201](201-rejoin-keeps-a-lost-records-block.md) is the same with no surviving copy.

@@ -15,7 +15,7 @@ The host that has that block then sees a whole, undamaged copy, and drops its ow
 
 ## What was tried
 
-Bug 200's fix, which the test was run with, doesn't reach it: nothing is fetched from the first host, so nothing is cut.
+The fix that was tried for bug 200, which the test was run with, didn't reach it: nothing is fetched from the first host, so nothing is cut.
 That host would have to cut its own copy, and a store can only add to a copy or free parts of it. It takes a new, atomic operation that also takes coverage away, and that wasn't attempted.
 
 ## Tests

@@ -22,3 +22,7 @@ Speed: a block that is bad on the rejoining node too is read several times.
 
 `salvage::last_copy::hosts_that_rejoin_keep_a_block_that_their_own_drives_misread_for_a_while` failed without the fix. It tries reads that fail, are garbled and are blank.
 The control, `hosts_that_rejoin_do_not_wait_for_a_block_that_they_lack_too`, now also has bad sectors.
+
+## Attack
+
+A review read `has_any_intact` for a *no* that rests on a failed read, or on a block that has moved, and found none. It ran nothing new.

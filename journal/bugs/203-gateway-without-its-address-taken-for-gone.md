@@ -22,3 +22,7 @@ Availability: the refusals for a silent gateway now also last from the start of 
 ## Tests
 
 In `incumbents`, `a_rollback_is_refused_under_a_client_whose_paused_gateway_has_lost_its_address` failed without the fix. `a_disk_is_deleted_once_its_silent_gateway_is_removed_or_replaced` is the control.
+
+## Attack
+
+A review read the change, which only turns an assumed end into silence, and the seeds' check, which is stricter. It found nothing, and ran nothing new.

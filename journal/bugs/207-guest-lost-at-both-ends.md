@@ -24,3 +24,7 @@ Format: a new field in checkpoints. The destination must be detached before the 
 
 `a_guest_that_has_arrived_and_written_nothing_carries_on_at_the_source_if_the_migration_is_called_off` fails without the fix. It kills the node just after the moment in question, when the log is the same.
 `a_guest_that_has_written_at_the_destination_gets_only_errors_at_the_source` is its control, and `the_source_is_let_in_again_only_once_a_destination_that_wrote_nothing_is_detached` checks each condition.
+
+## Attack
+
+A review read the conditions on which the source's device is let in again, and found no way for that to follow a write. It ran nothing new. What may happen to a VM with two disks is among [the leads](../leads.md).

@@ -25,3 +25,7 @@ That removal takes `--yes` even when the survivor is up to date. The stakes have
 ## Tests
 
 `a_survivor_that_may_be_behind_gives_up_the_sole_voter_only_with_yes` checks the refusal and the advice, and then reads the data. Without the fix the removal was accepted.
+
+## Attack
+
+A review read the change, which only adds a refusal, and found nothing. It ran nothing new.

@@ -24,3 +24,7 @@ After three of a log's keepers have started on copies, even fresh ones, it waits
 ## Tests
 
 `old_sets::three_keepers_on_copies_hear_every_member_even_once_an_epoch_lists_them`, which read zeros without the fix.
+
+## Attack
+
+A review read the change, which only adds witnesses, and the poll's early end, which needs a verdict that has counted them. It found nothing, and ran nothing new.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `a_slow_node_is_not_called_silent_for_want_of_time_to_ask_it_again`, which failed without the fix.
+
+## Attack
+
+A review read that a first report which stands in always keeps health from being `ok`. It ran nothing new.

@@ -50,14 +50,18 @@ It also read the log's handling with several devices, a cancelled migration and 
 
 A second review found that many rings got no random number ([bug 206](206-ring-without-its-random-number.md)), and that a guest which was held for ever couldn't always be resumed at its source ([bug 207](207-guest-lost-at-both-ends.md)).
 
+A third review attacked the tether. It showed that tethers could pile up unread ([bug 250](250-unread-tethers-pile-up.md)). It read that a wrong report of a stranded guest outlasted that guest's reconnection, with the advice to kill it.
+Any start of the device at that node now withdraws the report (`a_guest_that_is_served_at_its_destination_is_no_longer_reported_as_stranded_there`, a unit test; no real guest was made to show it).
+It read when a tether is tied and cut, and found no way to give one to a guest that has been let in. Two suspicions are among [the leads](../leads.md).
+Both tests of a crash of the destination's node go on as before for bare names. For reserved disks, one now checks the report, its advice and every file, and the other is an expected failure of bug 111, which is the tether's real cost.
+
 ## What is left
 
 Bare names and snapshots get no tether. Nothing tells their destinations from a QEMU that is about to boot, or from a running VM that is given a disk, which a tether would freeze at the node's next restart. Nor is there a note by which to report one.
 Nor does a QEMU before 7.2, or one that started while the guest was paused or rebooting at the source, if its device starts again in mid-migration.
 Such a guest lacks pages only if both nodes were away, and it can write nothing to its disk. `a_bare_names_guest_that_moves_while_both_nodes_are_away_does_not_run` is expected to fail.
 
-By reading, the tether has two faults of its own. A QEMU that was let go within 2 s of its node's crash, and takes over 3 s to reconnect, is wrongly reported as stranded.
-And while a migration is allowed, a compromised destination QEMU can leave a descriptor unread on one socket for notices after another, which count against the node's user.
+By reading, a QEMU that was let go within 2 s of its node's crash, and takes over 3 s to reconnect, is wrongly reported as stranded until it has.
 
 By QEMU 7.2's source, the source's node can't leave the guest in a state that won't load. On a hang-up QEMU takes the ring's index from the guest's own used ring and sends that page again, so the two always agree; a bad available index only marks the device as broken.
 

@@ -93,11 +93,11 @@ impl Part {
                 export.blocks.push(block);
                 continue;
             }
-            // It may have replaced a write in a hole, and then an older one mustn't show instead. Another node
-            // may yet bring that write, which can replace a damaged block but never a discarded one.
+            // It may have replaced a write in a hole, and then an older one mustn't show instead. That write's
+            // position is unknown, so this replaces the whole hole: another node that rejoins may bring an older one.
             for &(from, to) in self.holes.spans() {
                 let floor = block.floor.max(from);
-                let gone = Block { position: floor.next(), floor, content: Content::Damaged, ..block };
+                let gone = Block { position: to, floor, content: Content::Discarded, ..block };
                 export.blocks.extend((floor < to).then_some(gone));
             }
         }

@@ -122,8 +122,6 @@ async fn leaks_in(
             Garbage::Blocks { object, after, as_of, pins } => {
                 match store.unpinned(*object, *after, *as_of, pins).await {
                     Ok(1..) => leaks.push(*object),
-                    // A damaged block is no leak. But if nothing needs it, nobody should wait for it to be mended.
-                    Ok(0) if store.info(*object).is_some_and(|copy| copy.damaged) => {}
                     _ => continue,
                 }
             }
