@@ -128,6 +128,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [145](145-rejoin-drops-a-copy-before-it-is-used.md) | Hosts that rejoin drop the last good copies of a block that the survivor could not mend | fixed |
 | [146](146-salvage-without-room.md) | A disk that is salvaged with no room for its latest writes can't be read | fixed |
 | [147](147-flattened-clone-waits-for-its-parent.md) | A flattened clone's commands wait for its former parent | fixed |
+| [148](148-newest-roster-passes-for-old.md) | A power cut soon after a node returns from being out stops logs that lost nothing | fixed |
 | [150](150-small-set-of-keepers-forks.md) | Two removed keepers of three or four serve stale data once the rest are rolled back | fixed |
 | [151](151-former-node-writes-through-unaware-keepers.md) | A replaced node's old VM writes to its successor's disk, if the keepers haven't heard of the replacement | fixed |
 | [152](152-ok-on-reports-from-before-the-epoch.md) | `status` says `ok` on reports that were made before every node had the epoch | fixed |

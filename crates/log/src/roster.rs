@@ -166,12 +166,14 @@ impl Roster {
         nodes
     }
 
-    /// Whether it is one set, of the right nodes, in the incarnations that the epoch knows.
+    /// Whether it is one set, of the right nodes, in the incarnations that the epoch knows, that a weak takeover
+    /// would go on from.
     pub fn fits(&self, log: LogId, view: &View) -> bool {
         let near = self.follows.and_then(|gateway| view.keepers_near(gateway));
         let wanted = near.unwrap_or_else(|| view.keepers(log.partition()));
         self.next.is_none()
             && !self.provisional
+            && !self.is_known_to_be_old(view)
             && wanted.len() == self.seats.len()
             && self.seats.iter().all(|seat| wanted.contains(&seat.node) && seat.is_current(view))
     }

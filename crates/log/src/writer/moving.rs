@@ -77,6 +77,10 @@ impl Shared {
     /// Takes one move from start to finish, if one is called for and possible.
     async fn place(self: &Rc<Self>) -> Result<Outcome, Deposed> {
         if !self.state.borrow().roster.is_evacuating {
+            // An older epoch could bring back a node that the log has left, and the roster would pass for an old one.
+            if self.logs.peers().view().number < self.state.borrow().roster.epoch {
+                return Ok(Outcome::Stuck);
+            }
             let recruits = self.recruit().await;
             if let Some(outcome) = self.begin_move(&recruits) {
                 return Ok(outcome);
@@ -164,7 +168,14 @@ impl Shared {
         if works && std::mem::replace(&mut state.roster.follows, *follows) != *follows {
             self.restamp(state);
         }
-        if !works || (state.roster.next.is_none() && *seats == state.roster.seats) {
+        let is_in_place = state.roster.next.is_none() && *seats == state.roster.seats;
+        // A writer that hadn't heard of a node's absence has seated it. This epoch chooses the same set.
+        let is_misdated = state.roster.is_known_to_be_old(&view) && state.roster.epoch < view.number;
+        if works && is_in_place && is_misdated {
+            state.roster.epoch = view.number;
+            self.restamp(state);
+        }
+        if !works || is_in_place {
             // A node that was invited in vain retires only for a later roster than it was invited under.
             let seated = state.roster.nodes();
             if *is_ideal && std::mem::take(&mut state.invited).iter().any(|node| !seated.contains(node)) {

@@ -1,6 +1,6 @@
 //! Restarts, reboots and rollbacks: a keeper counts only if it can prove that it forgot nothing.
 
-use kelpie_fake::DriveImage;
+use kelpie_fake::{Conditions, DriveImage};
 use kelpie_front::{CacheMode, ClusterCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
@@ -169,4 +169,42 @@ fn a_gateway_whose_saved_write_three_rollbacks_have_erased_saves_it_again() {
         keepers.iter().for_each(|&node| cluster.start(node));
         assert_eq!(read_number(&guest, 0).await, 2, "wrong answer");
     });
+}
+
+/// A node that is cut off keeps trying for its logs, and may get them back before it hears that it was out.
+fn power_cut_after_a_writer_returns(seed: u64) {
+    Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(6) }, async |cluster| {
+        for disk in ["disk", "other"] {
+            drop(create(&cluster, disk, CacheMode::Writethrough, 0).await);
+        }
+        let absentee = locate(&cluster, "disk").await.0[0];
+        let guest = cluster.server(absentee).open("disk").await.unwrap();
+        write_slots(&guest, 8, 1).await;
+        cluster.machine(absentee).set_isolated(true);
+        cluster.sleep(secs(40)).await;
+        // Health mustn't be ok again, which would end the epoch's memory of the return.
+        let other = cluster.server((absentee + 1) % 6);
+        write_slots(&other.open("other").await.unwrap(), 8, 1).await;
+        assert_eq!(other.administer(ClusterCommand::RecoveryRate { rate: Some(0) }).await, Some(Ok(())));
+        cluster.sleep(secs(15)).await;
+        // The news of the epoch is sometimes lost, and asked for again.
+        cluster.world.set_conditions(Conditions::faulty(0.05));
+        cluster.machine(absentee).set_isolated(false);
+        cluster.sleep(secs(1)).await;
+        cluster.world.set_conditions(Conditions::faulty(0.0));
+        cluster.sleep(secs(10)).await;
+
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        cluster.nodes().for_each(|index| cluster.start(index));
+        cluster.sleep(secs(20)).await;
+        let problems = cluster.server(0).status().await.unwrap().problems;
+        let is_stopped = problems.iter().any(|problem| problem.contains("can't be taken over"));
+        assert!(!is_stopped, "seed {seed}: a plain power cut stopped a log: {problems:?}");
+        expect_slots(&open(&cluster, "disk").await, 8, 1).await;
+    });
+}
+
+#[test]
+fn a_power_cut_soon_after_a_writer_returns_from_being_out_stops_no_log() {
+    (0..60).for_each(power_cut_after_a_writer_returns);
 }
