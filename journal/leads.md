@@ -5,9 +5,11 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## Lost or wrong data
 
 - A full file system might tear the note of who has used a VM's socket (bug 27). By reading it can: `Note::store` overwrites in place, and `load` takes a torn note for none. Growing the file first would prevent that.
+- A writer that was paused while its log moved away may wake once the same set is right again, and date its old roster anew before it learns that it is deposed (bug 148). Keepers that missed the move would store that, and with two more rollbacks it would get round bug 127's rule.
 
 ## Stops and needless errors
 
+- After a second forced epoch that missed the first, a roster may have a higher number than the cluster's epoch. Its log then wouldn't move until the numbers had caught up (bug 148).
 - A vhost-user destination serves a disk's waiting requests once that disk has arrived, even while another disk of the VM holds the guest. If one was a write, the guest can't be resumed at its source either (bug 207).
 - Any connection to a VM's socket in the 3 s after its node's restart clears the note of a tether, so a QEMU that is blocked would go unreported (bug 25).
 - A node that returns from being out may draw a log that it never kept onto itself, by its old epoch. A power cut before the roster is dated again would then need `accept-loss` (bug 148).

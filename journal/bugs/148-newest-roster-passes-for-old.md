@@ -25,3 +25,8 @@ A move waits until its writer has fetched the epoch.
 ## Tests
 
 `a_power_cut_soon_after_a_writer_returns_from_being_out_stops_no_log` failed without the fix, on one of its seeds. The two parts weren't taken out one at a time.
+
+## Attack
+
+A review read the fix, and ran nothing. A weak takeover refuses a roster that is known to be old, so no new writer can date one again. A set that is right has no node that is `out`, so a new date always makes its roster fit.
+A forced epoch's number leaps, so a move waits only until the epoch is fetched. An evacuation can still date a roster by an older epoch, which the second part then mends. Two narrow suspicions are among [the leads](../leads.md).

@@ -21,3 +21,7 @@ A keeper that is known to be slow is asked about each append that it hasn't answ
 ## Tests
 
 `a_lost_append_is_sent_again_soon_to_a_keeper_whose_drive_once_stalled` failed without the fix.
+
+## Attack
+
+A review read the change, which only sends more appends by the path that repeats them. It found nothing, and ran nothing new.

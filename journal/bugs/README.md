@@ -148,7 +148,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [178](178-slow-hole-freezes-node.md) | A compromised QEMU freezes its node by punching a hole in its guest's memory | **open** |
 | [185](185-takeovers-beside-a-slow-newcomer.md) | After two folders are lost, takeovers beside a slow drive can go on failing | **open** |
 | [186](186-slow-keeper-fills-its-lane.md) | A slow keeper with very many logs being taken over seems silent | **open** |
-| [200](200-rejoin-discards-what-another-host-has.md) | A host that rejoins writes off a block that the next one has intact | fixed |
+| [200](200-rejoin-discards-what-another-host-has.md) | A host that rejoins writes off a block that the next one has intact | **open** |
 | [201](201-rejoin-keeps-a-lost-records-block.md) | Which blocks a rejoin brings back depends on the order of the hosts | **open** |
 | [202](202-rejoin-trusts-its-own-bad-read.md) | A host that rejoins drops the last good copy of a block after a few seconds of bad reads | fixed |
 | [203](203-gateway-without-its-address-taken-for-gone.md) | A rollback goes ahead under a client whose paused gateway's address has been given away | fixed |
@@ -166,3 +166,5 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [245](245-young-request-fails-with-an-old-one.md) | A new NBD request can fail because an old one has just timed out | **open** |
 | [246](246-slow-disk-is-refused.md) | After an outage, a deep NBD queue on a slow disk is refused for ever | **partly fixed** |
 | [247](247-lost-append-after-a-stall.md) | After a keeper's drive has stalled once, one lost message holds a disk up for many seconds | fixed |
+| [250](250-unread-tethers-pile-up.md) | A migration's compromised destination QEMU can keep other vhost-user guests from starting their disks | fixed |
+| [251](251-rejoin-brings-back-an-overwritten-block.md) | A host that rejoins brings back a block that had been overwritten | fixed |
