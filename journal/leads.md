@@ -33,6 +33,5 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## The checks
 
 - The hand-over of a vhost-user guest has no model.
-- The swarm's check of copies comes between health and the next episode, unless that begins by destroying folders. So a rollback, a power cut or a drive's death no longer comes in the very instant that health is ok.
 - A second salvage that missed the first has only unit tests.
 - Nobody has tried: real EIO or ENOSPC under the keeper's log, file systems that can't punch holes, NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.

@@ -159,7 +159,7 @@ recovery is paused, limited and resumed; syncs take seconds, or all fail; and a 
 
 Every seed has these, with or without chores:
 
-- Whenever health is ok, every disk is checked for three good copies while its guests go on. The check is left out only if the next fault destroys folders, which it would delay.
+- Whenever health is ok, every disk is checked for three good copies while its guests go on. The check is left out between episodes only if the next fault is, or may be, a loss, a rollback, a power cut or harm to a drive, which it would delay.
 - There are as many more VMs with `writeback` disks as there were caching tenants when bare names still cached.
 - A node that went before the last healthy moment is removed only on advice, as before, and now only after harm to a data folder: harm to a drive of objects can't lose a keeper's seat.
 

@@ -106,8 +106,11 @@ impl Nemesis {
             if random.chance(0.5) {
                 self.until_healthy().await;
                 self.begin_calm();
-                // Two losses in the very instant are a check of their own, which this one would delay.
-                if first_fault != Fault::Destroy {
+                // Losses and power cuts in the very instant are a check of their own, which this one would delay.
+                use Fault::{Blackout, Destroy, OlderCopy, OlderVolume, PowerCut, Rot};
+                let is_a_loss =
+                    matches!(first_fault, Destroy | OlderCopy | OlderVolume | Rot | PowerCut | Blackout);
+                if !is_a_loss && plan.drive_faults.is_empty() {
                     self.check_copies().await;
                 }
             }
