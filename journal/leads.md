@@ -6,9 +6,13 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 - A full file system might tear the note of who has used a VM's socket (bug 27). By reading it can: `Note::store` overwrites in place, and `load` takes a torn note for none. Growing the file first would prevent that.
 - A writer that was paused while its log moved away may wake once the same set is right again, and date its old roster anew before it learns that it is deposed (bug 148). Keepers that missed the move would store that, and with two more rollbacks it would get round bug 127's rule.
+- A voter of three that was restored from a snapshot of its volume may be able to remove the other two without `--yes`. And removing the two paused keepers of bug 241's case may pass as harmless.
+- A node whose front end's listener fails exits without saving cached writes. `kelpie down`, and a node that was removed, still give them up after a time, and say so (bug 141).
+- The delete of a stopped disk asks no gateway whether it has a client (bug 115).
 
 ## Stops and needless errors
 
+- An evacuation whose destinations fill may stall as in bug 220. And `rebuild_dirty_map` marks staged blocks that were fetched as absent again, so reads may wait for a checkpoint that has no room (bug 47).
 - After a second forced epoch that missed the first, a roster may have a higher number than the cluster's epoch. Its log then wouldn't move until the numbers had caught up (bug 148).
 - A vhost-user destination serves a disk's waiting requests once that disk has arrived, even while another disk of the VM holds the guest. If one was a write, the guest can't be resumed at its source either (bug 207).
 - Any connection to a VM's socket in the 3 s after its node's restart clears the note of a tether, so a QEMU that is blocked would go unreported (bug 25).

@@ -2,6 +2,17 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 59064bf
+
+The same checkers, unchanged, were run again with new seeds after the last fixes, on 24 quiet cores. They found nothing. The aimed probes, the power cuts, the runbook and the bugs' first cases weren't repeated,
+so the verdicts below stand, and the bugs that have been listed since break their promises too.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder (seeds 9281100 to 9281112) | 13 | 13 | 4,562,430 | 346 | none |
+| `kelpie-audit`: 9 scenarios (seed 9281100) | 9 | 9 | 1,605,917 | 35 | none |
+| Probes of commands, sizes and secrets | 34 | 34 | | | none |
+
 ## Commit 7ba6e79
 
 No run lost a saved write, or gave a wrong read or a wrong snapshot. Two promises were broken in ways that no listed bug covered. They are now bugs 230 and 231. The runs shared eight cores, with each other and at times with compilers.
