@@ -231,10 +231,22 @@ impl Vm {
         until("the guest to suspend", status, |state| state["status"] == "suspended");
     }
 
-    /// QEMU 7.2 wakes a suspended guest when it migrates.
+    /// Migrates a suspended guest, which runs its first instruction after that at `destination`.
+    ///
+    /// QEMU before 9.0 asks its main loop to wake the guest, and saves the CPU without waiting for that. If the saving
+    /// comes first, the guest polls for its waking for ever. A pause between the two lets the main loop go first.
     #[track_caller]
-    pub fn await_waking(&self) {
-        self.read_until("<<done 0>>");
+    pub fn migrate_and_wake(&self, destination: &Self) {
+        let pause = json!({"capability": "pause-before-switchover", "state": true});
+        self.command("migrate-set-capabilities", json!({"capabilities": [pause]}));
+        self.begin_migration(destination);
+        self.hurry(Duration::from_secs(5));
+        self.await_migration_status(&["pre-switchover"]);
+        // The main loop accepts each command's connection, so it has gone round since the last.
+        self.command("migrate-continue", json!({"state": "pre-switchover"}));
+        self.await_completion();
+        destination.await_completion();
+        destination.read_until("<<done 0>>");
     }
 
     /// Resets the machine, in the same QEMU.
