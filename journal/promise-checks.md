@@ -2,6 +2,10 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 9bc4f76
+
+New seeds (93377), and the same checkers. They found nothing. The recorder passed 13 of 13 trials, with 4,463,964 requests and 333 faults, and `kelpie-audit` 9 of 9, with 1,570,684 and 28. All 34 calm probes held.
+
 ## Commit 59064bf
 
 The same checkers, unchanged, were run again with new seeds after the last fixes, on 24 quiet cores. They found nothing. The aimed probes, the power cuts, the runbook and the bugs' first cases weren't repeated,

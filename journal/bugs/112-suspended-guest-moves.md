@@ -46,4 +46,7 @@ The audit's scheduler then replaces that VM with `attach --force`, and its succe
 
 A review ran the case that is left, and read every way in which a mark comes to say that its writes are saved, which gave nothing more. It narrowed the audit's excuse, which had held even for a VM that never wrote.
 
+The test of a suspended guest's migration hung in 6 of 12 runs on a busy machine, by a race in QEMU 7.2: it asks its main loop to wake the guest, and saves the CPU without waiting for that.
+The stuck guests were polling ACPI's wake bit. The test now has QEMU pause before the switchover, asserts what it did before, and passed 60 of 60 runs on a busier machine.
+
 The real-guest tests could freeze the keepers just after the node's own flush, and so lose nothing. `lose_writes` now kills the node only if its counters show a write answered since the last flush.

@@ -1,8 +1,8 @@
 # Bug 52: with one drive hung in a flush, a node can't be stopped or restarted
 
-Status: open.
+Status: partly fixed.
 
-Known issue: while one of a node's drives hangs in a flush, the node's process can't end, even after `drive remove --force` and SIGKILL, and a new one finds the data folder in use. Leave the node running until the drive answers or has been detached, or reboot the host.
+Known issue: if a node is killed, or crashes, while one of its drives hangs in a flush, its process can't end, and a new one finds the data folder in use until the drive answers or has been detached, or the host is rebooted. Stop such a node with SIGTERM, as `systemctl restart` does.
 
 ## How it showed
 
@@ -12,16 +12,21 @@ One of three drives hung, and was removed as the runbook says. After SIGTERM and
 
 A thread that is in an uninterruptible fsync can't die. It shares the process's descriptors, so the locks on every folder, and the listening sockets, outlive the node.
 
-## What was tried
+## Fix
 
-No fix yet. Releasing the healthy folders and the sockets explicitly would serve for SIGTERM alone, and is safe only once all their operations have ended. After SIGKILL no code runs, so a whole fix
-needs each drive's blocking calls in a task with a descriptor table of its own, or in another process.
+A node that is exiting looks for such a thread (`os/exit.rs`). If there is one, it starts a child that shares its descriptors, and closes them once the main thread has ended, and so has killed the rest.
+An operation that is still under way keeps its own file open and locked, as io_uring's always could. A change of a name has no such lock, so a folder that has one under way stays locked.
+
+## What is left
+
+After SIGKILL or a panic no code of ours runs. A child that was always there wouldn't help, since systemd kills all of a unit's processes together. Each drive's calls would have to be in a process of their own, which wasn't built.
+A node that starts itself again by `exec` still waits for the drive. The old process lingers until the drive answers, so systemd waits out its stop timeouts before it starts the new one; a real systemd hasn't been tried.
 
 ## Cost
 
-None.
+Such a stop takes a second or two more. It needs Linux 5.9.
 
 ## Tests
 
-`a_node_with_a_hung_drive_can_be_killed_and_started_again` is expected to fail. Like the other tests on real devices it needs root, and runs in `scripts/test devices`.
-A review ran it six times with that stage's filter. It failed as expected each time, and left no process, mount or loop device.
+`a_node_with_a_hung_drive_can_be_stopped_and_started_again` fails without the fix. The original script now finds the node running again.
+`a_node_with_a_hung_drive_can_be_killed_and_started_again` is expected to fail. Like the other tests on real devices they need root, and run in `scripts/test devices`.

@@ -24,7 +24,12 @@ use crate::error::Result;
 fn main() -> ExitCode {
     let cli = Cli::parse();
     kelpie_os::raise_file_limit();
-    match kelpie_os::run(|rt| run(rt, cli)) {
+    let is_node = matches!(cli.command, Command::Node(_));
+    let outcome = kelpie_os::run(|rt| run(rt, cli));
+    if is_node {
+        kelpie_os::prepare_to_exit();
+    }
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::note(format_args!("kelpie: {error}"));

@@ -4,6 +4,7 @@
 //! [`Secret`] and the sockets that are bound but not yet started.
 
 mod bind;
+mod exit;
 mod folder;
 mod heartbeat;
 mod peer;
@@ -16,6 +17,7 @@ mod tls;
 mod workers;
 
 pub use bind::BindError;
+pub use exit::prepare_to_exit;
 pub use folder::{DataFolder, Engine, FolderError, UnknownEngine};
 pub use heartbeat::{DatagramKey, HeartbeatSocket};
 pub use peer::{Destination, PeerListener, PeerNetwork, frame};

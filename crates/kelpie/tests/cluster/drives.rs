@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{Cluster, Device, Image, Load, MIB, number, until};
+use crate::harness::{Cluster, Device, Image, Load, MIB, eventually, number, until};
 
 const VICTIM: usize = 1;
 const SIZE: usize = 96 * MIB;
@@ -188,6 +188,31 @@ fn a_device_that_hangs_is_repaired_and_used_again_when_it_answers() {
         await_objects(&rig.cluster, &rig.path);
     });
     rig.cluster.await_three_copies_and_no_more();
+}
+
+#[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
+fn a_node_with_a_hung_drive_can_be_stopped_and_started_again() {
+    let mut cluster = Cluster::plan(3, &[]);
+    // With this engine a thread is sure to be in the probe's sync once the drive has stalled.
+    cluster.environment.push(("KELPIE_IO_ENGINE", "threads"));
+    let (mut rig, image) = Rig::launch(cluster);
+    rig.device.hang();
+    rig.await_drive(|drive| drive["state"] == "stalled");
+    rig.cluster.run(&format!("drive remove n1 {} --force", rig.path));
+    rig.cluster.ask_to_stop(VICTIM);
+    rig.cluster.abandon(VICTIM);
+    let is_free = || std::fs::File::open(rig.cluster.data(VICTIM)).unwrap().try_lock().is_ok();
+    until("the data folder to be free", is_free, |&is_free| is_free);
+    for port in ["listen", "api"] {
+        eventually("a port to be free", || std::net::TcpListener::bind(rig.cluster.flag(VICTIM, port)));
+    }
+
+    // Mounting the device again would hang.
+    let mount = rig.device.mount(&rig.path);
+    rig.cluster.wrapper.iter_mut().for_each(|word| *word = word.replace(&mount, "true"));
+    rig.cluster.revive(&[VICTIM]);
+    rig.cluster.assert_heals(&[("vm", &image)]);
 }
 
 // Known issue: bug 52.

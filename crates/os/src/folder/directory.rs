@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, TryLockError};
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
+use super::renaming::change_name;
 use super::stored::Stored;
 
 /// How long a process that was killed may take to let go of the folder.
@@ -63,7 +64,7 @@ impl Directory {
         let file = match open_with(OFlags::RDWR) {
             Err(Errno::NOENT) => {
                 self.check_names_of(&open)?;
-                open_with(OFlags::RDWR | OFlags::CREATE)?
+                change_name(self.handle.as_raw_fd(), || open_with(OFlags::RDWR | OFlags::CREATE))?
             }
             outcome => outcome?,
         };
@@ -79,7 +80,7 @@ impl Directory {
     pub fn remove(&self, name: &str) -> io::Result<()> {
         let mut open = self.open_files();
         open.get(name).and_then(Weak::upgrade).inspect(|stored| stored.disown());
-        rustix::fs::unlinkat(&self.handle, name, AtFlags::empty())?;
+        change_name(self.handle.as_raw_fd(), || rustix::fs::unlinkat(&self.handle, name, AtFlags::empty()))?;
         open.remove(name);
         Ok(())
     }
@@ -87,7 +88,7 @@ impl Directory {
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut open = self.open_files();
         open.get(to).and_then(Weak::upgrade).inspect(|stored| stored.disown());
-        rustix::fs::renameat(&self.handle, from, &self.handle, to)?;
+        change_name(self.handle.as_raw_fd(), || rustix::fs::renameat(&self.handle, from, &self.handle, to))?;
         let renamed = open.remove(from).unwrap_or_default();
         open.insert(to.to_owned(), renamed);
         Ok(())

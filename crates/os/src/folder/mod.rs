@@ -10,6 +10,7 @@ mod file;
 mod mounts;
 mod operation;
 mod pool;
+mod renaming;
 mod ring;
 mod rings;
 mod stored;
@@ -31,6 +32,7 @@ use kelpie_turns::Polling;
 use self::directory::Directory;
 use self::file::DataFile;
 use self::pool::Pool;
+pub(crate) use self::renaming::stop_changing_names;
 use self::rings::Rings;
 
 const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);

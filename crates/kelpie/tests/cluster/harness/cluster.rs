@@ -210,6 +210,11 @@ impl Cluster {
         self.log(node).split_off(said_before)
     }
 
+    /// Gives up on a process that can't end, so that its node can be started again.
+    pub fn abandon(&mut self, node: usize) {
+        self.nodes[node].process = None;
+    }
+
     #[track_caller]
     pub fn await_exit(&mut self, node: usize) -> ExitStatus {
         let process = self.nodes[node].process.as_mut().unwrap();
