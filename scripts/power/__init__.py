@@ -1,0 +1,1 @@
+"""The drives, clusters, guests and trials of `scripts/power-cuts`."""
