@@ -3,7 +3,14 @@
 use super::index::Index;
 use super::report::{Report, Rule, seconds};
 use super::service::SLACK;
-use crate::history::{Admission, Attach, FaultKind, Front, Id, Micros, NEVER, Part, Span, Target, Volume};
+use crate::history::{
+    Admission, Attach, FaultKind, Front, Id, Kind, Micros, NEVER, Part, Request, SECOND, Span, Target, Volume,
+};
+
+/// How long after the last cached write its gateway records that all are saved.
+const QUIET: Micros = SECOND;
+/// A flush records that too, but need not if it comes sooner than this after another.
+const FLUSH_INTERVAL: Micros = SECOND / 2;
 
 /// Whether the attach used a reservation, or may have met one.
 pub fn concern(index: &Index, attach: &Attach) -> bool {
@@ -52,25 +59,38 @@ pub fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     }
 }
 
-/// Whether by `time` the reservation's VM had sent a write that could be cached, and a node was harmed after that.
+/// Whether by `time` a node of the reservation was harmed while its log could still show cached writes (bug 205).
 fn may_have_lost_a_write(index: &Index, part: Id, time: Micros) -> bool {
     let Part { reservation, volume, .. } = *index.parts[&part].part;
     let is_ours = |part: Id| index.parts[&part].part.reservation == reservation;
     let sessions = index.sessions_on(Target::Volume(volume));
-    let requests = sessions.filter(|it| it.attach.part.is_some_and(is_ours)).flat_map(|it| &it.requests);
-    let cached = requests.filter(|request| request.op.changes_data() && !request.op.fua);
-    let first = cached.map(|request| request.span.start).min().filter(|&first| first <= time);
-    first.is_some_and(|first| first_harm(index, part, index.volumes[&volume], first) <= time)
+    let ours = sessions.filter(|it| it.attach.part.is_some_and(is_ours));
+    let requests: Vec<_> = ours.flat_map(|it| it.requests.iter().copied()).collect();
+    let flushes: Vec<_> = requests.iter().copied().filter(|it| it.op.kind == Kind::Flush).collect();
+    let mut cached = requests.iter().filter(|it| it.op.changes_data() && !it.op.fua && it.span.start <= time);
+    cached.any(|write| first_harm(index, part, index.volumes[&volume], exposure(write, &flushes)) <= time)
+}
+
+/// From a cacheable write until the log must show it as saved: after a quiet second, or at a flush that covers it.
+fn exposure(write: &Request, flushes: &[&Request]) -> Span {
+    let quiet = write.span.end.saturating_add(QUIET + SLACK);
+    let is_recorded = |flush: &Request| {
+        let lately = Span { start: flush.span.start.saturating_sub(FLUSH_INTERVAL), ..flush.span };
+        flush.succeeded() && !flushes.iter().any(|other| other.id != flush.id && other.span.overlaps(lately))
+    };
+    let covering = flushes.iter().filter(|it| it.session == write.session && it.span.start > write.span.end);
+    let flushed = covering.filter(|it| it.span.end < quiet && is_recorded(it)).map(|it| it.span.end).min();
+    Span { start: write.span.start, end: flushed.unwrap_or(quiet) }
 }
 
 /// When a `writeback` reservation may first have lost writes. Over NBD a gateway that starts afresh
 /// can't ask the guest whether it had flushed, so any harm to a node with a part is enough.
 pub fn first_chance_of_loss(index: &Index, part: Id, volume: &Volume) -> Micros {
-    first_harm(index, part, volume, 0)
+    first_harm(index, part, volume, Span { start: 0, end: NEVER })
 }
 
-/// The same, by a fault that was still felt at `since`, or came later.
-fn first_harm(index: &Index, part: Id, volume: &Volume, since: Micros) -> Micros {
+/// The same, by a fault that was felt at some time in `exposed`.
+fn first_harm(index: &Index, part: Id, volume: &Volume, exposed: Span) -> Micros {
     if !volume.writeback {
         return NEVER;
     } else if !index.faults_known {
@@ -83,7 +103,7 @@ fn first_harm(index: &Index, part: Id, volume: &Volume, since: Micros) -> Micros
         let harmful = index.faults.iter().filter(move |(fault, felt)| {
             let so_far = Span { end: fault.span.start.max(at_most.start), ..at_most };
             let loses_nothing = matches!(fault.kind, FaultKind::Stop | FaultKind::Withhold);
-            let is_in_time = felt.overlaps(at_most) && felt.end >= since;
+            let is_in_time = felt.overlaps(at_most) && felt.overlaps(exposed);
             !loses_nothing && is_in_time && !index.sound(&term.part.node, so_far)
         });
         harmful.map(|(fault, _)| fault.span.start)

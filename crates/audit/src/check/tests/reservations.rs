@@ -121,6 +121,25 @@ fn a_vhost_guest_that_boots_is_given_errors_only_if_cached_writes_may_have_been_
 }
 
 #[test]
+fn nor_once_a_flush_or_a_quiet_second_has_saved_them() {
+    // The write is at 1 s. Of flushes in quick succession, only some are recorded in the log.
+    let cases: [(&[u64], _, _); 5] =
+        [(&[], 4, true), (&[], 5, false), (&[2], 3, false), (&[0], 3, true), (&[2, 2], 3, true)];
+    for (flushes, killed_at, allowed) in cases {
+        let (mut story, part) = reserved(true, false);
+        let session = story.open(part, "n0", 0);
+        story.write(session, 1, 1);
+        flushes.iter().for_each(|&at| story.flush(session, at, at));
+        story.detach(session, killed_at, Ending::ByClient);
+        story.fault(FaultKind::Kill, "n0", span(killed_at, 9)).events.push(Event::Healthy(30 * SECOND));
+        story.try_export(part, "n0", 200, Admission::Refused("status 1".into()));
+        let Some(Event::Attach(attach)) = story.events.last_mut() else { unreachable!() };
+        attach.front = Front::Vhost;
+        if allowed { story.passes() } else { story.breaks(Rule::Takeover) }
+    }
+}
+
+#[test]
 fn what_an_older_connection_left_never_lands_after_a_newer_is_let_in() {
     let (mut story, part) = reserved(false, false);
     let old = story.open(part, "n0", 1);
