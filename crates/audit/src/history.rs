@@ -298,6 +298,8 @@ pub enum FaultKind {
     Drain,
     /// The packets of one client's connection to this node are held up.
     Withhold,
+    /// One of its drives stalls, fills, opens late, or has syncs that are slow or fail.
+    SickDrive,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -311,7 +313,7 @@ pub struct Incident {
 pub enum IncidentKind {
     /// A node exited unasked, or wouldn't stop cleanly.
     Crash,
-    /// A node exited on a damaged or full drive, which no promise forbids.
+    /// A node exited on a damaged, full or failing drive, which no promise forbids.
     GaveUp,
     NeverHealthy,
     /// A disk or the catalog stayed out of service, with no more nodes away than Kelpie must bear.
@@ -319,6 +321,8 @@ pub enum IncidentKind {
     CheckFailed,
     BadProtocol,
     SecretLogged,
+    /// A node that was removed or replaced didn't stop.
+    Lingered,
 }
 
 /// Writes a history, and owns its clock and its ids.

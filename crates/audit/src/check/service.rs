@@ -36,6 +36,7 @@ pub fn check(index: &Index, report: &mut Report) {
                     IncidentKind::NeverHealthy | IncidentKind::NeverServed | IncidentKind::CheckFailed => {
                         Rule::Recovery
                     }
+                    IncidentKind::Lingered => Rule::Fenced,
                     IncidentKind::BadProtocol => Rule::Protocol,
                     IncidentKind::SecretLogged => Rule::Secret,
                 };

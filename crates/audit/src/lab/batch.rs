@@ -6,7 +6,6 @@ use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::time::Instant;
 
-use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 use super::cluster::MEMBERS;
@@ -22,7 +21,7 @@ const CORES_PER_TRIAL: usize = 3;
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Options {
-    /// The scenarios to run, separated by commas [default: all]
+    /// The scenarios to run, separated by commas [default: all but those that say "by name"]
     #[arg(long, value_delimiter = ',')]
     scenario: Vec<Scenario>,
     /// The modes to run each scenario in, separated by commas [default: the scenario's usual one]
@@ -111,10 +110,10 @@ pub fn run(mut options: Options) -> Result<bool> {
 }
 
 fn plan(options: &Options) -> Vec<Trial> {
-    let scenarios = if options.scenario.is_empty() { Scenario::value_variants() } else { &options.scenario };
+    let scenarios = if options.scenario.is_empty() { Scenario::routine() } else { options.scenario.clone() };
     let mut trials = Vec::new();
     for seed in options.seed..options.seed + options.seeds {
-        for &scenario in scenarios {
+        for &scenario in &scenarios {
             let usual = [scenario.usual_mode()];
             let modes = if options.mode.is_empty() { &usual[..] } else { &options.mode };
             // Each mode gets a seed of its own, or they would all meet the same faults.

@@ -58,6 +58,9 @@ impl<'a> Cluster<'a> {
         let help = Command::new(binary).args(["node", "--help"]).output().map_err(at(binary))?;
         let help = String::from_utf8_lossy(&help.stdout).into_owned();
         let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes, help };
+        if trial.scenario.needs_devices() {
+            cluster.drives.iter_mut().try_for_each(Drive::mount_devices)?;
+        }
         cluster.spawn(0, &["--bootstrap"])?;
         (1..trial.hosts()).try_for_each(|node| cluster.start(node))?;
         Ok(cluster)
@@ -79,6 +82,28 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
+    /// Runs the node's backup on a spare machine, under the node's name.
+    pub fn start_backup(&mut self, node: usize, machine: usize) -> Result<()> {
+        self.reboot(&[machine])?;
+        self.processes[machine] =
+            Some(self.launch(machine, &name(node), &self.drives[node].backup(), &[])?);
+        Ok(())
+    }
+
+    /// Kills the nodes, whose devices keep only this share of what wasn't synced. No node hears of an error first.
+    pub fn cut_power(&mut self, nodes: &[usize], keep: f64) -> Result<()> {
+        self.tell_devices(nodes, "hold")?;
+        self.signal(nodes, Signal::KILL);
+        self.tell_devices(nodes, "die")?;
+        self.kill(nodes);
+        self.tell_devices(nodes, &format!("cut {keep} 512 0"))?;
+        self.tell_devices(nodes, "resume")
+    }
+
+    fn tell_devices(&mut self, nodes: &[usize], command: &str) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.drives[*node].tell_all(command))
+    }
+
     /// Erases what these hosts had in memory. Their nodes must have been killed.
     pub fn reboot(&self, nodes: &[usize]) -> Result<()> {
         let folders = nodes.iter().map(|node| run_dir(*node));
@@ -88,19 +113,24 @@ impl<'a> Cluster<'a> {
     }
 
     fn spawn(&mut self, node: usize, extra: &[&str]) -> Result<()> {
+        self.processes[node] = Some(self.launch(node, &name(node), &self.drives[node], extra)?);
+        Ok(())
+    }
+
+    fn launch(&self, node: usize, name: &str, drive: &Drive, extra: &[&str]) -> Result<Child> {
         let (options, path) = (&self.trial.options, self.log_path(node));
         let log = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
-        let Endpoint { name, api, nbd, vhost_dir } = self.trial.endpoint(node);
+        let Endpoint { api, nbd, vhost_dir, .. } = self.trial.endpoint(node);
         let vhost = vhost_dir.iter().flat_map(|folder| [OsStr::new("--vhost-dir"), folder.as_os_str()]);
         let peer = |node| format!("{}:7400", address(node));
         let peers: Vec<_> = (0..MACHINES).map(peer).collect();
         let child = network::inside(node, &options.kelpie)
-            .args(["node", "--name", &name, "--host", &name, "--api", &api, "--nbd", &nbd])
+            .args(["node", "--name", name, "--host", name, "--api", &api, "--nbd", &nbd])
             .args(["--listen", &peer(node), "--join", &peers.join(",")])
             .args(["--cache-size", &options.cache_size, "--repair-after", &options.repair_after])
             .arg("--data")
-            .arg(self.drives[node].data())
-            .args(self.drives[node].stores().into_iter().flat_map(|store| ["--drive".into(), store]))
+            .arg(drive.data())
+            .args(drive.stores().into_iter().flat_map(|store| ["--drive".into(), store]))
             .arg("--secret-file")
             .arg(self.trial.secret_file())
             .args(vhost)
@@ -114,9 +144,7 @@ impl<'a> Cluster<'a> {
             // If the shell that started us exits, the kernel hangs up on our group if any of it is paused.
             .process_group(0)
             .spawn();
-        self.processes[node] =
-            Some(child.map_err(|source| Error::Spawn { program: "nsenter".into(), source })?);
-        Ok(())
+        child.map_err(|source| Error::Spawn { program: "nsenter".into(), source })
     }
 
     fn if_known(&self, flag: &str, value: impl Into<OsString>) -> Vec<OsString> {

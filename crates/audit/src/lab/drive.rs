@@ -9,6 +9,7 @@ use std::process::Command;
 use fastrand::Rng;
 use rustix::fs::SeekFrom;
 
+use super::device::Device;
 use super::tool;
 use crate::error::{Result, at};
 
@@ -19,6 +20,8 @@ pub struct Drive {
     root: PathBuf,
     /// How many `--drive` folders it has. They share its space.
     stores: usize,
+    /// One for each folder, `--data` first, if they have file systems of their own.
+    devices: Vec<Device>,
 }
 
 impl Drive {
@@ -33,9 +36,30 @@ impl Drive {
                 "",
             )?;
         }
-        let drive = Drive { root, stores };
+        let drive = Drive { root, stores, devices: Vec::new() };
         drive.empty()?;
         Ok(drive)
+    }
+
+    /// Gives each folder a file system of its own. They must be empty.
+    pub fn mount_devices(&mut self) -> Result<()> {
+        self.devices =
+            self.folders().iter().map(|folder| Device::mount(folder, ROOMY)).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    /// Device 0 has `--data`, and the rest have the `--drive` folders.
+    pub fn tell(&mut self, device: usize, command: &str) -> Result<()> {
+        self.devices[device].tell(command)
+    }
+
+    pub fn tell_all(&mut self, command: &str) -> Result<()> {
+        self.devices.iter_mut().try_for_each(|device| device.tell(command))
+    }
+
+    /// Its backup, as folders that a node can run on.
+    pub fn backup(&self) -> Drive {
+        Drive { root: self.root.join("backup"), stores: self.stores, devices: Vec::new() }
     }
 
     /// For `--data`.
@@ -67,13 +91,15 @@ impl Drive {
 
     /// The node must be paused, so that this is what a crash would have left.
     pub fn back_up(&self) -> Result<()> {
-        copy(&self.whole(), &self.root.join("backup"))
+        let backup = self.backup().whole();
+        fs::create_dir_all(&backup).map_err(at(&backup))?;
+        copy(&self.whole(), &backup)
     }
 
     /// In place, files keep their inodes, as when a VM or a filesystem is rolled back. That is harder to notice.
     pub fn restore(&self, folders: &[PathBuf], in_place: bool) -> Result<()> {
         let backup = |path: &Path| {
-            self.root.join("backup").join(path.strip_prefix(self.whole()).expect("it is this node's"))
+            self.backup().whole().join(path.strip_prefix(self.whole()).expect("it is this node's"))
         };
         for folder in folders {
             if in_place {
@@ -89,7 +115,7 @@ impl Drive {
     }
 
     pub fn forget_backup(&self) -> Result<()> {
-        let backup = self.root.join("backup");
+        let backup = self.backup().root;
         fs::remove_dir_all(&backup).map_err(at(&backup))
     }
 
@@ -145,10 +171,13 @@ fn flip_one(file: &File, length: u64, rng: &mut Rng) -> Option<()> {
 }
 
 pub fn empty(folder: &Path) -> Result<()> {
-    if folder.exists() {
-        fs::remove_dir_all(folder).map_err(at(folder))?;
+    match fs::remove_dir_all(folder) {
+        // A mount point stays, but is empty by then.
+        Err(error) if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::ResourceBusy) => {
+            Err(at(folder)(error))
+        }
+        _ => fs::create_dir_all(folder).map_err(at(folder)),
     }
-    fs::create_dir_all(folder).map_err(at(folder))
 }
 
 pub fn replace(from: &Path, to: &Path) -> Result<()> {

@@ -9,6 +9,7 @@ use crate::kelpie::{COMMAND_TIMEOUT, Endpoint};
 
 /// Of each kind: those that end by themselves, and those that are killed.
 const FAILED_STARTS: usize = 40;
+const INTERRUPTION_MS_MAX: u64 = 5000;
 
 impl Nemesis<'_> {
     /// A write that was saved on a rolled-back node and the two late ones is on no node that answers.
@@ -55,6 +56,63 @@ impl Nemesis<'_> {
             this.start(&spares)?;
             this.set_members([&this.members[..], &spares].concat());
             this.hold(1000..=1000)
+        })
+    }
+
+    /// Only two hosts are lost, so however the command is cut short, no saved write may be.
+    pub(super) fn accept_loss(&mut self) -> Result<()> {
+        let (all, keepers) = (self.members.clone(), self.locate("log_keepers"));
+        let lost = self.victims(2, keepers.clone());
+        self.fault(FaultKind::Empty, &all, |this| {
+            this.cluster.kill(&all);
+            this.reboot(&all)?;
+            this.set_members(this.others(&lost));
+            this.removed.extend(&lost);
+            this.start(&this.members.clone())?;
+            let names: String = lost.iter().map(|node| format!(" {}", cluster::name(*node))).collect();
+            let takes_names = this.accept_loss_takes_names();
+            let line = format!("cluster accept-loss{} --yes", if takes_names { &names } else { "" });
+            this.hold(3000..=6000)?;
+            // Later each time, so that every step of the command is met in some trial.
+            let mut delay_ms = this.rng.u64(10..=100);
+            while delay_ms < INTERRUPTION_MS_MAX && this.interrupt(&line, delay_ms, &keepers)? != Some(0) {
+                delay_ms = delay_ms * this.rng.u64(15..=30) / 10;
+                this.hold(2000..=4000)?;
+            }
+            if !takes_names {
+                this.remove(&lost);
+                return Ok(());
+            }
+            this.insist(&line)
+        })?;
+        if self.settle_and_check()? {
+            self.add_hosts(lost.len())?;
+        }
+        Ok(())
+    }
+
+    /// In older releases it gave up whoever was silent, and left the removal to the operator.
+    fn accept_loss_takes_names(&self) -> bool {
+        let kelpie = &self.recorder.kelpie;
+        kelpie
+            .run(&kelpie.members()[0], "cluster accept-loss --help", COMMAND_TIMEOUT)
+            .stdout
+            .contains("[NODES]")
+    }
+
+    /// Gives a command, and soon kills a node, which half the time is the one that was asked. Returns its exit status.
+    fn interrupt(&mut self, line: &str, delay_ms: u64, preferred: &[usize]) -> Result<Option<i32>> {
+        let victim = self.victims(1, preferred.to_vec());
+        let asked = if self.rng.bool() { victim[0] } else { self.victims(1, self.others(&victim))[0] };
+        let (recorder, asked) = (self.recorder.clone(), self.cluster.trial.endpoint(asked));
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| recorder.kelpie.run(&asked, line, COMMAND_TIMEOUT).exit);
+            self.hold(delay_ms..=delay_ms)?;
+            if !command.is_finished() {
+                recorder.tally("commands interrupted");
+            }
+            self.kill(&victim, 500..=4000)?;
+            Ok(command.join().expect("running a command doesn't panic"))
         })
     }
 
@@ -120,7 +178,7 @@ impl Nemesis<'_> {
     }
 
     /// One command must do. It is repeated only if its outcome is unknown.
-    fn remove(&mut self, nodes: &[usize]) {
+    pub(super) fn remove(&mut self, nodes: &[usize]) {
         self.removed.extend(nodes);
         let names: Vec<_> = nodes.iter().copied().map(cluster::name).collect();
         let line = format!("member remove {} --yes", names.join(" "));
@@ -140,7 +198,7 @@ impl Nemesis<'_> {
     }
 
     /// Waits until `node` can list the disks and describe each, which takes every catalog shard and every disk's log.
-    fn await_service(&mut self, node: usize) -> Result<()> {
+    pub(super) fn await_service(&mut self, node: usize) -> Result<()> {
         let (recorder, endpoint) = (self.recorder.clone(), self.cluster.trial.endpoint(node));
         let deadline = recorder.journal.now() + recorder.load.settle * SECOND / 2;
         loop {

@@ -5,13 +5,16 @@
 
 pub mod batch;
 mod cluster;
+mod device;
 mod displaced;
 mod drive;
 mod losses;
+mod members;
 mod mode;
 mod nemesis;
 mod network;
 mod orders;
+mod repairs;
 mod reserved;
 mod scenario;
 mod servicing;

@@ -30,6 +30,8 @@ pub struct Nemesis<'a> {
     /// charged to the budget until they are emptied.
     pub rotten: Vec<usize>,
     pub full: Vec<usize>,
+    /// Nodes whose syncs fail.
+    pub failing: Vec<usize>,
     /// Nodes that are cut off while another fault runs.
     pub silent: Vec<usize>,
     /// Nodes that have been rebooted, emptied or rolled back since the cluster was last healthy.
@@ -56,6 +58,7 @@ impl<'a> Nemesis<'a> {
             rng: Rng::with_seed(!seed),
             rotten: Vec::new(),
             full: Vec::new(),
+            failing: Vec::new(),
             silent: Vec::new(),
             doubted: BTreeSet::new(),
             removed: BTreeSet::new(),
@@ -114,12 +117,21 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Notices nodes that have exited by themselves, and restarts them as a service manager would.
+    /// The same, and then holds health to its word, while the guests go on. False if the trial is stuck.
+    pub fn settle_and_check(&mut self) -> Result<bool> {
+        self.settle()?;
+        if !self.stuck {
+            self.recorder.count_copies();
+        }
+        Ok(!self.stuck)
+    }
+
+    /// Notices members that have exited by themselves, and restarts them as a service manager would.
     pub fn watch(&mut self) -> Result<()> {
         let now = self.recorder.journal.now();
-        for node in 0..MACHINES {
+        for node in self.members.clone() {
             let Some(status) = self.cluster.exited(node) else { continue };
-            let excused = self.rotten.contains(&node) || self.full.contains(&node);
+            let excused = [&self.rotten, &self.full, &self.failing].iter().any(|nodes| nodes.contains(&node));
             let kind = if excused { IncidentKind::GaveUp } else { IncidentKind::Crash };
             self.report(kind, node, &format!("exited with {status}"));
             // It may have died a while ago, if we were busy.

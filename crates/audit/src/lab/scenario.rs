@@ -14,6 +14,24 @@ use crate::history::{FaultKind, IncidentKind};
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scenario {
+    /// By name: two nodes go back to backups from before two others were replaced, among four hosts or seven
+    LongAgo,
+    /// By name: the removed voter of three returns after a power cut, beside its two emptied peers
+    OldVoter,
+    /// By name: three hosts grow to four or five, and shrink again by drains and removals
+    Resizing,
+    /// By name: nodes that were replaced or removed wake up, or are started again
+    Returners,
+    /// By name: two hosts are lost, and nodes are killed in the middle of `accept-loss`
+    AcceptLoss,
+    /// By name: two holders are emptied and the third is killed, while recovery is limited or paused
+    SlowRepair,
+    /// By name, with root and FUSE: a drive with last copies stalls, fills and opens late, in a slow repair or drain
+    SickDrives,
+    /// By name, with root and FUSE: takeovers need a keeper whose syncs take over a second
+    SlowSyncs,
+    /// By name, with root and FUSE: syncs fail on two nodes, and then every node's power is cut
+    FailingSyncs,
     /// `shuffle` and the faults from `eclipse` to `drain`, in random order
     Medley,
     /// Most nodes paused for longer than a request may wait, so that requests fail
@@ -108,11 +126,29 @@ impl Scenario {
         [Eclipse, Tide, Detour, Relapse, Succession, Boomerang, Rebound, Ambush, Awakening, Limp, Drain]
     };
 
+    /// Those that are run unless others are named.
+    pub fn routine() -> Vec<Scenario> {
+        Scenario::value_variants().iter().copied().filter(|scenario| !scenario.is_run_by_name()).collect()
+    }
+
+    /// A round of these takes minutes, or needs more of the machine.
+    fn is_run_by_name(self) -> bool {
+        use Scenario::*;
+        matches!(self, LongAgo | OldVoter | Resizing | Returners | AcceptLoss | SlowRepair)
+            || self.needs_devices()
+    }
+
+    pub fn needs_devices(self) -> bool {
+        matches!(self, Scenario::SickDrives | Scenario::SlowSyncs | Scenario::FailingSyncs)
+    }
+
     /// Between them, the scenarios use every mode.
     pub fn usual_mode(self) -> Mode {
         match self {
             Scenario::Medley | Scenario::Succession => Mode::Vhost,
             Scenario::Tide => Mode::Threads,
+            // On FUSE, io_uring would wait for a drive on the node's own thread.
+            _ if self.needs_devices() => Mode::Threads,
             Scenario::Detour => Mode::Unpolled,
             Scenario::Relapse => Mode::Staged,
             Scenario::Boomerang => Mode::Clones,
@@ -142,6 +178,9 @@ impl Scenario {
             Scenario::Limp => &["kelpie_hedged_appends_total", "kelpie_hedged_reads_total"],
             Scenario::Detour => &["kelpie_relayed_calls_total"],
             Scenario::Desertion => &["desertions in a stall", "desertions at other times"],
+            Scenario::Returners | Scenario::OldVoter => &["former members that stopped", "checks under load"],
+            Scenario::AcceptLoss => &["commands interrupted", "checks under load"],
+            _ if self.is_run_by_name() => &["checks under load"],
             _ => &[],
         }
     }
@@ -158,6 +197,7 @@ impl Scenario {
         use Scenario::*;
         matches!(self, Older | Join | Rot | Holders | Keepers | Empty | Relapse | Moving | StandIns)
             || matches!(self, Latecomers | Casualties | FailedStarts | ThreeHosts | FourHosts | Drives)
+            || self.is_run_by_name()
     }
 }
 
@@ -171,6 +211,15 @@ impl Nemesis<'_> {
             return Ok(());
         }
         match scenario {
+            Scenario::LongAgo => self.long_ago(),
+            Scenario::OldVoter => self.old_voter(),
+            Scenario::Resizing => self.resize(),
+            Scenario::Returners => self.returners(),
+            Scenario::AcceptLoss => self.accept_loss(),
+            Scenario::SlowRepair => self.slow_repair(),
+            Scenario::SickDrives => self.sick_drives(),
+            Scenario::SlowSyncs => self.slow_syncs(),
+            Scenario::FailingSyncs => self.failing_syncs(),
             Scenario::Outage => {
                 let victims = self.victims(5, Vec::new());
                 self.pause(&victims, 28_000..=33_000)
@@ -448,7 +497,7 @@ mod tests {
 
     #[test]
     fn a_pass_of_every_scenario_uses_every_mode() {
-        let used: Vec<_> = Scenario::value_variants().iter().map(|scenario| scenario.usual_mode()).collect();
+        let used: Vec<_> = Scenario::routine().into_iter().map(Scenario::usual_mode).collect();
         for mode in Mode::value_variants() {
             assert!(used.contains(mode), "{mode:?}");
         }

@@ -34,14 +34,18 @@ impl Trial {
 
     pub fn hosts(&self) -> usize {
         match self.scenario {
-            Scenario::ThreeHosts => 3,
+            Scenario::ThreeHosts | Scenario::Resizing | Scenario::OldVoter => 3,
             Scenario::FourHosts => 4,
+            Scenario::LongAgo if self.seed.is_multiple_of(2) => 4,
             _ => self.options.hosts.into(),
         }
     }
 
     /// Every other node has several drives, so that each trial has both kinds.
     pub fn stores(&self, node: usize) -> usize {
+        if self.scenario == Scenario::SickDrives {
+            return self.options.drives.max(2);
+        }
         let several = self.scenario == Scenario::Drives || (self.seed + node as u64).is_multiple_of(2);
         if several { self.options.drives } else { 0 }
     }

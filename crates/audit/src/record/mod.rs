@@ -145,6 +145,22 @@ impl Recorder {
         self.journal.log(Event::Verified);
     }
 
+    /// Health has just been ok, so every saved block must have three good copies.
+    ///
+    /// Disks may be deleted under the check, which fails it, so only its counts of copies matter.
+    pub fn count_copies(&self) {
+        let timeout = Duration::from_secs(self.load.settle);
+        let Outcome { stdout, .. } = self.kelpie.run(&self.kelpie.members()[0], "check", timeout);
+        let report: serde_json::Value = serde_json::from_str(&stdout).unwrap_or_default();
+        match (report["degraded"].as_u64(), report["lost"].as_u64()) {
+            (Some(0), Some(0)) => self.tally("checks under load"),
+            (Some(_), Some(_)) => {
+                self.journal.incident(IncidentKind::CheckFailed, format!("health was ok, but: {report}"));
+            }
+            _ => self.tally("checks under load, with no report"),
+        }
+    }
+
     /// Those that keep their disks busy.
     pub fn guests(&self) -> Vec<Whereabouts> {
         self.guests.lock().unwrap().range(..self.load.disks).map(|(_, guest)| guest.clone()).collect()
