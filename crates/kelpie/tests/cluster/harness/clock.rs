@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use super::{Cluster, until};
+use super::Cluster;
 
 const SHIM: &str = include_str!("stopped_clock.c");
 
@@ -24,15 +24,6 @@ impl Cluster {
     /// Freezes a node during `meanwhile`. By its own clock, next to no time passes.
     pub fn with_clock_stopped<T>(&mut self, node: usize, meanwhile: impl FnOnce(&Self) -> T) -> T {
         self.freeze(&[node]);
-        let threads = format!("/proc/{}/task", self.pid(node));
-        let has_stopped = |thread: fs::DirEntry| {
-            // The kernel's own workers for io_uring read no clock, and may end at any time.
-            let status = fs::read_to_string(thread.path().join("status"));
-            status.map_or(true, |status| status.contains("State:\tT") || status.contains("Name:\tiou-"))
-        };
-        let have_all_stopped = || fs::read_dir(&threads).unwrap().map(Result::unwrap).all(has_stopped);
-        until("the node to stop", have_all_stopped, |&stopped| stopped);
-
         let stopped_at = Instant::now();
         let outcome = meanwhile(self);
         self.set_clock_back(node, stopped_at.elapsed());

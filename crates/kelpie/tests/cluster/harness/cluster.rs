@@ -7,11 +7,12 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tempfile::TempDir;
 
-use super::{eventually, until};
+use super::{GIVE_UP, eventually, until};
 
 pub const KELPIE: &str = env!("CARGO_BIN_EXE_kelpie");
 const LOG_LINES_SHOWN: usize = 25;
@@ -42,6 +43,14 @@ pub fn fresh_address() -> String {
     static NEXT_PORT: AtomicU16 = AtomicU16::new(12_000);
     let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id());
     SocketAddr::from((ip, NEXT_PORT.fetch_add(1, Ordering::Relaxed))).to_string()
+}
+
+fn has_stopped(process: u32) -> bool {
+    fs::read_dir(format!("/proc/{process}/task")).unwrap().map(Result::unwrap).all(|thread| {
+        // The kernel's own workers for io_uring run none of the node's code, and may end at any time.
+        let status = fs::read_to_string(thread.path().join("status"));
+        status.map_or(true, |status| status.contains("State:\tT") || status.contains("Name:\tiou-"))
+    })
 }
 
 impl Cluster {
@@ -263,9 +272,16 @@ impl Cluster {
         nodes.iter().for_each(|&node| fs::remove_dir_all(self.data(node)).unwrap());
     }
 
+    /// Returns once they have stopped. A node's other threads run on until the one that gets the signal has had a turn.
     #[track_caller]
     pub fn freeze(&mut self, nodes: &[usize]) {
         self.signal(nodes, Signal::STOP);
+        let deadline = Instant::now() + GIVE_UP;
+        while !nodes.iter().all(|&node| has_stopped(self.pid(node))) {
+            assert!(Instant::now() < deadline, "gave up waiting for {nodes:?} to freeze");
+            // Far less than the usual pause, since some tests must act within a second of a write.
+            std::thread::sleep(Duration::from_millis(1));
+        }
         nodes.iter().for_each(|&node| self.nodes[node].frozen = true);
     }
 
