@@ -1,6 +1,6 @@
 //! A VM with a reservation: its node restarts, it loses cached writes, or it is replaced.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
@@ -157,7 +157,7 @@ fn a_vhost_guest_that_is_replaced_while_it_runs_gets_only_errors() {
 }
 
 /// Kills the gateway while it has writes that it has answered and can't save.
-fn lose_writes(cluster: &mut Cluster, vm: &Vm) {
+fn lose_writes(cluster: &mut Cluster, front_end: FrontEnd, vm: &Vm) {
     let answered = |cluster: &Cluster, request: &str| {
         cluster.metric(GATEWAY, &format!("guest_wait_seconds_count{{op=\"{request}\"}}"))
     };
@@ -168,17 +168,30 @@ fn lose_writes(cluster: &mut Cluster, vm: &Vm) {
     );
     let before = answered(cluster, "write");
     until("the guest to write", || answered(cluster, "write"), |&now| now > before + MIB / BLOCK);
-    // Over vhost-user the node flushes every second, and without its keepers it answers no more writes.
-    // So they must be frozen when a write has been answered since the last flush.
-    loop {
-        let (flushes, writes) = (answered(cluster, "flush"), answered(cluster, "write"));
-        until("the guest to write more", || answered(cluster, "write"), |&now| now > writes);
+    // Without its keepers the node answers no more writes. But a second after the last one, and every second over
+    // vhost-user, it tells them that nothing is cached, and they would read that once they were thawed. So it is frozen
+    // too, and is killed only if that was early in such a second, with a write answered since the last flush.
+    eventually("the gateway to be frozen with cached writes", || {
+        let (mut began, earlier) = (Instant::now(), answered(cluster, "flush"));
+        let flushes = || {
+            let (now, flushes) = (Instant::now(), answered(cluster, "flush"));
+            if flushes == earlier {
+                began = now;
+            }
+            flushes
+        };
+        let flushes = until("the node to flush", flushes, |&now| now > earlier || front_end != Vhost);
+        let writes = answered(cluster, "write");
+        until("the guest to write more", || answered(cluster, "write"), |&now| now > writes + 1);
         cluster.freeze(&others(cluster));
-        if answered(cluster, "flush") == flushes {
-            break;
+        let has_flushed = answered(cluster, "flush") != flushes;
+        cluster.freeze(&[GATEWAY]);
+        if has_flushed || began.elapsed() >= Duration::from_millis(500) {
+            cluster.thaw(&cluster.all());
+            return Err((has_flushed, began.elapsed()));
         }
-        cluster.thaw(&others(cluster));
-    }
+        Ok(())
+    });
     cluster.kill(&[GATEWAY]);
     vm.run("touch /tmp/enough");
     cluster.thaw(&cluster.all()[1..]);
@@ -196,7 +209,7 @@ fn outlives_a_restart_but_not_a_loss(cluster: &mut Cluster, front_end: FrontEnd)
     files::await_progress(&vm);
     vm.run("touch /tmp/stop; wait; umount /mnt");
 
-    lose_writes(cluster, &vm);
+    lose_writes(cluster, front_end, &vm);
     cluster.revive(&[GATEWAY]);
     vm.run(ALL_FAIL);
     // Reconnecting once more makes no difference.
@@ -242,7 +255,7 @@ fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_boots_in_a_n
         "(head -c 4091904 /dev/zero; head -c 8388608 /dev/urandom) | dd of=/dev/vda bs=64k conv=fsync status=none && {sum}"
     ));
 
-    lose_writes(&mut cluster, &vm);
+    lose_writes(&mut cluster, Vhost, &vm);
     drop(vm);
     cluster.revive(&[GATEWAY]);
     assert_eq!(boot_as_advised(&cluster, &disk).run(sum), saved);
@@ -252,7 +265,7 @@ fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_boots_in_a_n
 fn migrating_does_not_hide_a_loss_from_a_vhost_guest() {
     let (mut cluster, _sockets) = start("writeback");
     let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
-    lose_writes(&mut cluster, &vm);
+    lose_writes(&mut cluster, Vhost, &vm);
     cluster.revive(&[GATEWAY]);
     vm.run("wait");
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
@@ -264,7 +277,7 @@ fn migrating_does_not_hide_a_loss_from_a_vhost_guest() {
 fn migrating_does_not_hide_a_loss_from_a_vhost_guest_that_is_suspended() {
     let (mut cluster, _sockets) = start("writeback");
     let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
-    lose_writes(&mut cluster, &vm);
+    lose_writes(&mut cluster, Vhost, &vm);
     cluster.revive(&[GATEWAY]);
     vm.run(ALL_FAIL);
     vm.suspend();
