@@ -299,6 +299,11 @@ fn arrives_paused(is_paused_beforehand: bool) {
     }
     let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(&cluster, 1)));
     source.migrate_to(&destination);
+    if !is_paused_beforehand {
+        // The migration ends without waiting for that, and a forced detach would cut it short.
+        let is_handed_over = |log: &String| log.contains("handed a migrating guest over");
+        until("the source's node to hand the guest over", || cluster.log(0), is_handed_over);
+    }
     drop(source);
     cluster.run("disk detach vm --node n0 --force");
     if !is_paused_beforehand {
