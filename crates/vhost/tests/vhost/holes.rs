@@ -14,14 +14,16 @@ use crate::{MIB, SIZE, run};
 const HOLE_SIZE: u64 = 256 * MIB;
 const STARVED_FOR: Duration = Duration::from_secs(3);
 
-/// Its thread has the least priority, on a CPU that two others keep busy. That needs no privilege.
+/// Its thread has the least priority, on a CPU that others keep busy. That needs no privilege.
+///
+/// The punch needs 20 ms of the CPU. With eight others it would outlast them even on a machine that is four times as fast.
 fn punch_slowly(file: File) -> JoinHandle<()> {
     fallocate(&file, FallocateFlags::empty(), 0, HOLE_SIZE).unwrap();
     std::thread::spawn(move || {
         let (mut cpu, began) = (CpuSet::new(), Instant::now());
         cpu.set(sched_getcpu());
         sched_setaffinity(None, &cpu).unwrap();
-        for _ in 0..2 {
+        for _ in 0..8 {
             std::thread::spawn(move || while began.elapsed() < STARVED_FOR {});
         }
         rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19).unwrap();

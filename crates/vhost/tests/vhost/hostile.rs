@@ -58,7 +58,7 @@ fn as_call(frontend: &mut Frontend, file: &File) -> vhost::Result<()> {
 }
 
 /// The next client would be refused if the back end had yet to see the last one leave.
-async fn until_free(socket: &Path) {
+pub async fn until_free(socket: &Path) {
     let socket = socket.to_owned();
     let is_free = move || {
         let mut stream = UnixStream::connect(&socket).unwrap();

@@ -53,6 +53,9 @@ impl Vm {
         }
         qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         let mut child = qemu.spawn().expect("qemu-system-x86 is installed");
+        // The monitor's file is there a moment before it takes connections.
+        let is_listening = || std::os::unix::net::UnixStream::connect(folder.path().join("monitor")).is_ok();
+        until(|| is_listening() || child.try_wait().unwrap().is_some()).await;
         Self { console: BufReader::new(child.stdout.take().unwrap()), child, folder }
     }
 
@@ -96,7 +99,6 @@ impl Vm {
     }
 
     pub async fn monitor(&self, command: &str) -> String {
-        until(|| self.folder.path().join("monitor").exists()).await;
         self.try_monitor(command).await.expect("QEMU has ended")
     }
 
