@@ -459,6 +459,9 @@ fn a_paused_node_serves_its_vm_no_more_once_a_namesake_has() {
             assert!(cluster.log(1).contains("on a copy of its folder"));
         }
         assert!(cluster.try_connect(1, &export).is_err(), "the old VM got in again");
+        if !from_backup {
+            assert!(cluster.await_exit(1).success());
+        }
         assert_same(&new.read_all(), &image, "vm");
     }
 }
