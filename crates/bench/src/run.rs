@@ -175,12 +175,9 @@ impl Run<'_> {
 
     fn warm_up_start(&self, window: Window) -> Instant {
         let planned = window.start.checked_sub(self.plan.warm_up).unwrap_or(window.start);
-        // Recorded guests must agree on the time, for a seed to decide which of their surges meet.
-        if matches!(self.plan.pace, Pace::Host { .. }) {
-            planned.max(self.ready)
-        } else {
-            planned.max(Instant::now())
-        }
+        // Not from when this thread got going, or what fell due before then would never be offered. Recorded guests
+        // must also agree on the time, for a seed to decide which of their surges meet.
+        planned.max(self.ready)
     }
 
     fn original(&self, index: usize) -> Option<Original> {

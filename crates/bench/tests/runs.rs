@@ -1,5 +1,8 @@
 //! Whole runs against Kelpie's NBD and vhost-user servers over disks in memory, some of which misbehave.
 
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -64,7 +67,25 @@ async fn with_both_servers(test: impl AsyncFnOnce(Rc<RamDisk>, Plan, Plan)) {
 }
 
 async fn run(plan: Plan) -> Report {
-    spawn_blocking(move || kelpie_bench::run(&plan)).await.unwrap().unwrap()
+    let run = move || {
+        let uris: Vec<_> = plan.uris.iter().map(ToString::to_string).collect();
+        uris.iter().filter_map(|uri| uri.strip_prefix("vhost-user:")).for_each(await_free);
+        kelpie_bench::run(&plan)
+    };
+    spawn_blocking(run).await.unwrap().unwrap()
+}
+
+/// A vhost-user socket refuses a client until it has seen the last one leave.
+fn await_free(socket: &str) {
+    let get_features = [1_u32, 1, 0].map(u32::to_ne_bytes);
+    let visit = || {
+        let mut stream = UnixStream::connect(socket).unwrap();
+        stream.write_all(get_features.as_flattened())?;
+        stream.read_exact(&mut [0; 20])?;
+        stream.shutdown(Shutdown::Write)?;
+        stream.read(&mut [0])
+    };
+    while visit().is_err() {}
 }
 
 fn assert_void(report: &Report, why: &str) {
@@ -82,6 +103,21 @@ async fn every_mix_passes_on_an_honest_server() {
             let report = run(plan).await;
             assert_eq!(report.void, None, "{name}");
             assert!(report.before.read.count() + report.before.write.count() > 300, "{name}");
+        }
+    })
+    .await;
+}
+
+/// No two runs' threads take equally long to start, and at this rate that would show.
+#[tokio::test]
+async fn an_open_loop_offers_the_same_requests_however_late_its_threads_start() {
+    with_server(async |_, plan| {
+        let pace = Pace::Open { rate: 500_000.0, disk_skew: 1.1, burst_max: 1 };
+        let plan = Plan { pace, mix: Mix::Read, duration: Duration::from_millis(5), ..plan };
+        let offered = run(plan.clone()).await.totals.ios;
+        assert!(offered > 2000, "{offered}");
+        for _ in 0..3 {
+            assert_eq!(run(plan.clone()).await.totals.ios, offered);
         }
     })
     .await;
@@ -120,8 +156,10 @@ async fn requests_beyond_a_stalled_disks_depth_can_be_dropped() {
     with_server(async |disk, plan| {
         let plan = Plan { uris: plan.uris[..1].into(), mix: Mix::Read, ..plan };
         let offered = run(plan.clone()).await.totals.ios;
+        let calls_before = disk.calls().len();
         disk.hold(EVERYWHERE);
         let stall = async {
+            disk.until_calls(|calls| calls.len() > calls_before).await;
             tokio::time::sleep(Duration::from_millis(1500)).await;
             disk.hold(0..0);
         };
@@ -168,6 +206,8 @@ async fn vhost_user_reads_what_nbd_wrote_and_notices_wrong_data_and_errors() {
         assert_eq!(run(Plan { mix: Mix::Mixed, ..vhost.clone() }).await.void, None);
         assert_eq!(run(Plan { mix: Mix::SeqRead, contents: Contents::Prefilled, ..nbd }).await.void, None);
 
+        // The first wrong answer ends these. A closed loop that began late might otherwise make no request.
+        let vhost = Plan { duration: Duration::from_secs(30), ..vhost };
         disk.store(8200, b"?");
         assert_void(&run(Plan { mix: Mix::SeqRead, ..vhost.clone() }).await, "wrong answer at byte 8192");
         disk.fail(EVERYWHERE, kelpie_front::IoError::Fenced);
