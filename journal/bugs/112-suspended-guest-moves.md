@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a vhost-user guest loses cached writes, is saved while it is suspended, and is restored after its disk has been given a new reservation, its `fsync` succeeds over the lost writes. After a loss, discard any saved state of the VM, as `disk show` advises.
+Known issue: if a vhost-user guest loses cached writes, is saved while it is suspended, and is restored after `kelpie disk attach --force`, its `fsync` succeeds over the lost writes. After a loss, discard any saved state of the VM, as `disk show` and `disk attach` advise.
 
 ## How it showed
 
@@ -19,18 +19,26 @@ Nothing that QEMU sends tells the two apart, so there is no guest that is provab
 and whose mark a successful flush has set. After a loss the reservation gives errors to every QEMU. The log and `disk show` advise: stop the VM, discard any saved state of it, and boot it after `attach --force`.
 The special case for a change of node is gone.
 
+A `detach` used to end the loss too, so a scheduler that detaches at a save and attaches at a restore never saw that advice. Now the disk's log remembers that its last reservation served a vhost-user device,
+and ended with writes lost or still cached (`inode/meta.rs`). Until an `attach --force`, any other `attach` is refused, with the advice.
+
 ## What is left
 
-A new reservation is taken as the operator's word that the guest boots afresh. A suspended guest that is restored into one can't be told from one that boots, and that breaks promise R6.
-It needs no `--force`: a scheduler that detaches at a save and attaches at a restore never sees the advice.
+`--force` is taken as the operator's word that the guest boots afresh. A suspended guest that is restored in spite of that, or under the disk's bare name, can't be told from one that boots, and that breaks promise R6.
 
-The node can't refuse the save either, since QEMU sends nothing for a device that is stopped. And it must serve some guest again after a loss, which has then sent [the same messages](205-reboot-does-not-end-a-loss.md#cause) as this one.
-So no node can close this alone. It could only ask for a plainer word from the operator, by refusing an `attach` without `--force` after a loss, which hasn't been tried.
+No node can close this. Take two histories that are the same up to the forced `attach`: a guest loses a write, suspends and is saved. In one the saved state is then discarded and a guest boots, and in the other it is restored.
+
+- The node can't prevent the save, or learn of it, since QEMU sends nothing for a device that is stopped.
+- Afterwards it hears [the same messages](205-reboot-does-not-end-a-loss.md#cause) in both. Nothing that it gave the first guest need come back: a reset clears the rings, the features and the in-flight records.
+- So it answers the flush in both, or in neither. In neither, the disk could never be used again.
+
+Offering a new feature bit after each loss was thought through, since Linux on waking asks for the features that it had before. But the specification lets a driver that wakes read them afresh, and one that boots ignore any, so that would prove nothing.
 
 ## Cost
 
 Availability: after a loss, or a crash of the node within about a second of a cached write, a vhost-user VM needs a command before it can boot. That includes a crash of its whole host.
-Promise D23 said that a reboot was enough. It gives way to P2, which is [bug 205](205-reboot-does-not-end-a-loss.md). Protocol: one refusal fewer.
+Promise D23 said that a reboot was enough. It gives way to P2, which is [bug 205](205-reboot-does-not-end-a-loss.md). A plain `attach` is also refused after a forced `detach` of such a VM within a second of a cached write.
+Protocol: one refusal fewer, and one more. Format: two flags in checkpoints.
 
 ## Tests
 
@@ -39,6 +47,9 @@ With real guests: `migrating_does_not_hide_a_loss_from_a_vhost_guest_that_is_sus
 
 The audit counted errors for a booting vhost-user guest as a refusal of its own disk. It now excuses them on a `writeback` disk whose node was harmed after its VM had sent a write that could be cached.
 The audit's scheduler then replaces that VM with `attach --force`, and its successor's reads are checked as any others are.
+
+`after_a_vhost_guest_has_lost_writes_only_a_forced_attach_reserves_its_disk` checks the refusal in the simulator, with a clean end and NBD as controls. The second real-guest test above now ends with it too, and fails there without the fix.
+The audit allows that refusal only with its advice, after a vhost-user VM that had sent a write that could be cached, and whose node was then harmed or whose `detach` was forced (`an_attach_needs_force_only_if_a_vhost_guest_may_have_lost_cached_writes`).
 
 `a_loss_follows_a_guest_that_is_saved_while_it_is_suspended_even_into_a_new_reservation` is expected to fail.
 

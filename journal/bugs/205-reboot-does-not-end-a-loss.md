@@ -17,7 +17,7 @@ Each makes the device, asks for its size, and starts unused rings. Then each gue
 ## What was tried
 
 Two narrower rules were tried, and each let a real guest's `fsync` succeed over a lost write: taking a reset for a reboot (bug 28), and taking a new QEMU for one (bug 112).
-Firmware often reads a disk at a boot, and not at a waking. But a guest that wakes may make the same reads, so that proves nothing.
+Firmware often reads a disk at a boot, and not at a waking. But a guest that wakes may make the same reads, so that proves nothing. Nor would [a feature bit](112-suspended-guest-moves.md#what-is-left) that changed with each loss.
 
 ## Cost
 

@@ -267,6 +267,12 @@ impl Command {
         self.exits.iter().all(|exit| *exit == Some(1))
     }
 
+    /// It was last refused because a VM may have been saved without its cached writes.
+    pub fn is_told_to_force(&self) -> bool {
+        self.exits.last() == Some(&Some(1))
+            && self.said.contains("discard any saved state of it, and add --force")
+    }
+
     pub fn done(&self) -> bool {
         self.exits.last() == Some(&Some(0))
     }

@@ -145,6 +145,11 @@ pub enum Refusal {
     Reserved { node: String },
     #[error("the disk is not reserved; `kelpie disk attach` reserves it")]
     NotReserved,
+    #[error(
+        "the disk's last VM may have lost cached writes, and wouldn't know if it were restored; discard any saved \
+         state of it, and add --force"
+    )]
+    UnconfirmedLoss,
     #[error("the disk is already migrating from node {from} to node {to}; detach one of them first")]
     Migrating { from: String, to: String },
     #[error("that export has been ended, or is not served at this node")]

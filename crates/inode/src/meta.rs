@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_front::{CacheMode, DeviceState, Limits, Refusal};
+use kelpie_front::{CacheMode, DeviceChange, DeviceState, Limits, Refusal};
 use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,9 @@ pub struct Meta {
     pub reservation: Option<Reservation>,
     /// It outlasts a reservation, so that a saved VM can be restored on another host.
     pub device: DeviceState,
+    /// The last reservation was detached after its vhost-user guest may have lost writes. That guest may have been saved,
+    /// and would look like one that boots. So only a forced `attach` makes another.
+    pub has_unconfirmed_loss: bool,
     pub recent: Recent,
     pub deleted: bool,
     /// It has had objects of its own.
@@ -107,6 +110,7 @@ impl Meta {
             attached: None,
             reservation: None,
             device: DeviceState::default(),
+            has_unconfirmed_loss: false,
             recent: Recent::default(),
             deleted: false,
             written: false,
@@ -206,6 +210,11 @@ impl Meta {
             Action::Rollback { .. } | Action::Delete { .. } if let Some(held) = &self.reservation => {
                 return Err(held.refusal());
             }
+            Action::Reservation(ReservationChange::Attach(application))
+                if self.has_unconfirmed_loss && !application.force =>
+            {
+                return Err(Refusal::UnconfirmedLoss);
+            }
             Action::Reservation(change) if change.vet(self.reservation.as_ref())? == Verdict::AlreadyDone => {
                 return Ok(Verdict::AlreadyDone);
             }
@@ -295,6 +304,14 @@ impl Meta {
         }
     }
 
+    /// Whether a vhost-user guest might be left believing in lost writes, if the reservation ended now.
+    fn may_owe_device_writes(&self) -> bool {
+        let may_owe_writes = self.attached.is_some_and(|attached| attached.unflushed_since.is_some());
+        self.reservation
+            .as_ref()
+            .is_some_and(|held| held.has_served_device && (held.writes_lost || may_owe_writes))
+    }
+
     /// Ends the attachment unless it has the right to the disk under `reservation`.
     fn set_reservation(&mut self, reservation: Option<Reservation>) {
         let token = |reservation: &Option<Reservation>| reservation.as_ref().map(|held| held.token);
@@ -379,11 +396,18 @@ impl Meta {
             }
             Action::HoldsRecovered => self.salvaged.iter_mut().for_each(|it| it.may_lack_holds = false),
             Action::Reservation(change) => {
-                self.set_reservation(change.apply(self.reservation.clone(), position));
+                let reservation = change.apply(self.reservation.clone(), position);
+                self.has_unconfirmed_loss = reservation.is_none() && self.may_owe_device_writes();
+                self.set_reservation(reservation);
                 self.device
                     .note_parts(&self.reserved_at(), matches!(change, ReservationChange::Detach { .. }));
             }
-            Action::Device(record) => self.device.apply(record),
+            Action::Device(record) => {
+                self.device.apply(record);
+                if let (Some(reservation), DeviceChange::Start(..)) = (&mut self.reservation, record.change) {
+                    reservation.has_served_device = true;
+                }
+            }
             Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }

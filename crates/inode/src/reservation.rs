@@ -22,6 +22,8 @@ pub struct Reservation {
     pub parts: Vec<Part>,
     /// An attachment ended while it may have had writes that were answered and not saved.
     pub writes_lost: bool,
+    /// A vhost-user device has been let in. Its guest can be saved without its node being asked.
+    pub has_served_device: bool,
     /// The part that the VM's newest write came through.
     pub last_writer: Option<Position>,
 }
@@ -180,6 +182,7 @@ impl ReservationChange {
                     outage: OutagePolicy::default(),
                     parts: Vec::new(),
                     writes_lost: false,
+                    has_served_device: false,
                     last_writer: None,
                 });
                 reservation.outage = application.outage.unwrap_or(reservation.outage);

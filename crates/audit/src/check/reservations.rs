@@ -1,10 +1,11 @@
 //! The rules about who may open a reserved disk. Unlike those for bare names, most hold through any fault.
 
-use super::index::Index;
+use super::index::{Index, Session};
 use super::report::{Report, Rule, seconds};
 use super::service::SLACK;
 use crate::history::{
-    Admission, Attach, FaultKind, Front, Id, Kind, Micros, NEVER, Part, Request, SECOND, Span, Target, Volume,
+    Admission, Attach, Command, FaultKind, Front, Id, Kind, Micros, NEVER, Part, Request, SECOND, Span,
+    Target, Volume,
 };
 
 /// How long after the last cached write its gateway records that all are saved.
@@ -59,12 +60,37 @@ pub fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     }
 }
 
+/// Whether the command is a `disk attach` that was told to add `--force`, and the disk's last VM gives cause for that:
+/// it used vhost-user, and may have lost a cached write, to a fault or to a forced detach.
+pub fn needs_force(index: &Index, command: &Command) -> bool {
+    let is_forced = |command: &Command| command.line.contains(" --force");
+    let name = command.line.strip_prefix("disk attach ").and_then(|rest| rest.split(' ').next());
+    let Some(name) = name.filter(|_| command.is_told_to_force() && !is_forced(command)) else { return false };
+    let now = command.span.start;
+    let parts = index.parts.values().map(|term| term.part);
+    let earlier = parts.filter(|part| index.volumes[&part.volume].name == name && part.span.end <= now);
+    let Some(last) = earlier.max_by_key(|part| part.span.start) else { return false };
+
+    let was_forced_off = index.commands.iter().any(|other| {
+        let is_since = (last.span.start..=now).contains(&other.span.start);
+        is_since && is_forced(other) && other.line.starts_with(&format!("disk detach {name} "))
+    });
+    let mut requests = sessions_of_reservation(index, last.id).flat_map(|session| &session.requests);
+    let has_cached =
+        index.volumes[&last.volume].writeback && requests.any(|it| it.op.changes_data() && !it.op.fua);
+    sessions_of_reservation(index, last.id).any(|session| session.attach.front == Front::Vhost)
+        && ((has_cached && was_forced_off) || may_have_lost_a_write(index, last.id, now))
+}
+
+fn sessions_of_reservation<'a>(index: &'a Index, part: Id) -> impl Iterator<Item = &'a Session<'a>> {
+    let Part { reservation, volume, .. } = *index.parts[&part].part;
+    let is_ours = move |part: Id| index.parts[&part].part.reservation == reservation;
+    index.sessions_on(Target::Volume(volume)).filter(move |session| session.attach.part.is_some_and(is_ours))
+}
+
 /// Whether by `time` a node of the reservation was harmed while its log could still show cached writes (bug 205).
 fn may_have_lost_a_write(index: &Index, part: Id, time: Micros) -> bool {
-    let Part { reservation, volume, .. } = *index.parts[&part].part;
-    let is_ours = |part: Id| index.parts[&part].part.reservation == reservation;
-    let sessions = index.sessions_on(Target::Volume(volume));
-    let ours = sessions.filter(|it| it.attach.part.is_some_and(is_ours));
+    let (volume, ours) = (index.parts[&part].part.volume, sessions_of_reservation(index, part));
     let requests: Vec<_> = ours.flat_map(|it| it.requests.iter().copied()).collect();
     let flushes: Vec<_> = requests.iter().copied().filter(|it| it.op.kind == Kind::Flush).collect();
     let mut cached = requests.iter().filter(|it| it.op.changes_data() && !it.op.fua && it.span.start <= time);

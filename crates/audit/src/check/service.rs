@@ -261,6 +261,7 @@ fn check_command(index: &Index, command: &Command, report: &mut Report) {
         && reserved.is_none()
         && !command.done()
         && command.took_effect != Some(true)
+        && !reservations::needs_force(index, command)
     {
         "nothing stood in its way"
     } else {

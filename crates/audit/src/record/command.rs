@@ -102,7 +102,7 @@ impl Recorder {
             let refusals = command.exits.iter().filter(|exit| **exit == Some(1)).count();
             if command.done() {
                 break (Verdict::Done(command.span), output);
-            } else if refusals >= REFUSALS || self.out_of_time() {
+            } else if refusals >= REFUSALS || command.is_told_to_force() || self.out_of_time() {
                 break (if command.refused() { Verdict::Refused } else { Verdict::Unknown }, output);
             }
             sleep_ms(400);

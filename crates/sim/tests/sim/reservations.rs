@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, Error, GuestSocket, IoError, Limits, Listeners,
-    OutagePolicy, Protocol, Refusal, ReservationCommand,
+    CacheMode, ClusterCommand, Control, DeviceChange, DeviceRun, DiskCommand, Error, Exports, GuestSocket,
+    IoError, Limits, Listeners, Origin, OutagePolicy, Protocol, Refusal, ReservationCommand,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -127,6 +127,85 @@ fn a_write_that_was_in_doubt_when_the_log_moved_lands_only_once() {
 #[test]
 fn a_lost_cached_write_is_hidden_from_nobody_who_may_rely_on_it() {
     cached_write_dies_with_its_gateway();
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    /// The VM leaves, and its node saves its writes.
+    Clean,
+    /// Its node dies with a cached write, and is back before the detach.
+    LossKnown,
+    /// The same, but it is the detach that gives the write up.
+    LossByDetach,
+}
+
+/// A vhost-user guest that was saved while suspended can't be told from one that boots, so the operator has to say.
+#[test]
+fn after_a_vhost_guest_has_lost_writes_only_a_forced_attach_reserves_its_disk() {
+    for ending in [Ending::Clean, Ending::LossKnown, Ending::LossByDetach] {
+        for is_vhost in [true, false] {
+            Cluster::simulate(1, Layout::of(7), async |cluster| {
+                end_vm_and_attach(&cluster, ending, is_vhost).await
+            });
+        }
+    }
+}
+
+async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
+    let (export, guest) = start_vm(cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+    if is_vhost {
+        let (export, boot) =
+            (export.clone(), DeviceChange::Start(DeviceRun { device: 1, number: 1 }, Origin::Boot));
+        cluster
+            .server(0)
+            .call(async move |node| node.change_device(&export, boot).await)
+            .await
+            .unwrap()
+            .unwrap();
+    }
+    guest.write(SLOT, block(1)).await.unwrap();
+    if ending == Ending::Clean {
+        drop(guest);
+    } else {
+        isolate_after(cluster, 0, write_block(&guest, 0, 2)).await;
+    }
+    if ending == Ending::LossKnown {
+        restart(cluster, 0).await;
+        assert_eq!(cluster.server(0).open(&export).await.unwrap().flush().await, Err(IoError::WritesLost));
+    }
+    // n0 may be cut off.
+    let through_n1 = async |command| {
+        let server = cluster.server(1);
+        server.call(async |node| node.reserve("vm", command, node.ticket("vm").await?).await).await.unwrap()
+    };
+    let force = ending == Ending::LossByDetach;
+    through_n1(ReservationCommand::Detach { node: "n0".into(), force }).await.unwrap();
+
+    let attach_at_n1 = async |force| {
+        let (node, owner, socket, outage) = ("n1".into(), Some("uuid".into()), None, None);
+        through_n1(ReservationCommand::Attach { node, owner, socket, outage, force }).await
+    };
+    let needs_force = is_vhost && ending != Ending::Clean;
+    if needs_force {
+        // Neither time nor a repeated detach makes the disk forget.
+        for _ in 0..2 {
+            let refusal = attach_at_n1(false).await.err();
+            assert_eq!(
+                refusal,
+                Some(Refusal::UnconfirmedLoss.into()),
+                "{ending:?}: a saved guest could be deceived"
+            );
+            through_n1(detach(0)).await.unwrap();
+            cluster.sleep(secs(120)).await;
+        }
+    }
+    let guest =
+        cluster.server(1).open(&attach_at_n1(needs_force).await.unwrap().unwrap().export).await.unwrap();
+    assert_eq!(read_number(&guest, 0).await, 1);
+    guest.flush().await.unwrap();
+    drop(guest);
+    through_n1(detach(1)).await.unwrap();
+    attach_at_n1(false).await.expect("the loss has been confirmed");
 }
 
 pub fn cached_write_dies_with_its_gateway() {

@@ -1,6 +1,7 @@
 //! Reserved disks: who may open them, and what a VM is owed across its connections.
 
 use super::*;
+use crate::check::index::Index;
 use crate::sector::Value::Zero;
 
 const RESERVATION: Id = 1000;
@@ -136,6 +137,45 @@ fn nor_once_a_flush_or_a_quiet_second_has_saved_them() {
         let Some(Event::Attach(attach)) = story.events.last_mut() else { unreachable!() };
         attach.front = Front::Vhost;
         if allowed { story.passes() } else { story.breaks(Rule::Takeover) }
+    }
+}
+
+#[test]
+fn an_attach_needs_force_only_if_a_vhost_guest_may_have_lost_cached_writes() {
+    const ADVICE: &str = "discard any saved state of it, and add --force";
+    let cases = [
+        (Front::Vhost, true, true, Some(FaultKind::Kill), "", ADVICE, true),
+        (Front::Vhost, true, true, None, " --force", ADVICE, true),
+        (Front::Vhost, true, true, None, "", ADVICE, false),
+        (Front::Vhost, true, true, Some(FaultKind::Stop), "", ADVICE, false),
+        (Front::Vhost, true, true, Some(FaultKind::Kill), " --force", "no", false),
+        (Front::Vhost, true, false, Some(FaultKind::Kill), " --force", ADVICE, false),
+        (Front::Vhost, false, true, Some(FaultKind::Kill), " --force", ADVICE, false),
+        (Front::Nbd, true, true, Some(FaultKind::Kill), " --force", ADVICE, false),
+    ];
+    for (front, writeback, has_written, fault, flags, said, allowed) in cases {
+        let (mut story, part) = reserved(writeback, false);
+        let session = story.open(part, "n0", 1);
+        let Some(Event::Attach(attach)) = story.events.last_mut() else { unreachable!() };
+        attach.front = front;
+        if has_written {
+            story.write(session, 1, 1);
+        }
+        story.detach(session, 1, Ending::ByClient);
+        if let Some(fault) = fault {
+            story.fault(fault, "n0", span(2, 3)).events.push(Event::Healthy(30 * SECOND));
+        }
+        story.end_part(part, span(100, 100), true);
+        let name = Index::new(&story.events).volumes[&story.volume].name.clone();
+        let commands = [
+            (format!("disk detach {name} --node n0{flags}"), 100, 0),
+            (format!("disk attach {name} --node n1"), 200, 1),
+        ];
+        story.events.extend(commands.map(|(line, at, exit)| {
+            let (span, exits, said) = (span(at, at), vec![Some(exit)], said.into());
+            Event::Command(Command { line, span, exits, took_effect: None, despite: None, said })
+        }));
+        if allowed { story.passes() } else { story.breaks(Rule::Command) }
     }
 }
 

@@ -258,7 +258,19 @@ fn a_reserved_vhost_guest_that_has_lost_writes_gets_errors_until_it_boots_in_a_n
     lose_writes(&mut cluster, Vhost, &vm);
     drop(vm);
     cluster.revive(&[GATEWAY]);
-    assert_eq!(boot_as_advised(&cluster, &disk).run(sum), saved);
+    let vm = boot_as_advised(&cluster, &disk);
+    assert_eq!(vm.run(sum), saved);
+
+    // A scheduler that detaches a VM's disk when it saves it, and attaches it for the restore, is told too.
+    lose_writes(&mut cluster, Vhost, &vm);
+    drop(vm);
+    cluster.revive(&[GATEWAY]);
+    cluster.run("disk detach vm --node n0 --force");
+    cluster
+        .try_run("disk attach vm --node n1")
+        .exits(1)
+        .says("discard any saved state of it, and add --force");
+    assert_eq!(Vm::boot(&Vhost.attach(&cluster, 1, "--force")).run(sum), saved);
 }
 
 #[test]
