@@ -4,7 +4,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Lost or wrong data
 
-- A full file system might tear the note of who has used a VM's socket (bug 27). By reading it can: `Note::store` overwrites in place, and `load` takes a torn note for none. Growing the file first would prevent that.
+- The note of who has used a VM's socket is overwritten in place, and a torn one is taken for none (bug 298). One of more than a page, which takes some twenty clients, might still be torn by a kill between its pages, or on a full filesystem that copies on write.
 - A writer that was paused while its log moved away may wake once the same set is right again, and date its old roster anew before it learns that it is deposed (bug 148). Keepers that missed the move would store that, and with two more rollbacks it would get round bug 127's rule.
 - A voter of three that was restored from a snapshot of its volume may be able to remove the other two without `--yes`. And removing the two paused keepers of bug 241's case may pass as harmless.
 - A node whose front end's listener fails exits without saving cached writes. `kelpie down`, and a node that was removed, still give them up after a time, and say so (bug 141).
@@ -15,7 +15,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - An evacuation whose destinations fill may stall as in bug 220. And `rebuild_dirty_map` marks staged blocks that were fetched as absent again, so reads may wait for a checkpoint that has no room (bug 47).
 - After a second forced epoch that missed the first, a roster may have a higher number than the cluster's epoch. Its log then wouldn't move until the numbers had caught up (bug 148).
 - A vhost-user destination serves a disk's waiting requests once that disk has arrived, even while another disk of the VM holds the guest. If one was a write, the guest can't be resumed at its source either (bug 207).
-- Any connection to a VM's socket in the 3 s after its node's restart clears the note of a tether, so a QEMU that is blocked would go unreported (bug 25).
 - A node that returns from being out may draw a log that it never kept onto itself, by its old epoch. A power cut before the roster is dated again would then need `accept-loss` (bug 148).
 - A needed voter whose drive hangs between a round's probe and its next step says for ever that it is saving. From the code, the step is then repeated without end, and no operator's order gets a round of its own until that node is stopped.
 - One block map that was unreadable on all three homes stalled all three nodes, and so a cluster of five. It was seen once, in a test that wasn't kept.

@@ -38,4 +38,4 @@ All three failed without the fix. In the original case the old process is now re
 
 ## Attack
 
-A review read the rule for reused ids and namespaces, a reboot of the host, and clients with no id, and found no way round it. Nothing was run. One suspicion remains: the note is rewritten in place, so a full filesystem might tear it, and a torn note is taken for none.
+A review read the rule for reused ids and namespaces, a reboot of the host, and clients with no id, and found no way round it. Nothing was run. It suspected that a full filesystem could tear the note, which is [bug 298](298-full-filesystem-tears-a-note.md).

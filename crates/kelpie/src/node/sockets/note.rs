@@ -93,6 +93,24 @@ impl Note {
         others.any(|client| client.process.zip(process).is_none_or(|(bound, process)| bound.may_be(process)))
     }
 
+    /// A process that connects has no tether. Another's is forgotten only if it may be the same process.
+    pub fn add_connection(&mut self, client: Client) {
+        let may_be_same =
+            |other: &Client| other.process.zip(client.process).is_none_or(|(one, other)| one.may_be(other));
+        let earlier =
+            self.clients.iter_mut().filter(|other| other.connection.is_none() && may_be_same(other));
+        earlier.for_each(|other| other.is_tethered = false);
+        self.clients.push(client);
+    }
+
+    /// A QEMU that is given a tether has taken the place of any that an earlier process of this node left blocked.
+    pub fn set_tether(&mut self, connection: u64, is_tethered: bool) {
+        assert!(self.clients.iter().any(|client| client.connection == Some(connection)), "it was noted");
+        for client in &mut self.clients {
+            client.is_tethered = is_tethered && client.connection == Some(connection);
+        }
+    }
+
     /// A process keeps one entry for each export that it has had, which tells how it last left.
     pub fn end_connection(&mut self, connection: u64, departure: Departure) {
         let own = self.clients.iter().position(|client| client.connection == Some(connection));
@@ -112,12 +130,19 @@ impl Note {
         if self.service.is_none() && self.clients.is_empty() {
             return remove_if_present(&note_path(socket));
         }
-        // In place, because replacing a file makes some filesystems wait for the drive.
         let (file, text) =
             (open(socket, File::options().write(true).create(true))?, serde_json::to_vec(self)?);
-        file.write_all_at(&text, 0)?;
+        overwrite(&file, file.metadata()?.len() as usize, &text)?;
         file.set_len(text.len() as u64)
     }
+}
+
+/// In place, because replacing a file makes some filesystems wait for the drive, and a full one would refuse it.
+fn overwrite(file: &impl FileExt, old_length: usize, text: &[u8]) -> io::Result<()> {
+    // The end comes first. If there is no room for that, the old note is whole, and `load` ignores what follows it.
+    let (start, end) = text.split_at(old_length.min(text.len()));
+    file.write_all_at(end, start.len() as u64)?;
+    file.write_all_at(start, 0)
 }
 
 /// Refuses whatever another user may have put there.
@@ -132,4 +157,35 @@ fn open(socket: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
 pub fn remove_if_present(path: &Path) -> io::Result<()> {
     fs::remove_file(path)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// A file on a full filesystem, which takes a write as far as its last block reaches.
+    struct Block(RefCell<[u8; 8]>);
+
+    impl FileExt for Block {
+        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<usize> {
+            unreachable!("it is only written")
+        }
+
+        fn write_at(&self, mut bytes: &[u8], offset: u64) -> io::Result<usize> {
+            io::Read::read(&mut bytes, &mut self.0.borrow_mut()[offset as usize..])
+        }
+    }
+
+    #[test]
+    fn a_note_that_has_no_room_to_grow_is_left_whole() {
+        let file = Block(RefCell::default());
+        for (old_length, text) in [(0, "one"), (3, "another"), (7, "kept")] {
+            overwrite(&file, old_length, text.as_bytes()).unwrap();
+            assert!(file.0.borrow().starts_with(text.as_bytes()));
+        }
+        overwrite(&file, 4, b"far too long").unwrap_err();
+        assert!(file.0.borrow().starts_with(b"kept"), "the note is torn");
+    }
 }

@@ -222,14 +222,7 @@ impl Socket {
             has_finished: false,
             is_tethered: false,
         };
-        let noted = self.change_note(|note| {
-            // Either that QEMU was let go just in time, or another has taken its place.
-            note.clients
-                .iter_mut()
-                .filter(|it| it.connection.is_none())
-                .for_each(|it| it.is_tethered = false);
-            note.clients.push(client);
-        });
+        let noted = self.change_note(|note| note.add_connection(client));
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
         Ok(Admission { connection, doubt })
     }
@@ -247,13 +240,8 @@ impl Socket {
             Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export, needs_secret).await,
             Protocol::Vhost => {
                 let socket = self.clone();
-                let note_tether = move |is_tethered| {
-                    socket.change_note(|note| {
-                        let own =
-                            note.clients.iter_mut().find(|client| client.connection == Some(connection));
-                        own.expect("it was noted").is_tethered = is_tethered;
-                    })
-                };
+                let note_tether =
+                    move |is_tethered| socket.change_note(|note| note.set_tether(connection, is_tethered));
                 let target = kelpie_vhost::Target {
                     name: disk[..].into(),
                     export: export[..].into(),

@@ -1,12 +1,13 @@
 //! Stock QEMU moves a busy guest with a reservation between two nodes, and meets trouble at every step.
 
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use serde_json::json;
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
 use super::vm::Vm;
-use super::{files, start};
+use super::{files, socket_path, start};
 use crate::harness::*;
 
 /// How far a migration has got.
@@ -276,6 +277,17 @@ fn a_guest_that_moves_while_both_nodes_are_away_does_not_run() {
 #[test]
 fn a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised() {
     arrives_while_away(&[1]);
+}
+
+#[test]
+fn a_blocked_qemu_is_reported_even_if_another_process_looks_at_its_socket() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let _source = busy_guest(&cluster, Vhost);
+    let _destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    cluster.kill(&[1]);
+    cluster.spawn(1);
+    eventually("the socket to be back", || UnixStream::connect(socket_path(&cluster, 1)));
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
 }
 
 #[test]
