@@ -14,7 +14,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 - An evacuation whose destinations fill may stall as in bug 220. And `rebuild_dirty_map` marks staged blocks that were fetched as absent again, so reads may wait for a checkpoint that has no room (bug 47).
 - After a second forced epoch that missed the first, a roster may have a higher number than the cluster's epoch. Its log then wouldn't move until the numbers had caught up (bug 148).
-- A vhost-user destination serves a disk's waiting requests once that disk has arrived, even while another disk of the VM holds the guest. If one was a write, the guest can't be resumed at its source either (bug 207).
 - A node that returns from being out may draw a log that it never kept onto itself, by its old epoch. A power cut before the roster is dated again would then need `accept-loss` (bug 148).
 - A needed voter whose drive hangs between a round's probe and its next step says for ever that it is saving. From the code, the step is then repeated without end, and no operator's order gets a round of its own until that node is stopped.
 - One block map that was unreadable on all three homes stalled all three nodes, and so a cluster of five. It was seen once, in a test that wasn't kept.

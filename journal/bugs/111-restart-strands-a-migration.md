@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: over vhost-user, a node can't yet be restarted at every step of a migration, as promised. If the source's node is away when the guest stops, after a crash or a stop that had waited 10 s for that, the guest has to be resumed at the source; its disk is unharmed. The same goes if the destination's node restarts while its QEMU awaits the guest: that QEMU then waits for ever, which `disk show` reports for a reserved disk.
+Known issue: over vhost-user, a node can't yet be restarted at every step of a migration, as promised. If the source's node is away when the guest stops, after a crash or a stop that had waited 10 s for that, the guest has to be resumed at the source; its disk is unharmed. The same goes if the destination's node restarts while its QEMU awaits the guest: that QEMU then waits for ever, which `disk show` reports.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ QEMU finishes a migration without its back end, and leaves behind the in-flight 
 ## Fix
 
 A node that is told to stop first serves on, for up to 10 s, while a guest's pages are being logged, its hand-over is being committed, or a new QEMU may be waiting for its guest (`vhost/moving.rs`). All its other guests are served meanwhile.
-The fix of [bug 54](54-restart-during-a-reboot.md) covers a restart of the destination's node while a bare name's QEMU waits, and lets a stranded guest always be resumed at its source.
+The fix of [bug 54](54-restart-during-a-reboot.md) lets a stranded guest always be resumed at its source.
 
 ## What is left
 
@@ -24,9 +24,7 @@ These follow a crash, or a stop in a migration that lasts longer than the wait.
 | The node is away | The migration | What helps |
 |---|---|---|
 | at the source, when the guest stops or before its hand-over | is stranded, and reported | resuming the guest at the source |
-| at the destination, when a bare name's guest arrives | ends, and with QEMU 7.2 the disk hangs, which is reported | pausing and resuming it |
-| at the destination, at any time after a reserved disk's QEMU has started there | never ends, and is reported ([bug 25](25-migration-forgets-reads.md)) | detaching the destination, and resuming the guest at the source |
-| at the destination, from the moment in which it holds a bare name's guest | never ends | resuming the guest at the source |
+| at the destination, at any time after its QEMU has started there | never ends, and is reported ([bug 25](25-migration-forgets-reads.md)) | detaching the destination, and resuming the guest at the source |
 
 The first can't be served: the pages that the guest lacks are only in the source's QEMU. So this promise gives way to right data.
 
@@ -41,11 +39,11 @@ A clean stop takes up to 10 s longer during a migration, or while a QEMU's devic
 
 `the_sources_node_sees_a_migration_over_vhost_through_before_it_stops` and `the_destinations_node_...` fail without the fix. `a_migration_that_never_ends_does_not_keep_its_node_from_stopping` checks the bound.
 `a_migration_outlives_a_restart_of_the_sources_node_at_its_end` is expected to fail. Its control, `a_migration_outlives_a_restart_of_the_sources_node_before_its_end`, passes.
-`a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits` is expected to fail too, and passes for a bare name.
+`a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits` is expected to fail too.
 `a_migration_over_vhost_survives_a_crash_of_the_source_at_each_step` can meet the first case. It then checks the refusal and its report, resumes the guest at the source, and checks every file.
 `a_migration_outlives_a_crash_of_the_destinations_node_while_that_holds_the_guest` is expected to fail.
 
 ## Attack
 
-A review found that the advice for the third case could fail ([bug 207](207-guest-lost-at-both-ends.md)). It ran the test of a crash at each step with hand-overs delayed by 3 s, which forces the first case, and that passed.
+A review found that the advice for the second case could fail ([bug 207](207-guest-lost-at-both-ends.md)). It ran the test of a crash at each step with hand-overs delayed by 3 s, which forces the first case, and that passed.
 By reading, a hostile guest can make every stop of its node take the whole 10 s, and no more.

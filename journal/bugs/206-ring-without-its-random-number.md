@@ -22,4 +22,4 @@ None. If every entry of every ring has a different head, and there is only one r
 
 ## Tests
 
-`a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` and `a_guest_with_a_snapshot_is_handed_over_whatever_its_ring_holds` each try three rings, and fail without the fix.
+`a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` tries three rings, and fails without the fix. A snapshot's guest is [no longer handed over](113-snapshot-blocks-migration.md) at all.

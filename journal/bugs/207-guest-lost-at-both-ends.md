@@ -27,4 +27,4 @@ Format: a new field in checkpoints. The destination must be detached before the 
 
 ## Attack
 
-A review read the conditions on which the source's device is let in again, and found no way for that to follow a write. It ran nothing new. What may happen to a VM with two disks is among [the leads](../leads.md).
+A review read the conditions on which the source's device is let in again, and found no way for that to follow a write. It ran nothing new. A VM with two disks may still be unable to go back, which is [bug 297](297-held-guest-writes-another-disk.md).

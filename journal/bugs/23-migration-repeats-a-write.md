@@ -33,7 +33,7 @@ The guest doesn't run meanwhile: see [bug 25](25-migration-forgets-reads.md).
 ## Tests
 
 In `vhost/tests/vhost/migration.rs`, whose driver now reconnects and migrates as QEMU 7.2 does: `a_migration_that_ends_while_the_sources_node_is_away_runs_no_request_again`, `a_saved_guest_is_restored_unless_it_has_been_served_since` and
-`a_guest_with_a_snapshot_is_not_served_without_a_hand_over_of_its_own`. Each fails without the fix. With real QEMU and nodes: `a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source`.
+what is now `a_guest_that_arrives_with_a_snapshot_all_the_same_is_neither_run_nor_served`. Each fails without the fix. With real QEMU and nodes: `a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source`.
 
 In the original case, with the node stopped or dead, the destination never runs the guest, `disk show` names it, and the block keeps its saved data. With the node back in time the migration finishes, and each request is answered once.
 

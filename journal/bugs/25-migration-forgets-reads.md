@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if the nodes at both ends of a vhost-user migration are away at the moment that it ends, and the VM has no reserved disk that was running when the destination's QEMU started, the guest runs at the destination. It has no disk, but some of its memory may be stale. Kill that QEMU, and resume the guest at the source.
+Known issue: if a vhost-user VM is saved to a file without being paused first, and its node is away both when that save ends and when a restore of it ends, the guest runs. It has no disk, but some of its memory may be stale. Pause a VM before you save it, as `virsh save` does.
 
 ## How it showed
 
@@ -17,11 +17,12 @@ On a hang-up QEMU drops the log of written pages unread, and gives the next sess
 - A log that comes after logging has begun gets all of the guest's memory marked (`vhost/memory.rs`).
 - If the node isn't back by the end, there is no hand-over, and the destination serves nothing ([bug 23](23-migration-repeats-a-write.md)). A hand-over waits until QEMU has cleared the log.
 - Serving nothing wasn't enough. With only that, a guest whose source's node was killed at random ran on at the destination, and failed one of its own checks of its files. So the node now offers the status messages, and holds back its answer to the one that QEMU sends before it runs the guest (`vhost/status.rs`).
-  QEMU before 7.2 doesn't send it.
+  QEMU before 7.2 doesn't send it, so the node hangs up on one that makes its device at a migration's destination, and logs why. That QEMU then fails to start.
 - QEMU also runs the guest if its back end hangs up. So the first bytes of a held answer carry the node's own end of the connection, which QEMU keeps. The connection then outlives the node, and QEMU waits until it is killed.
 - A QEMU that has no connection when its guest arrives asks nobody. So a reserved disk's destination is given the node's end of the connection already as it makes its device (`vhost/tether.rs`).
-  QEMU drops that when it is sent the in-flight records, so a second copy waits on its socket for notices until the start is over. Only a QEMU whose source's device is running gets one, and never a guest that has been let in.
+  QEMU drops that when it is sent the in-flight records, so a second copy waits on its socket for notices until the start is over. Every QEMU that makes its device at a destination gets one, even if the guest is paused, rebooting or yet to use its disk, since it may run before it leaves. A guest that has been let in never has one.
   If the device is still stopped when the source is detached, the node hangs up, so that a VM that stays paused isn't lost to a later restart.
+- A bare name or a snapshot [can't be tethered](#what-was-tried), so it isn't offered the log of pages, and QEMU refuses to migrate or save its VM (`vhost/config.rs`).
 - An idle guest's rings would look the same at a later hand-over. So each start and stop puts a random number in each used ring, which the hand-over covers.
 
 ## Cost
@@ -30,7 +31,8 @@ After a restart QEMU sends all memory again: 464 MiB in the original case, again
 
 Any restart of the destination's node, from its QEMU's start until the guest has been let in, now fails a reserved disk's migration, with every QEMU ([bug 111](111-restart-strands-a-migration.md)). The node's next process reports it as `stranded_at`.
 A clean stop, after its wait of 10 s, blocks that QEMU at once, so the guest mostly runs on at the source. After a crash the guest is paused from the end of the copying until the operator acts.
-A device that stops in mid-migration and stays stopped is exposed in the same way until the source is detached. QEMU 7.2 then takes the hang-up for a restart ([bug 54](54-restart-during-a-reboot.md)).
+A device that is stopped when its guest arrives, as a paused guest's is, is exposed in the same way until the source is detached. QEMU 7.2 then takes the hang-up for a restart ([bug 54](54-restart-during-a-reboot.md)).
+A VM with a bare name ([bug 295](295-bare-name-blocks-migration.md)) or a snapshot ([bug 113](113-snapshot-blocks-migration.md)) over vhost-user can't be migrated or saved, and none can migrate to a QEMU before 7.2.
 The note beside a socket has a new field.
 
 ## Tests
@@ -40,6 +42,10 @@ The note beside a socket has a new field.
 
 `a_guest_that_moves_while_both_nodes_are_away_does_not_run` failed without the tether. It now also checks the report, follows its advice, migrates again and checks every file.
 `a_stop_of_the_destinations_node_stalls_a_migration_while_the_guest_still_runs_at_the_source`, `a_paused_guest_that_has_migrated_outlives_a_crash_of_its_new_node` and `a_guest_that_is_left_paused_after_its_migration_...` hold its limits.
+
+`a_guest_that_was_paused_when_its_destination_started_does_not_run_there_while_both_nodes_are_away` and `a_bare_names_guest_has_every_answered_write_after_a_crash_and_cannot_migrate` have real guests, and fail without their fixes.
+`migration_is_offered_neither_under_a_bare_name_nor_with_a_snapshot` and `a_qemu_that_cannot_be_held_is_refused_only_at_a_migrations_destination` use the test driver. No real QEMU before 7.2 was tried.
+The audit's own client now asks for the status, as QEMU 7.2 does, or it would be refused too.
 
 In the original case the file is right at the destination if the node is back. If it is away, the guest never runs there, and the file is right when the guest is resumed at the source.
 
@@ -52,14 +58,19 @@ A second review found that many rings got no random number ([bug 206](206-ring-w
 
 A third review attacked the tether. It showed that tethers could pile up unread ([bug 250](250-unread-tethers-pile-up.md)). It read that a wrong report of a stranded guest outlasted that guest's reconnection, with the advice to kill it.
 Any start of the device at that node now withdraws the report (`a_guest_that_is_served_at_its_destination_is_no_longer_reported_as_stranded_there`, a unit test; no real guest was made to show it).
-It read when a tether is tied and cut, and found no way to give one to a guest that has been let in. Two suspicions are among [the leads](../leads.md).
-Both tests of a crash of the destination's node go on as before for bare names. For reserved disks, one now checks the report, its advice and every file, and the other is an expected failure of bug 111, which is the tether's real cost.
+It read when a tether is tied and cut, and found no way to give one to a guest that has been let in. Its two suspicions became [bug 297](297-held-guest-writes-another-disk.md) and [bug 299](299-blocked-qemu-unreported.md).
+Of the two tests of a crash of the destination's node, one now checks the report, its advice and every file, and the other is an expected failure of bug 111, which is the tether's real cost.
+
+## What was tried
+
+Every QEMU of a bare name was given a tether, since nothing tells a destination from one that is about to boot. A real guest then didn't run when it moved with both nodes away. But a guest that was left paused after its migration was lost
+to one clean restart of its node: its QEMU blocked when it was resumed. Without the tether it ran, and met only [bug 54](54-restart-during-a-reboot.md). A reserved disk's is freed when its source is detached, and a bare name has no such word that the migration is over. Nor is there a note by which to report one.
+The same holds for a snapshot, whose log knows even less.
 
 ## What is left
 
-Bare names and snapshots get no tether. Nothing tells their destinations from a QEMU that is about to boot, or from a running VM that is given a disk, which a tether would freeze at the node's next restart. Nor is there a note by which to report one.
-Nor does a QEMU before 7.2, or one that started while the guest was paused or rebooting at the source, if its device starts again in mid-migration.
-Such a guest lacks pages only if both nodes were away, and it can write nothing to its disk. `a_bare_names_guest_that_moves_while_both_nodes_are_away_does_not_run` is expected to fail.
+A QEMU that restores a saved VM looks like one that boots, even with a reservation. A tether for every such QEMU would lose a restored VM that stays paused, just as above. A VM that was paused for its save lacks no pages, so this matters only for one that was saved as it ran.
+`a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run` is expected to fail.
 
 By reading, a QEMU that was let go within 2 s of its node's crash, and takes over 3 s to reconnect, is wrongly reported as stranded until it has.
 

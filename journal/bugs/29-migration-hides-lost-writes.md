@@ -22,7 +22,7 @@ A `writeback` disk is as slow as a `writethrough` one until it is reserved, and 
 
 ## Tests
 
-- `a_bare_names_write_waits_for_the_keepers_drives_even_on_a_writeback_disk`, in the simulator, and `a_bare_names_guest_has_every_answered_write_after_a_crash_and_a_migration`, with a Linux guest. Both fail without the fix.
+- `a_bare_names_write_waits_for_the_keepers_drives_even_on_a_writeback_disk`, in the simulator, and `a_bare_names_guest_has_every_answered_write_after_a_crash_and_cannot_migrate`, with a Linux guest. Both fail without the fix. The second migrated its guest, until [bug 295](295-bare-name-blocks-migration.md).
 - The original case can't be set up any more: the write that it needs answered while the keepers are frozen now waits for them.
 - The simulator's and the audit's checkers now take every answered write under a bare name as saved. The tests of the cache use reservations, and every seed whose disks are all `writeback` has a VM.
 

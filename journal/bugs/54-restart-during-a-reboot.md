@@ -40,8 +40,8 @@ A clean stop takes 10 s longer if one of the node's VMs is paused. Format: a new
 
 ## Tests
 
-`a_guest_that_is_rebooting_outlives_its_nodes_restart`, `a_node_sees_a_vhost_guests_reboot_through_before_it_stops`, `a_bare_names_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits` and `a_log_that_qemu_sent_for_rings_that_never_started_is_forgotten_when_they_stop` fail without the fix.
-`a_vhost_guest_that_is_paused_while_its_node_restarts_is_served_or_else_reported` and `a_bare_names_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised` check the report, follow its advice, and check every file.
+`a_guest_that_is_rebooting_outlives_its_nodes_restart`, `a_node_sees_a_vhost_guests_reboot_through_before_it_stops` and `a_log_that_qemu_sent_for_rings_that_never_started_is_forgotten_when_they_stop` fail without the fix.
+`a_vhost_guest_that_is_paused_while_its_node_restarts_is_served_or_else_reported` checks the report, follows its advice, and checks every file. Two tests of a bare name's migration went when that was [withdrawn](295-bare-name-blocks-migration.md).
 `a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back` is expected to fail.
 In the original case, a clean restart just after the guest's reset, the guest now boots and finds its files.
 

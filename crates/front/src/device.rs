@@ -4,18 +4,10 @@
 //! order, and pages that the node wrote are left behind. Nothing in the guest shows that. So a guest whose rings
 //! are in use is served by another QEMU only on a hand-over in the disk's log. The source's node commits one after a
 //! clean stop of the rings, and any later start voids it. After an arrival, the old QEMU's starts are refused.
-//!
-//! A snapshot has any number of guests, and none can harm another. So its disk's log keeps only their latest hand-overs,
-//! and only one for each QEMU's connection, or a guest could push out the others' by resetting its device.
-
-use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
-
-/// Older ones are forgotten. A migration needs its own for a moment, and a saved VM until it is restored.
-const SNAPSHOT_HAND_OVERS_MAX: usize = 256;
 
 /// What [`DeviceState::stranded_at`] means, and what helps.
 pub const STRANDED_GUEST: &str = "a node was away during its migration, so it could arrive without pages or answers; \
@@ -57,14 +49,6 @@ pub struct Parting {
     pub has_lost_writes: bool,
 }
 
-/// A device at a migration's source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Departing {
-    Running,
-    /// It has been handed over.
-    Stopped,
-}
-
 /// Each is harmless to repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceChange {
@@ -76,11 +60,6 @@ pub enum DeviceChange {
     Strand(DeviceRun),
     /// Tells the operator whether a QEMU is connected that has neither made a handshake nor started the device.
     Silence(bool),
-    /// As `HandOver`, for a guest of one of the disk's snapshots. The digest covers a random number, so it names one stop.
-    /// It takes the place of that device's earlier one.
-    SnapshotHandOver { run: DeviceRun, rings: u64 },
-    /// Changes nothing, but is refused without such a hand-over.
-    SnapshotArrival { rings: u64 },
 }
 
 /// A change as it goes into the log.
@@ -98,8 +77,6 @@ pub struct DeviceState {
     served: Option<Served>,
     /// The device that an arrival has displaced, until the disk is written.
     source: Option<Served>,
-    /// With their rings' digests, oldest first.
-    snapshot_hand_overs: VecDeque<(DeviceRun, u64)>,
     /// The node at which a migrating guest will not be run or served.
     pub stranded_at: Option<String>,
     /// The node at which a QEMU has connected and said nothing.
@@ -119,10 +96,9 @@ impl DeviceState {
         self.served.as_ref().map(|served| served.run)
     }
 
-    /// That one, if it is at this node.
-    pub fn departing_from(&self, node: &str) -> Option<Departing> {
-        let served = self.served.as_ref().filter(|served| served.node == node)?;
-        Some(if served.handed_over.is_some() { Departing::Stopped } else { Departing::Running })
+    /// Whether that one is at this node.
+    pub fn is_at(&self, node: &str) -> bool {
+        self.served.as_ref().is_some_and(|served| served.node == node)
     }
 
     /// The source's guest is now behind its disk.
@@ -178,14 +154,6 @@ impl DeviceState {
             DeviceChange::Strand(run) => {
                 Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
             }
-            DeviceChange::SnapshotHandOver { run, .. } => {
-                let is_as_new = |kept: &DeviceRun| kept.device == run.device && kept.number >= run.number;
-                Ok(!self.snapshot_hand_overs.iter().any(|(kept, _)| is_as_new(kept)))
-            }
-            DeviceChange::SnapshotArrival { rings } => {
-                let is_handed_over = self.snapshot_hand_overs.iter().any(|&(_, kept)| kept == rings);
-                if is_handed_over { Ok(false) } else { Err(Refusal::NotHandedOver) }
-            }
             // The QEMU may have started its device since.
             DeviceChange::Silence(true) if record.seen != self.run() => Err(Refusal::Superseded),
             DeviceChange::Silence(is_silent) => {
@@ -212,14 +180,6 @@ impl DeviceState {
             }
             DeviceChange::Strand(_) => self.stranded_at = Some(node),
             DeviceChange::Silence(is_silent) => self.silent_at = is_silent.then_some(node),
-            DeviceChange::SnapshotHandOver { run, rings } => {
-                self.snapshot_hand_overs.retain(|(kept, _)| kept.device != run.device);
-                if self.snapshot_hand_overs.len() >= SNAPSHOT_HAND_OVERS_MAX {
-                    self.snapshot_hand_overs.pop_front();
-                }
-                self.snapshot_hand_overs.push_back((run, rings));
-            }
-            DeviceChange::SnapshotArrival { .. } => unreachable!("it is vetted as changing nothing"),
         }
     }
 }
@@ -273,28 +233,6 @@ mod tests {
         change(&mut state, "b", Strand(run(9, 0))).unwrap();
         change(&mut state, "b", Start(run(2, 2), Origin::Resume)).unwrap();
         assert_eq!(state.stranded_at, None);
-    }
-
-    #[test]
-    fn only_the_latest_hand_overs_of_snapshots_are_kept() {
-        let (mut state, last) = (booted(), SNAPSHOT_HAND_OVERS_MAX as u64);
-        for rings in 0..=last {
-            change(&mut state, "a", SnapshotHandOver { run: run(rings, 1), rings }).unwrap();
-        }
-        let arrivals =
-            [0, 1, last, last + 1].map(|rings| change(&mut state, "b", SnapshotArrival { rings }).is_ok());
-        assert_eq!(arrivals, [false, true, true, false]);
-        assert_eq!(state.run(), Some(run(1, 1)));
-    }
-
-    #[test]
-    fn a_snapshots_guest_keeps_only_its_latest_hand_over_whatever_their_order() {
-        let mut state = booted();
-        for number in [1, 3, 2] {
-            change(&mut state, "a", SnapshotHandOver { run: run(9, number), rings: number }).unwrap();
-        }
-        let arrivals = [1, 2, 3].map(|rings| change(&mut state, "b", SnapshotArrival { rings }).is_ok());
-        assert_eq!(arrivals, [false, false, true]);
     }
 
     #[test]

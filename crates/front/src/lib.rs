@@ -17,8 +17,7 @@ pub use control::{
     CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket,
 };
 pub use device::{
-    Departing, DeviceChange, DeviceRecord, DeviceRun, DeviceState, Origin, Parting, SILENT_QEMU,
-    STRANDED_GUEST,
+    DeviceChange, DeviceRecord, DeviceRun, DeviceState, Origin, Parting, SILENT_QEMU, STRANDED_GUEST,
 };
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};

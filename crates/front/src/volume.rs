@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{CacheMode, Departing, DeviceChange, Error, OutagePolicy};
+use crate::{CacheMode, DeviceChange, Error, OutagePolicy};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
@@ -109,9 +109,9 @@ pub trait Exports: 'static {
     async fn open_flushed(&self, export: &str) -> Result<Self::Volume, Error> {
         self.open(export).await
     }
-    /// The device that a migration is to bring here, if the export is reserved and its other node served the latest.
-    async fn awaited_device(&self, _export: &str) -> Result<Option<Departing>, Error> {
-        Ok(None)
+    /// Whether the export is reserved, and a migration may bring its guest here.
+    async fn awaits_guest(&self, _export: &str) -> Result<bool, Error> {
+        Ok(false)
     }
     /// Commits a change to which vhost-user device a disk serves. It needs no volume. Without a log, nothing is let in.
     async fn change_device(&self, _export: &str, _change: DeviceChange) -> Result<(), Error> {

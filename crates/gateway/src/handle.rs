@@ -7,9 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Instant, Wait};
-use kelpie_front::{
-    CacheMode, Departing, Error, Extent, IoError, OutagePolicy, ReservedExport, Volume, VolumeInfo,
-};
+use kelpie_front::{CacheMode, Error, Extent, IoError, OutagePolicy, ReservedExport, Volume, VolumeInfo};
 use kelpie_types::DiskId;
 
 use crate::Gateway;
@@ -107,16 +105,15 @@ impl Gateway {
         self.pass_for(export, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
     }
 
-    /// See [`kelpie_front::Exports::awaited_device`].
-    pub async fn awaited_device(
-        &self,
-        export: ReservedExport,
-        deadline: Instant,
-    ) -> Result<Option<Departing>, Error> {
+    /// See [`kelpie_front::Exports::awaits_guest`].
+    pub async fn awaits_guest(&self, export: ReservedExport, deadline: Instant) -> Result<bool, Error> {
         let meta = self.look_up(export, deadline).await?;
         let own = self.pass_for(export, &meta)?.part;
-        let other = meta.reservation.iter().flat_map(|held| &held.parts).find(|part| part.id != own);
-        Ok(other.and_then(|part| meta.device.departing_from(&part.node)))
+        let [source, destination] = meta.reservation.as_ref().map_or(&[][..], |held| &held.parts) else {
+            return Ok(false);
+        };
+        // However its device stands now, a guest may start it before it leaves. It may also be sent back.
+        Ok(destination.id == own || (source.id == own && meta.device.is_at(&destination.node)))
     }
 
     fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {

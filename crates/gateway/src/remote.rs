@@ -138,9 +138,7 @@ impl Gateway {
         let node = self.peers.view().member(self.peers.me()).ok_or(Error::Unavailable)?.name.clone();
         let mut seen = None;
         // A hand-over names its run, and is still good if its node has been detached meanwhile.
-        // A snapshot may be read whoever has reserved its disk.
-        use DeviceChange::{HandOver, SnapshotArrival, SnapshotHandOver};
-        if !matches!(change, HandOver(..) | SnapshotHandOver { .. } | SnapshotArrival { .. }) {
+        if !matches!(change, DeviceChange::HandOver(..)) {
             let meta = self.describe(disk, Settle::No, deadline).await?.meta;
             match (export, &meta.reservation) {
                 (Some(export), _) => drop(self.pass_for(export, &meta)?),

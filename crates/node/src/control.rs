@@ -2,8 +2,8 @@
 
 use kelpie_env::Instant;
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, Departing, DeviceChange, DiskCommand, DiskDetails,
-    DiskSummary, DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal,
+    CheckOptions, CheckReport, ClusterCommand, Control, DeviceChange, DiskCommand, DiskDetails, DiskSummary,
+    DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal,
     ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo, check_name,
     check_size, is_reserved,
 };
@@ -257,9 +257,9 @@ impl Exports for Node {
         }
     }
 
-    async fn awaited_device(&self, export: &str) -> Result<Option<Departing>, Error> {
-        let Some(export) = ReservedExport::parse(export) else { return Ok(None) };
-        self.gateway.awaited_device(export, self.deadline()).await
+    async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {
+        let Some(export) = ReservedExport::parse(export) else { return Ok(false) };
+        self.gateway.awaits_guest(export, self.deadline()).await
     }
 
     async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {

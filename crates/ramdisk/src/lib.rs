@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::{
-    BLOCK_SIZE, CacheMode, Departing, DeviceChange, DeviceRecord, DeviceState, Error, Exports, Extent,
-    IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+    BLOCK_SIZE, CacheMode, DeviceChange, DeviceRecord, DeviceState, Error, Exports, Extent, IoError,
+    OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
 };
 use tokio::sync::watch;
 
@@ -79,8 +79,8 @@ impl Exports for RamDisks {
         Ok(volume)
     }
 
-    async fn awaited_device(&self, export: &str) -> Result<Option<Departing>, Error> {
-        Ok(self.find(export)?.awaited.get())
+    async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {
+        Ok(self.find(export)?.awaits_guest.get())
     }
 
     async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
@@ -101,7 +101,7 @@ pub struct RamDisk {
     read_only: bool,
     writeback: Cell<bool>,
     throttled: Cell<bool>,
-    awaited: Cell<Option<Departing>>,
+    awaits_guest: Cell<bool>,
     outage: Cell<OutagePolicy>,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
@@ -136,8 +136,8 @@ impl AsRef<[u8]> for Lent {
 
 impl RamDisk {
     /// As at a migration's destination.
-    pub fn await_device(&self, device: Departing) {
-        self.awaited.set(Some(device));
+    pub fn await_guest(&self) {
+        self.awaits_guest.set(true);
     }
 
     pub fn resize(&self, size: u64) {

@@ -158,20 +158,28 @@ impl<E: Exports> Application<E> {
         }
     }
 
+    /// A snapshot's guest displaces nobody. It has no log in which to be handed over, so it isn't offered migration.
+    async fn start_snapshot(&self) -> Result<(), Refusal> {
+        if let Origin::Arrival { .. } = self.origin {
+            error!(
+                disk = &*self.target.name,
+                "keeping a guest that has arrived with a snapshot from running"
+            );
+            self.moving.take();
+            return std::future::pending().await;
+        }
+        self.mark.set_standing(Standing::Admitted);
+        Ok(())
+    }
+
     /// Has the log let this run in.
     async fn start(&self) -> Result<(), Refusal> {
         let (run, export, began) = (self.mark.run(), &*self.target.export, Instant::now());
-        let change = match (is_snapshot(export), self.origin) {
-            (false, origin) => DeviceChange::Start(run, origin),
-            (true, Origin::Arrival { rings }) => DeviceChange::SnapshotArrival { rings },
-            // It displaces nobody.
-            (true, _) => {
-                self.mark.set_standing(Standing::Admitted);
-                return Ok(());
-            }
-        };
-        // What `disk show` says is of the disk's own guest.
-        let (mut is_logged, mut is_recorded) = (false, is_snapshot(export));
+        if is_snapshot(export) {
+            return self.start_snapshot().await;
+        }
+        let change = DeviceChange::Start(run, self.origin);
+        let (mut is_logged, mut is_recorded) = (false, false);
         loop {
             match self.exports.change_device(export, change).await {
                 Ok(()) => break,

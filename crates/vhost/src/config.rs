@@ -23,7 +23,8 @@ pub const PROTOCOL_FEATURES: Protocol = Protocol::MQ
     .union(Protocol::BACKEND_REQ)
     .union(Protocol::STATUS);
 
-pub fn features(read_only: bool) -> u64 {
+/// QEMU refuses to migrate or save a VM whose back end offers no log of written pages.
+pub fn features(read_only: bool, may_migrate: bool) -> u64 {
     let always = [
         VIRTIO_F_VERSION_1,
         VIRTIO_RING_F_EVENT_IDX,
@@ -36,7 +37,8 @@ pub fn features(read_only: bool) -> u64 {
     ];
     let access: &[u32] =
         if read_only { &[VIRTIO_BLK_F_RO] } else { &[VIRTIO_BLK_F_DISCARD, VIRTIO_BLK_F_WRITE_ZEROES] };
-    let vhost = (Vhost::PROTOCOL_FEATURES | Vhost::LOG_ALL).bits();
+    let logging = if may_migrate { Vhost::LOG_ALL } else { Vhost::empty() };
+    let vhost = (Vhost::PROTOCOL_FEATURES | logging).bits();
     always.iter().chain(access).fold(vhost, |features, bit| features | 1 << bit)
 }
 

@@ -49,7 +49,9 @@ pub enum Command {
     /// Answered with one if the guest may run.
     MayRun,
     /// Answered with one if QEMU is to be given a tether.
-    NeedsTether,
+    NeedsTether {
+        asks_for_status: bool,
+    },
     /// A QEMU that has a tether is starting the device. This is the node's end of the connection.
     ExtendTether(Guarded<UnixStream>),
     Ring(usize, RingCommand),
@@ -85,7 +87,7 @@ pub struct Control {
 }
 
 impl Control {
-    pub fn start(stream: GuardedStream, read_only: bool) -> io::Result<Self> {
+    pub fn start(stream: GuardedStream, features: u64) -> io::Result<Self> {
         let (user, stream) = (stream.peer_cred()?.uid(), stream.into_std()?);
         let mapper =
             Mapper { space: ADDRESS_SPACE.with(Clone::clone), user, closer: stream.closer().clone() };
@@ -95,7 +97,7 @@ impl Control {
         let relay = Arc::new(Relay {
             is_left_tethered: is_left_tethered.clone(),
             session,
-            read_only,
+            features,
             mapper,
             asks_for_status: false.into(),
         });
@@ -173,7 +175,8 @@ impl Drop for Notices {
 
 struct Relay {
     session: mpsc::Sender<Message>,
-    read_only: bool,
+    /// Those that are offered.
+    features: u64,
     mapper: Mapper,
     asks_for_status: AtomicBool,
     is_left_tethered: Arc<AtomicBool>,
@@ -199,10 +202,7 @@ impl Relay {
         loop {
             if Status::is_about(code) {
                 status.handle(peeked, || Ok(self.ask(Command::MayRun)? == 1))?;
-            } else if code == u32::from(FrontendReq::GET_CONFIG)
-                && self.asks_for_status.load(Ordering::Relaxed)
-                && self.ask(Command::NeedsTether)? == 1
-            {
+            } else if code == u32::from(FrontendReq::GET_CONFIG) && self.needs_tether()? {
                 tether::tie(peeked, self.ask(Command::GetSize)?)?;
                 is_tethered = true;
             } else {
@@ -226,6 +226,11 @@ impl Relay {
             std::thread::park();
         }
         answer.ok_or(Error::Disconnected)
+    }
+
+    fn needs_tether(&self) -> Result<bool> {
+        let asks_for_status = self.asks_for_status.load(Ordering::Relaxed);
+        Ok(self.ask(Command::NeedsTether { asks_for_status })? == 1)
     }
 
     fn tell(&self, command: Command) -> Result<()> {
@@ -281,7 +286,7 @@ impl VhostUserBackendReqHandler for Relay {
     }
 
     fn get_features(&self) -> Result<u64> {
-        Ok(config::features(self.read_only))
+        Ok(self.features)
     }
 
     fn set_features(&self, features: u64) -> Result<()> {

@@ -54,7 +54,7 @@ pub struct Target {
     pub export: Rc<str>,
     /// Holds until the disk is attached, and says for itself.
     pub outage: OutagePolicy,
-    /// Without it no QEMU gets a tether, since none that was left blocked could be reported.
+    /// Without it no QEMU gets a tether, since none that was left blocked could be reported. So none may migrate.
     pub note_tether: Option<Rc<NoteTether>>,
 }
 
@@ -75,6 +75,10 @@ enum Hangup {
     MemoryLost,
     #[error("its migration has finished with the device stopped, and it must be free to reconnect")]
     ArrivedStopped,
+    #[error(
+        "it awaits a migrating guest, and could run that without all its pages; use QEMU 7.2 or later there"
+    )]
+    CannotBeHeld,
     #[error("the node is shutting down")]
     ShuttingDown,
     #[error(transparent)]

@@ -91,8 +91,7 @@ impl Ring {
 
     /// Puts `nonce` where the next answer will go, unless the guest may have yet to read what is there. Failing that,
     /// half of it goes in the field that asks for the next kick, which is set again once the ring is served.
-    /// Says whether it did either.
-    pub fn stamp(&self, memory: &Memory, nonce: u32) -> bool {
+    pub fn stamp(&self, memory: &Memory, nonce: u32) {
         let (next, size) = (self.queue.next_used(), self.queue.size());
         let [head, length] = self.used_entry(memory, next);
         // A guest reads answers in order, and doesn't use a head again until it has read that one's.
@@ -101,13 +100,15 @@ impl Ring {
             !(0..size).all(|index| heads.insert(self.used_entry(memory, index)[0]))
         };
         if self.broken {
-            false
-        } else if length == 0 || head >= size.into() || is_any_head_reused() {
-            let entry = [u32::MAX, nonce].map(u32::to_le_bytes);
-            memory.write(self.used_entry_address(next), entry.as_flattened()).is_ok()
-        } else {
-            memory.write(self.event_address(), &(nonce as u16).to_le_bytes()).is_ok()
+            return;
         }
+        // It fails only for a ring outside the guest's memory, which has no answers.
+        let _ = if length == 0 || head >= size.into() || is_any_head_reused() {
+            let entry = [u32::MAX, nonce].map(u32::to_le_bytes);
+            memory.write(self.used_entry_address(next), entry.as_flattened())
+        } else {
+            memory.write(self.event_address(), &(nonce as u16).to_le_bytes())
+        };
     }
 
     /// Of `avail_event`, which follows the entries.

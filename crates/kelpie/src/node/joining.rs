@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use kelpie_front::{Departing, DeviceChange, Error, Exports, PATIENCE, VolumeInfo};
+use kelpie_front::{DeviceChange, Error, Exports, PATIENCE, VolumeInfo};
 use kelpie_node::{Handle, Node};
 use tokio::sync::SetOnce;
 
@@ -46,8 +46,8 @@ impl Exports for Joining {
         self.joined().await?.open_flushed(export).await
     }
 
-    async fn awaited_device(&self, export: &str) -> Result<Option<Departing>, Error> {
-        self.joined().await?.awaited_device(export).await
+    async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {
+        self.joined().await?.awaits_guest(export).await
     }
 
     async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {

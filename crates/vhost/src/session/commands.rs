@@ -42,7 +42,9 @@ impl<E: Exports> Session<E> {
                 }
                 return Ok(may_run.into());
             }
-            Command::NeedsTether => return self.tie_if_awaiting_guest().await.map(u64::from),
+            Command::NeedsTether { asks_for_status } => {
+                return self.tie_if_awaiting_guest(asks_for_status).await.map(u64::from);
+            }
             Command::ExtendTether(stream) => self.extend_tether(&stream)?,
             Command::Ring(index, command) => return self.obey_for_ring(index, command).await,
         }
@@ -123,7 +125,7 @@ impl<E: Exports> Session<E> {
         let needs_stamp = !self.is_undecided();
         let ring = &mut self.rings[index];
         if needs_stamp && ring.has_been_used(&self.memory.borrow()) {
-            self.are_stopped_rings_unique |= ring.stamp(&self.memory.borrow(), random() as u32);
+            ring.stamp(&self.memory.borrow(), random() as u32);
         }
         self.stopped_rings = self.stopped_rings.wrapping_add(ring.digest(&self.memory.borrow(), index));
         let (was_started, used_ring, base) = (ring.is_started(), ring.queue.used_ring(), ring.stop());

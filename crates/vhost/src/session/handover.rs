@@ -58,15 +58,13 @@ impl<E: Exports> Session<E> {
         if is_logging {
             self.save_and_let_go().await;
         }
-        let is_of_snapshot = is_snapshot(&self.target.export);
-        if !is_whole || (is_of_snapshot && !self.are_stopped_rings_unique) {
+        if !is_whole || is_snapshot(&self.target.export) {
             return;
         }
 
         let (exports, target, unsaved) = (self.exports.clone(), self.target.clone(), self.unsaved.clone());
         let mut volume = self.attachment.volume().cloned();
-        let run = if is_of_snapshot { self.snapshot_run } else { self.mark.run() };
-        let rings = self.stopped_rings;
+        let (run, rings) = (self.mark.run(), self.stopped_rings);
         let record = async move {
             if let Some(opening) = opening {
                 let Some(opened) = opening.await else { return };
@@ -81,11 +79,7 @@ impl<E: Exports> Session<E> {
                 }
             }
             drop(volume);
-            let change = if is_of_snapshot {
-                DeviceChange::SnapshotHandOver { run, rings }
-            } else {
-                DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() })
-            };
+            let change = DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() });
             loop {
                 match exports.change_device(&target.export, change).await {
                     Err(Error::Unavailable | Error::Unknown) => sleep(RETRY).await,

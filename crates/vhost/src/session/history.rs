@@ -56,10 +56,9 @@ impl<E: Exports> Session<E> {
     /// Comes before [`Self::note_started`] for the first ring.
     pub(super) fn begin_run(&mut self) {
         self.handover = None;
-        (self.stopped_rings, self.are_stopped_rings_unique) = (0, false);
+        self.stopped_rings = 0;
         (self.history.has_started_rings, self.history.is_taken_for_unused) = (true, false);
         self.mark.begin_run();
-        self.snapshot_run.number += 1;
         match self.mark.standing() {
             Standing::Blank | Standing::New => {
                 if self.history.is_new_qemu {

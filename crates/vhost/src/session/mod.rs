@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
-use kelpie_front::{DeviceRun, Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
+use kelpie_front::{Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
 use kelpie_turns::{Account, Budget, GuardedStream, Outage, yield_turn};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 use tracing::warn;
@@ -28,14 +28,14 @@ use self::tethering::Tether;
 use crate::attachment::Attachment;
 use crate::control::Control;
 use crate::inflight::Records;
-use crate::mark::{Mark, random};
+use crate::mark::Mark;
 use crate::memory::Memory;
 use crate::moving::Moving;
 use crate::request::{PIECE_SIZE_MAX, Request};
 use crate::resize::DiskSize;
 use crate::ring::{Ring, Taken};
 use crate::unsaved::Unsaved;
-use crate::{Hangup, Target};
+use crate::{Hangup, Target, config};
 
 /// What all guests' requests under way may cost. Beyond its share of that, a guest's wait in its own memory.
 const COST_MAX: usize = 64 << 20;
@@ -72,10 +72,6 @@ struct Session<E: Exports> {
     rings: Vec<Ring>,
     /// The sum of the digests of those that have stopped since the first last started.
     stopped_rings: u64,
-    /// One of those was stamped as it stopped, so no other guest's have that sum. Only a snapshot's need to be.
-    are_stopped_rings_unique: bool,
-    /// Names a snapshot's guest in its hand-overs. Unlike the mark's, it outlasts a reset of the device.
-    snapshot_run: DeviceRun,
     handover: Option<Handover>,
     /// While QEMU copies the guest's memory, or may be about to start the device.
     moving: Option<Moving>,
@@ -100,7 +96,8 @@ pub async fn run<E: Exports>(
     stop: impl Future,
 ) -> Result<bool, Hangup> {
     // Nothing is asked of the cluster yet: in an outage, a guest that reconnects must still get its errors.
-    let mut control = Control::start(stream, is_snapshot(&target.export))?;
+    let features = config::features(is_snapshot(&target.export), target.note_tether.is_some());
+    let mut control = Control::start(stream, features)?;
     let mut chores = interval(CHORE_PERIOD);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut session = Session {
@@ -116,8 +113,6 @@ pub async fn run<E: Exports>(
         tether: None,
         rings: Vec::new(),
         stopped_rings: 0,
-        are_stopped_rings_unique: false,
-        snapshot_run: DeviceRun { device: random(), number: 0 },
         handover: None,
         moving: None,
         next_ring: 0,

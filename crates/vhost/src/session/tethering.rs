@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use kelpie_front::{Departing, Exports};
+use kelpie_front::Exports;
 use tokio::time::{Instant, sleep};
 
 use super::Session;
@@ -33,23 +33,28 @@ enum State {
 
 impl<E: Exports> Session<E> {
     /// QEMU asks for the config space. Says whether the answer is to carry a tether.
-    pub(super) async fn tie_if_awaiting_guest(&mut self) -> Result<bool, Hangup> {
+    pub(super) async fn tie_if_awaiting_guest(&mut self, asks_for_status: bool) -> Result<bool, Hangup> {
         let Some(note) = self.target.note_tether.clone().filter(|_| !self.history.has_started_rings) else {
             return Ok(false);
         };
         let (exports, export) = (self.exports.clone(), self.target.export.clone());
-        let awaited = {
-            let mut asking = pin!(exports.awaited_device(&export));
+        let awaits_guest = {
+            let mut asking = pin!(exports.awaits_guest(&export));
             self.serve_until(|_, cx| asking.as_mut().poll(cx)).await??
         };
-        // One that has stopped writes no pages, and may stay stopped here for as long as the VM lives.
-        if awaited != Some(Departing::Running) {
+        if !awaits_guest {
             return Ok(false);
+        }
+        if !asks_for_status {
+            return Err(Hangup::CannotBeHeld);
         }
         note(true)?;
         let finished = async move {
-            while exports.awaited_device(&export).await != Ok(None) {
+            loop {
                 sleep(LOOK_EVERY).await;
+                if exports.awaits_guest(&export).await == Ok(false) {
+                    return;
+                }
             }
         };
         self.tether = Some(Tether { state: State::Tied(finished.boxed_local()), _moving: Moving::begin() });

@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::time::{Duration, Instant};
 
-use kelpie_front::{Departing, OutagePolicy};
+use kelpie_front::OutagePolicy;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
@@ -183,7 +183,7 @@ fn a_migrations_destination_gets_no_further_while_it_leaves_a_tether_unread() {
     for reconnects in [false, true] {
         run(async |node, _| {
             let (socket, disk) = reserved::listen(&node, OutagePolicy::Fail);
-            disk.await_device(Departing::Running);
+            disk.await_guest();
             let mut qemu = UnixStream::connect(&socket).unwrap();
             let unread = leave_a_tether_unread(&qemu).await;
             if reconnects {

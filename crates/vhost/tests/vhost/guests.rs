@@ -82,10 +82,10 @@ fn a_guest_sees_only_a_pause_when_its_node_restarts() {
 #[test]
 fn a_busy_guest_migrates_with_never_two_writers() {
     run(async |node, disk| {
-        let mut source = Vm::boot(&[&node.socket("disk").await]).await;
+        let mut source = Vm::boot(&[&node.migratable_socket()]).await;
         source.run(START_LOAD).await;
         let other = Node::start(&node.disks);
-        let mut destination = Vm::launch(&[&other.socket("disk").await], &["-incoming", "defer"]).await;
+        let mut destination = Vm::launch(&[&other.migratable_socket()], &["-incoming", "defer"]).await;
         let channel = format!("unix:{}/migration", other.folder.path().display());
         destination.monitor(&format!("migrate_incoming {channel}")).await;
         more_traffic(&disk, 100).await;
@@ -173,7 +173,7 @@ fn a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back() {
 
 /// The steps of `virsh save` and `virsh restore`, around a restart of the node in which the guest makes a request.
 async fn is_saved_and_restored(is_paused_meanwhile: bool, mut node: Node, disk: &RamDisk) {
-    let socket = node.socket("disk").await;
+    let socket = node.migratable_socket();
     let mut vm = Vm::boot(&[&socket]).await;
     node.stop().await;
     vm.run("echo kept | dd of=/dev/vda bs=4k conv=sync oflag=direct status=none &").await;

@@ -206,7 +206,7 @@ fn whatever_is_taken_from_under_the_node_ends_only_that_connection() {
         },
     ];
     run(async |node, _| {
-        let socket = node.socket("disk").await;
+        let socket = node.migratable_socket();
         for share in shares {
             for file in files_in_ram() {
                 assert!(offer(&socket, share, &of_size(file, MEMORY_SIZE)).await.is_none());

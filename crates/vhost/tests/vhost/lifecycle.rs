@@ -123,7 +123,7 @@ fn a_pause_waits_for_requests_and_keeps_the_disk() {
 #[test]
 fn migration_logs_written_pages_then_saves_and_lets_go() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.migratable_socket()).await;
         let log = driver.start_logging().await;
         assert_eq!(driver.ask(IN, 0, 4096 + 512).await, OK);
         driver.stop_ring().await;

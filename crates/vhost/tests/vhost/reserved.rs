@@ -289,6 +289,21 @@ fn a_guest_is_taken_to_boot_only_if_none_of_its_rings_has_been_used() {
     }
 }
 
+// Known issue: bug 296.
+#[test]
+#[should_panic(expected = "a stranded guest's request has waited for over 30 s")]
+fn a_guest_that_arrives_without_a_hand_over_has_its_requests_answered_in_time() {
+    run(async |node, _| {
+        let (socket, disk) = listen(&node, OutagePolicy::Fail);
+        end_a_guest_with_a_loss(&socket, &disk).await;
+        let mut first = Driver::boot(&socket).await;
+        let _second = first.second_ring_after(5).await;
+        tokio::time::pause();
+        let status = timeout(Duration::from_secs(30), first.ask(FLUSH, 0, 0)).await;
+        assert_eq!(status.expect("a stranded guest's request has waited for over 30 s"), IOERR);
+    });
+}
+
 #[test]
 fn requests_wait_for_as_long_as_it_takes_before_the_disk_is_attached_and_after() {
     run(async |node, _| {

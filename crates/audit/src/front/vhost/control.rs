@@ -33,9 +33,11 @@ pub enum Message {
     SetProtocolFeatures = 16,
     GetQueueNum = 17,
     SetVringEnable = 18,
+    SetBackendReqFd = 21,
     GetConfig = 24,
     GetInflightFd = 31,
     SetInflightFd = 32,
+    GetStatus = 40,
 }
 
 pub struct Control(pub UnixStream);

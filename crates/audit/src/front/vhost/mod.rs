@@ -30,8 +30,9 @@ const EVENT_INDEX: u64 = 1 << 29;
 /// Virtio 1.0, and vhost-user's protocol features.
 const TRANSPORT_FEATURES: u64 = 1 << 32 | 1 << 30;
 const LOG_ALL: u64 = 1 << 26;
-/// Several queues, a shared log of dirty pages, the configuration space, and the record of what is in flight.
-const PROTOCOL_FEATURES: u64 = 1 | 1 << 1 | 1 << 9 | 1 << 12;
+/// Several queues, a shared log of dirty pages, notices, the configuration space, the record of what is in flight,
+/// and the device's status.
+const PROTOCOL_FEATURES: u64 = 1 | 1 << 1 | 1 << 5 | 1 << 9 | 1 << 12 | 1 << 16;
 /// A bit for each page of guest memory.
 const DIRTY_LOG_BYTES: u64 = 2 << 20;
 
@@ -72,6 +73,8 @@ impl Device {
     ) -> Result<Device, Admission> {
         let device = Device::plug(socket, depth, pattern, rng).map_err(|_| Admission::Unreachable)?;
         let first_use = device.start(&device.control()).and_then(|()| {
+            // QEMU runs its guest only once this is answered.
+            device.control().ask_number(Message::GetStatus)?;
             device.submit(FIRST_USE, Op::read(0, 1))?;
             device.next(Some(ATTACH_TIMEOUT))
         });
@@ -101,6 +104,9 @@ impl Device {
         if control.ask_number(Message::GetQueueNum)? < count {
             return Err(invalid("too few queues"));
         }
+        // A migration's destination must take notices. None is read, and closing the socket drops what they carry.
+        let (_notices, theirs) = UnixStream::pair()?;
+        control.tell(Message::SetBackendReqFd, &[], &[theirs.as_fd()])?;
         // From offset 0, 12 bytes, with no flags.
         control.ask(Message::GetConfig, &[pair(0, 12), 0, 0])?;
         let (description, file) =

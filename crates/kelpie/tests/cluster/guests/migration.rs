@@ -1,7 +1,8 @@
 //! Stock QEMU moves a busy guest with a reservation between two nodes, and meets trouble at every step.
 
+use std::fs::File;
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
@@ -197,53 +198,25 @@ fn a_migration_over_vhost_finishes_unless_the_source_crashes_just_before_its_han
 }
 
 /// Returns the source's QEMU and the destination's.
-fn begin_over_vhost(cluster: &Cluster, is_reserved: bool) -> (Vm, Vm) {
-    let source = Vm::boot(&if is_reserved { Vhost.attach(cluster, 0, "") } else { Vhost.disk(cluster, 0) });
-    files::start_load(&source);
-    let destination =
-        Vm::await_migration(&if is_reserved { Vhost.migrate(cluster, 1) } else { Vhost.disk(cluster, 1) });
+fn begin_over_vhost(cluster: &Cluster) -> (Vm, Vm) {
+    let source = busy_guest(cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(cluster, 1));
     source.begin_migration(&destination);
     (source, destination)
-}
-
-fn outlives_a_crash_of_the_destination(is_reserved: bool) {
-    let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = begin_over_vhost(&cluster, is_reserved);
-    cluster.kill(&[1]);
-    cluster.revive(&[1]);
-    let is_stranded = || cluster.run("disk show vm")["stranded_at"] == "n1";
-    if !is_reserved {
-        destination.await_connection();
-    }
-    source.finish_sending();
-    assert!(destination.arrives_unless(is_stranded), "the destination's restart has stranded the guest");
-    drop(source);
-    files::finish(&cluster, destination);
-}
-
-#[test]
-fn a_bare_names_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits() {
-    outlives_a_crash_of_the_destination(false);
 }
 
 // Known issue: bug 111.
 #[test]
 #[should_panic(expected = "the destination's restart has stranded the guest")]
 fn a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits() {
-    outlives_a_crash_of_the_destination(true);
-}
-
-#[test]
-fn a_bare_names_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised() {
     let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = begin_over_vhost(&cluster, false);
+    let (source, destination) = begin_over_vhost(&cluster);
     cluster.kill(&[1]);
-    source.finish_migration(&destination);
     cluster.revive(&[1]);
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
+    let is_stranded = || cluster.run("disk show vm")["stranded_at"] == "n1";
+    source.finish_sending();
+    assert!(destination.arrives_unless(is_stranded), "the destination's restart has stranded the guest");
     drop(source);
-    destination.command("stop", json!({}));
-    destination.command("cont", json!({}));
     files::finish(&cluster, destination);
 }
 
@@ -261,7 +234,7 @@ fn try_again(mut cluster: Cluster, source: Vm, destination: Vm) {
 
 fn arrives_while_away(nodes: &[usize]) {
     let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = begin_over_vhost(&cluster, true);
+    let (source, destination) = begin_over_vhost(&cluster);
     cluster.kill(nodes);
     source.finish_sending();
     assert!(!destination.runs_within(Duration::from_secs(5)), "the guest runs, though no node has let it");
@@ -272,6 +245,22 @@ fn arrives_while_away(nodes: &[usize]) {
 #[test]
 fn a_guest_that_moves_while_both_nodes_are_away_does_not_run() {
     arrives_while_away(&[0, 1]);
+}
+
+#[test]
+fn a_guest_that_was_paused_when_its_destination_started_does_not_run_there_while_both_nodes_are_away() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = busy_guest(&cluster, Vhost);
+    source.command("stop", json!({}));
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.command("cont", json!({}));
+    files::await_progress(&source);
+    source.begin_migration(&destination);
+    cluster.kill(&[0, 1]);
+    source.finish_sending();
+    assert!(!destination.runs_within(Duration::from_secs(5)), "the guest runs, though no node has let it");
+    cluster.revive(&[0, 1]);
+    try_again(cluster, source, destination);
 }
 
 #[test]
@@ -293,7 +282,7 @@ fn a_blocked_qemu_is_reported_even_if_another_process_looks_at_its_socket() {
 #[test]
 fn a_stop_of_the_destinations_node_stalls_a_migration_while_the_guest_still_runs_at_the_source() {
     let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = begin_over_vhost(&cluster, true);
+    let (source, destination) = begin_over_vhost(&cluster);
     cluster.stop(1);
     cluster.revive(&[1]);
     source.hurry(Duration::from_millis(100));
@@ -318,9 +307,7 @@ fn arrives_paused(is_paused_beforehand: bool) {
     }
     drop(source);
     cluster.run("disk detach vm --node n0 --force");
-    if !is_paused_beforehand {
-        until("the node to let go", || cluster.log(1), |log| log.contains("must be free to reconnect"));
-    }
+    until("the node to let go", || cluster.log(1), |log| log.contains("must be free to reconnect"));
     cluster.kill(&[1]);
     cluster.revive(&[1]);
     until("QEMU to be back", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
@@ -467,12 +454,34 @@ fn a_guest_that_has_written_at_the_destination_gets_only_errors_at_the_source() 
 
 // Known issue: bug 25.
 #[test]
-#[should_panic(expected = "the guest runs, though neither node was there to pass it on")]
-fn a_bare_names_guest_that_moves_while_both_nodes_are_away_does_not_run() {
+#[should_panic(expected = "the guest runs, though its node was there neither to save it nor to restore it")]
+fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run() {
     let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = begin_over_vhost(&cluster, false);
-    cluster.kill(&[0, 1]);
+    let (disk, saved) = (Vhost.attach(&cluster, 0, ""), cluster.path("saved"));
+    let source = Vm::boot(&disk);
+    files::start_load(&source);
+    source.command("migrate-set-parameters", json!({"max-bandwidth": 100_000, "downtime-limit": 1}));
+    source.command(
+        "migrate",
+        json!({"uri": format!("exec:cat >{0}.part && mv {0}.part {0}", saved.display())}),
+    );
+    until(
+        "the save to begin",
+        || source.command("query-migrate", json!({})),
+        |state| state["status"] == "active",
+    );
+    cluster.kill(&[0]);
     source.finish_sending();
-    let is_running = destination.runs_within(GIVE_UP);
-    assert!(!is_running, "the guest runs, though neither node was there to pass it on");
+    let mut saved = eventually("the save to end", || File::open(&saved));
+    drop(source);
+
+    cluster.revive(&[0]);
+    let restored = Vm::await_migration(&disk);
+    cluster.kill(&[0]);
+    let address = restored.command("query-migrate", json!({}))["socket-address"][0]["path"].clone();
+    // QEMU may hang up before the description of the devices, which comes last.
+    let _ = std::io::copy(&mut saved, &mut UnixStream::connect(address.as_str().unwrap()).unwrap());
+    let began = Instant::now();
+    let is_running = restored.arrives_unless(|| began.elapsed() > GIVE_UP / 2);
+    assert!(!is_running, "the guest runs, though its node was there neither to save it nor to restore it");
 }
