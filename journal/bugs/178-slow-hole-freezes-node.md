@@ -18,7 +18,15 @@ QEMU's seals don't forbid holes, since its balloon makes them, so this is older 
 
 Other ways to reach the memory were timed during a punch. A page that was locked with `mlock` waited just as long, and so did `pwrite`. tmpfs refuses `RWF_NOWAIT`. Only `pread` didn't wait, and the node must write too.
 
-It would take a thread for each guest, through which every access to its rings and data went, as the rest of bug 114 would. That wasn't built.
+A thread for each guest was then built, in about 120 lines. The whole session ran there, on a runtime of its own, and sent each call on its disk to the node's thread through a channel.
+That cures it: the neighbour in this bug's test was no longer held up. But it failed 17 of the other 68 vhost-user tests that need no real guest, so it was taken out again.
+
+- Three tests of hostile clients had their next connection cut, seemingly because a session now ends some time after its hang-up.
+- One found that a long request no longer gave way between its pieces, as the node's thread counts that.
+- The other thirteen run on a paused clock, which a second runtime doesn't share. They hold the time limits of requests and the rules for a hand-over, which would have been left unchecked.
+
+It was also incomplete. The budget for all guests' requests and the count of guests that a stop waits for belong to the node's thread, and a disk's size and limits reached the session only with an answer. Each request crosses threads twice, which wasn't timed.
+A fix should keep the session where it is, and move only the accesses to the rings, records, log and data.
 
 ## Cost
 
