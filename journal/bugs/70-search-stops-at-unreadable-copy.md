@@ -24,4 +24,4 @@ A read of a block that has no good copy now asks every node, within the existing
 
 ## Attack
 
-A review read the search, and ran nothing new. It suspects one case that is left: an unreadable whole copy beyond the first eight nodes would still keep pieces that are also that far from being joined.
+A review read the search, and ran nothing new. It suspects one case that is left: an unreadable whole copy beyond the first eight nodes would still keep pieces that are also that far from being joined. That was so: [bug 328](328-damaged-far-copy-hides-pieces.md).

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use kelpie_types::{Block, BlockData, BlockMask, Change, Content, ObjectId, Position};
+use kelpie_types::{Block, BlockData, BlockMask, Change, Content, NodeId, ObjectId, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
@@ -39,8 +39,9 @@ impl Objects {
                     .collect(),
                 Err(_) => {
                     // In this order, so that blocks which are being moved into their object are seen.
-                    let is_lost = self.is_gone_for_good(staged).await;
-                    let found = self.promoted(object, &wanted).await;
+                    let is_gone = self.is_gone_for_good(staged).await;
+                    let (found, is_all_there_is) = self.promoted(object, &wanted).await;
+                    let is_lost = is_gone && is_all_there_is;
                     found.into_iter().map(|content| content.or(is_lost.then_some(Content::Damaged))).collect()
                 }
             };
@@ -74,14 +75,40 @@ impl Objects {
         self.peers.view().number == view.number
     }
 
-    /// An earlier writer's write-back may have moved the blocks into their object already.
-    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> Vec<Option<Content>> {
-        let mut found: Vec<Option<Content>> = vec![None; wanted.len()];
-        for node in self.peers.view().first_up(object.partition(), NEAR_NODES) {
+    /// An earlier writer's write-back may have moved the blocks into their object already. Also says whether those
+    /// that it hasn't found are sure to be on no node.
+    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> (Vec<Option<Content>>, bool) {
+        let (view, mut found) = (self.peers.view(), vec![None; wanted.len()]);
+        let near = view.first_up(object.partition(), NEAR_NODES);
+        let answered = self.ask_for_promoted(&near, object, wanted, &mut found).await;
+        // A holder of that time may since be draining, or marked down though it runs.
+        let far: Vec<_> = view.members.iter().map(|it| it.id).filter(|node| !near.contains(node)).collect();
+        if far.is_empty() || found.iter().all(Option::is_some) {
+            return (found, answered == near.len());
+        }
+        let Some(_leave) = self.peers.broadcast(answered, near.len()) else { return (found, false) };
+        let (copies, far_answered) = self.copies(object, &far).await;
+        let holders: Vec<_> = copies.into_iter().map(|(node, _)| node).collect();
+        let holders_answered = self.ask_for_promoted(&holders, object, wanted, &mut found).await;
+        (found, answered == near.len() && far_answered == far.len() && holders_answered == holders.len())
+    }
+
+    /// Asks the nodes in turn until all the blocks are `found`. Says how many have answered.
+    async fn ask_for_promoted(
+        &self,
+        nodes: &[NodeId],
+        object: ObjectId,
+        wanted: &[(u16, Position)],
+        found: &mut [Option<Content>],
+    ) -> usize {
+        let mut answered = 0;
+        for &node in nodes {
             let resend = Resend { object, blocks: wanted.to_vec() };
-            for block in
-                self.peers.call_while_alive(node, resend, PATIENCE, SILENCE).await.unwrap_or_default()
-            {
+            let Ok(blocks) = self.peers.call_while_alive(node, resend, PATIENCE, SILENCE).await else {
+                continue;
+            };
+            answered += 1;
+            for block in blocks {
                 let Ok(at) = wanted.binary_search_by_key(&block.index, |&(index, _)| index) else { continue };
                 match block.content {
                     // A later committed write has replaced it, so no inode needs it.
@@ -94,6 +121,6 @@ impl Objects {
                 break;
             }
         }
-        found
+        answered
     }
 }

@@ -44,27 +44,24 @@ impl Objects {
         near.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
         let (mut copies, answered) = self.copies(object, &near).await;
         if joined(&copies).version() >= wanted.version {
-            let outcome = self.read_from(wanted.clone(), copies.clone()).await;
+            let outcome = self.read_from(wanted.clone(), &mut copies).await;
             if outcome != Err(ReadError::Unavailable) {
                 return outcome;
             }
-            // A copy that claims all that is wanted, and hasn't served it, is damaged or on a drive that hangs.
-            // Its claim mustn't keep others from being looked for, or joined.
-            copies.retain(|(_, coverage)| coverage.version() < wanted.version);
         }
         let far =
             view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
         if let Some(_leave) = self.peers.broadcast(answered, near.len()) {
             copies.extend(self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await.0);
         }
-        self.read_from(wanted, copies).await
+        self.read_from(wanted, &mut copies).await
     }
 
-    /// From the best of the copies, or else from all of them joined.
+    /// From the best of the copies, or else from all of them joined. It takes out those that prove to be of no use.
     async fn read_from(
         &self,
         wanted: Wanted,
-        mut copies: Vec<(NodeId, Coverage)>,
+        copies: &mut Vec<(NodeId, Coverage)>,
     ) -> Result<Vec<BlockData>, ReadError> {
         // A copy serves the blocks that were written since it last missed anything.
         let since = |coverage: &Coverage| coverage.unbroken_since(wanted.version);
@@ -72,11 +69,14 @@ impl Objects {
         let current = copies.iter().filter(|(_, coverage)| coverage.contains(wanted.version));
         let current = Sources::InOrder(current.map(|&(node, _)| node).collect());
         let outcome = self.reader.read(wanted.clone(), current).await;
-        let joining_helps = copies.first().is_some_and(|(_, best)| since(&joined(&copies)) < since(best));
+        // A copy that claims all that is wanted, and hasn't served it, is damaged or on a drive that hangs.
+        // Its claim mustn't keep the others from being joined.
+        copies.retain(|(_, coverage)| coverage.version() < wanted.version);
+        let joining_helps = copies.first().is_some_and(|(_, best)| since(&joined(copies)) < since(best));
         if outcome != Err(ReadError::Unavailable) || !joining_helps {
             return outcome;
         }
-        self.join_and_read(wanted, copies).await
+        self.join_and_read(wanted, copies.clone()).await
     }
 
     /// Has the node with the oldest part of the object, which is likely the largest, fetch the other parts.
@@ -95,7 +95,11 @@ impl Objects {
     }
 
     /// The coverage of each of these nodes that has a copy, and how many answered.
-    async fn copies(&self, object: ObjectId, nodes: &[NodeId]) -> (Vec<(NodeId, Coverage)>, usize) {
+    pub(super) async fn copies(
+        &self,
+        object: ObjectId,
+        nodes: &[NodeId],
+    ) -> (Vec<(NodeId, Coverage)>, usize) {
         let calls = nodes.iter().map(async |&node| {
             let reply = self.peers.call(node, Inspect::look_up(object), SEARCH_PATIENCE).await;
             Some(reply.ok()?.held().next().map(|copy| (node, copy.coverage)))

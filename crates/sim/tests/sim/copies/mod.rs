@@ -5,6 +5,7 @@ mod fetched_copy;
 mod hand_over;
 mod hidden_drives;
 mod low_limit;
+mod promoted_writes;
 mod seen_damage;
 mod seen_damage_on_drives;
 mod short_search;

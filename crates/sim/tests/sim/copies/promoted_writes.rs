@@ -1,0 +1,93 @@
+//! A staged write that a dead writer has moved into its object is found there, wherever that object's copy now is.
+
+use kelpie_front::{CacheMode, ClusterCommand, DiskCommand};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+/// Enough blocks to be staged.
+const WIDE: usize = 32;
+const OTHER_SLOTS: u64 = 30;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    TwoHolders,
+    /// And enough keepers besides for the log to need a salvage.
+    AndTheLog,
+}
+
+/// A staged write is written back, but no checkpoint says so yet. Then its writer and another holder are destroyed.
+/// Says whether it can be read from the third, unless this seed's placement doesn't allow for the `loss`.
+fn is_readable(seed: u64, loss: Loss, is_draining: bool) -> Option<bool> {
+    Cluster::simulate(seed, Layout::of(9), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let (keepers, mut holders) = locate(&cluster, "disk").await;
+        holders.sort_by_key(|holder| !keepers.contains(holder));
+        let (mut lost, last) = (holders[..2].to_vec(), holders[2]);
+        if loss == Loss::AndTheLog {
+            lost.extend(keepers.iter().find(|keeper| !holders.contains(keeper)));
+            if keepers.contains(&last) || !lost.iter().all(|node| keepers.contains(node)) {
+                return None;
+            }
+        }
+        let slow = cluster.nodes().find(|node| !holders.contains(node) && !keepers.contains(node))?;
+        // A real drain takes hours to reach an object. This stands for that.
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+
+        // So that every record reaches a keeper that survives.
+        lost[2..].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sleep(secs(10)).await;
+        let guest = cluster.server(lost[0]).open("disk").await.unwrap();
+        guest.write(0, block(1).repeat(WIDE)).await.unwrap();
+        for slot in 1..=OTHER_SLOTS {
+            write_block(&guest, slot * SLOT, 9).await;
+        }
+        // The first slot is written back, and another keeps the checkpoint waiting.
+        cluster.machine(slow).drive().freeze();
+        cluster.sleep(secs(3)).await;
+        if is_draining {
+            let command = ClusterCommand::Drain { node: cluster.member(last).name.clone(), on: true };
+            assert_eq!(cluster.server(last).administer(command).await, Some(Ok(())));
+        }
+        lost.iter().for_each(|&node| cluster.destroy(node));
+        cluster.machine(slow).drive().mend();
+        cluster.sleep(secs(30)).await;
+
+        if loss == Loss::AndTheLog {
+            assert!(cluster.server(last).open("disk").await.is_err(), "the log needs no salvage");
+            let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
+            let outcome = cluster.server(last).administer(ClusterCommand::AcceptLoss { lost }).await;
+            assert_eq!(outcome, Some(Ok(())));
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+            cluster.sleep(RECOVERY).await;
+        }
+        let outcome = cluster.server(last).open("disk").await.unwrap().read(0, WIDE * BLOCK).await;
+        assert!(outcome.iter().all(|bytes| *bytes == block(1).repeat(WIDE)), "wrong answer");
+        Some(outcome.is_ok())
+    })
+}
+
+fn count_failures(loss: Loss, is_draining: bool) -> usize {
+    let outcomes: Vec<_> = (0..100).filter_map(|seed| is_readable(seed, loss, is_draining)).take(4).collect();
+    assert_eq!(outcomes.len(), 4);
+    outcomes.into_iter().filter(|is_readable| !is_readable).count()
+}
+
+#[test]
+fn a_takeover_finds_a_promoted_write_on_a_draining_node() {
+    assert_eq!(
+        count_failures(Loss::TwoHolders, true),
+        0,
+        "a read failed although a running node has the block"
+    );
+}
+
+#[test]
+fn a_salvage_does_not_write_off_a_promoted_write_on_a_draining_node() {
+    assert_eq!(count_failures(Loss::AndTheLog, true), 0, "a salvage lost a write that a running node has");
+}
+
+#[test]
+fn control_with_no_drain() {
+    assert_eq!([Loss::TwoHolders, Loss::AndTheLog].map(|loss| count_failures(loss, false)), [0, 0]);
+}
