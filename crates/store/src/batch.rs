@@ -34,7 +34,7 @@ pub struct Batch<'a> {
     /// Whether it removes a copy, and so may use the last of the log's room.
     pub buries: bool,
     /// Whether leaves were to be written, and found no room.
-    pub lacked_room: bool,
+    pub flush_failed: bool,
     /// Staged copies that it leaves empty, or has copied from, to be removed once all of it is durable.
     pub emptied: Vec<ObjectId>,
     /// The region of spare pages from which it carries a pass on. Committing advances it.
@@ -78,7 +78,7 @@ impl<'a> Batch<'a> {
             handled: Set::default(),
             breath: Breath::default(),
             buries: false,
-            lacked_room: false,
+            flush_failed: false,
             emptied: Vec::new(),
             next_region: None,
             writes: Vec::new(),
@@ -186,6 +186,10 @@ impl<'a> Batch<'a> {
             for ((object, (coverage, blocks)), map) in window.iter_mut().zip(maps) {
                 let (old, blocks) = (self.shared.index.borrow().info(*object), std::mem::take(blocks));
                 if self.shared.index.borrow().doomed.contains(object) {
+                    continue;
+                }
+                if old.is_some() && map.is_none() {
+                    self.shared.watches.interrupt(*object);
                     continue;
                 }
                 let mut new = old.clone().unwrap_or_else(|| CopyInfo::empty(*object));

@@ -177,7 +177,7 @@ impl Batch<'_> {
                 }
             }
         }
-        self.lacked_room |= !has_room && difference.edits.is_empty();
+        self.flush_failed |= !has_room && difference.edits.is_empty();
         if !difference.edits.is_empty() {
             // Its directory has the old extents until then.
             self.shared.outgrown.borrow_mut().insert(object);

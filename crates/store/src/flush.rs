@@ -53,7 +53,7 @@ impl Batch<'_> {
     /// the same, so it passes over those with fewer edits than most.
     pub async fn relieve_memory(&mut self, next: &mut ObjectId) {
         let (mut excess, mut laps) = (excess(self.shared), 0);
-        while excess > 0 && laps < 2 && self.writes.len() < PAGES_MAX && !self.lacked_room {
+        while excess > 0 && laps < 2 && self.writes.len() < PAGES_MAX && !self.flush_failed {
             let mut chosen = Vec::new();
             {
                 let index = self.shared.index.borrow();
@@ -100,7 +100,11 @@ impl Batch<'_> {
             for ((object, root, ..), map) in stale.into_iter().zip(maps) {
                 let directory = match map {
                     Some(map) => self.rewrite(Root::of(&root), &map).await,
-                    None => None,
+                    None => {
+                        // Its edits stay in memory, so it would be chosen again at once.
+                        self.flush_failed |= shared.is_map_on_bad_sectors(object);
+                        None
+                    }
                 };
                 let root =
                     directory.map_or(root, |directory| Root { directory: &directory, edits: &[] }.encode());
@@ -119,7 +123,7 @@ impl Batch<'_> {
             .flat_map(|draft| draft.bytes.chunks(BLOCK_SIZE).map(|page| draft.bytes.slice_ref(page)));
         let contents: Vec<Bytes> = mirror.clone().chain(mirror).collect();
         if !self.promise(contents.len() as u64, Space::Normal).await {
-            self.lacked_room = true;
+            self.flush_failed = true;
             return None;
         }
         let pages = self.write(contents, Order::Any).await;

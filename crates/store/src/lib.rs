@@ -88,7 +88,7 @@ pub enum Space {
 pub enum WriteError {
     #[error("the drive is full")]
     Full,
-    #[error("the copy was removed or forgotten meanwhile")]
+    #[error("the copy was removed or forgotten meanwhile, or its block map is on bad sectors")]
     Interrupted,
     /// Nothing was changed; the sender should send the bytes instead.
     #[error("a staged block isn't here")]

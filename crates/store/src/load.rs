@@ -3,7 +3,8 @@
 //! | Neither mirror is good, and                   | A reader | The writer                        |
 //! |-----------------------------------------------|----------|-----------------------------------|
 //! | the drive reads, and repeats the same bytes   | unknown  | forgets the copy: it is ruined    |
-//! | reads fail, or differ, or nothing else reads  | damaged  | waits, and in the end halts       |
+//! | it keeps failing on just those sectors        | damaged  | refuses changes to that copy      |
+//! | nothing else reads either                     | damaged  | waits, and in the end halts       |
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -124,19 +125,15 @@ impl Shared {
         Some(Map(std::iter::once((indices, in_order(entries)?)).collect()))
     }
 
-    /// Like [`map`](Self::map), but it waits for the drive. `None` means that there is no copy, or that it is
-    /// past saving.
+    /// Like [`map`](Self::map), but it waits for the drive. `None` means that there is no copy, or that its
+    /// map is ruined or on bad sectors.
     pub async fn map_for_writer(&self, object: ObjectId, wanted: &impl Wanted) -> Option<Map> {
         // Counted in pauses, so that a node that was itself paused doesn't blame its drive.
         for _ in 0..READ_PATIENCE.as_millis() / RETRY_PAUSE.as_millis() {
             match self.map(object, wanted, Loader::Writer).await {
                 Ok(found) => return found,
-                // Only its pages are at stake, which can't be freed without the map.
-                Err(_)
-                    if self.is_map_on_bad_sectors(object) && self.index.borrow().doomed.contains(&object) =>
-                {
-                    return None;
-                }
+                // It may have to stay until other holders are back, or for good. Other copies mustn't wait for that.
+                Err(_) if self.is_map_on_bad_sectors(object) => return None,
                 Err(_) => self.rt.sleep(RETRY_PAUSE).await,
             }
         }

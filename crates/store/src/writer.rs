@@ -208,7 +208,7 @@ impl Writer {
         if may_flush {
             batch.clean().await;
         }
-        if batch.lacked_room {
+        if batch.flush_failed {
             self.flushes_resume = rt.now() + TICK;
         }
     }

@@ -10,3 +10,4 @@ mod seen_damage;
 mod seen_damage_on_drives;
 mod short_search;
 mod stale_answers;
+mod unreadable_maps;
