@@ -15,7 +15,8 @@ use std::pin::pin;
 use std::process::Command;
 use std::rc::Rc;
 
-use futures::future::{try_join, try_join_all, try_maybe_done};
+use futures::future::{try_join, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use kelpie_env::{Env, Rt};
 use kelpie_node::{Config, DrivesConfig, Node};
 use kelpie_os::{Destination, HolderThread, PeerNetwork, RunDirectory};
@@ -139,7 +140,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     saved.and(dismissed)
 }
 
-/// Serves until `ending`, and then dismisses every guest. Also returns how that went, since the node
+/// Serves until `ending` or a failure, and then dismisses every guest. Also returns how that went, since the node
 /// must save their writes either way.
 async fn serve_guests(
     node: &Rc<Joining>,
@@ -151,10 +152,10 @@ async fn serve_guests(
     let (keep_vhost, dismissal) = tokio::sync::oneshot::channel::<()>();
     let vhost = vhost.map(|folder| folder.serve(node.clone(), dismissal));
     // Without a folder this ends at once, and it is awaited again below.
-    let mut vhost = pin!(try_maybe_done(try_join_all(vhost)));
+    let vhost = try_join_all(vhost).map_err(Rc::new).shared();
     let failure = async {
         let nbd = try_join_all(listeners.into_iter().map(|listener| nbd.serve(listener)));
-        try_join(nbd, &mut vhost).await.doing("serve disks")?;
+        try_join(nbd.map_err(Rc::new), vhost.clone()).await.doing("serve disks")?;
         std::future::pending().await
     };
     let ending = async {
@@ -162,15 +163,16 @@ async fn serve_guests(
         kelpie_vhost::let_guests_settle().await;
         ending
     };
-    let ending = tokio::select! {
-        failure = failure => return failure,
-        ending = ending => ending?,
+    // One front end's failure ends the node, but its guests' cached writes must still be saved.
+    let (ending, served) = tokio::select! {
+        failure = failure => (Ending::Stop, failure),
+        ending = ending => (ending?, Ok(())),
     };
 
     tracing::info!("stopping, once the requests under way are answered and cached writes are saved");
     drop(keep_vhost);
     let ((), (), dismissed) = tokio::join!(sockets.stop(), nbd.stop(), vhost);
-    Ok((ending, dismissed.doing("dismiss the guests")))
+    Ok((ending, served.and(dismissed.map(drop).doing("dismiss the guests"))))
 }
 
 /// Replaces this process by a new one with the same id and command line. It returns only if that fails.

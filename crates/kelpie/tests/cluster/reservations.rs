@@ -268,6 +268,36 @@ fn sigterm_waits_for_keepers_that_are_gone_and_has_systemd_wait_too() {
     client.flush().unwrap();
 }
 
+#[test]
+fn a_node_whose_front_end_fails_saves_cached_writes_before_it_exits() {
+    let mut cluster = Cluster::plan(6, &[]);
+    for node in cluster.all() {
+        cluster.set_flag(node, "vhost-dir", cluster.path(&format!("vhost{node}")).display());
+    }
+    // The read that tells a node of a change in its vhost folder.
+    cluster.failing_call =
+        Some(FailingCall { call: libc::SYS_read, argument: 2, value: 4096, error: libc::EIO });
+    let CachedWrite { mut cluster, node, keepers, export, client, data } = cache_a_write(cluster);
+    cluster.kill(&keepers);
+    drop(client);
+
+    std::fs::write(cluster.path(&format!("vhost{node}/anything")), "").unwrap();
+    eventually("the node to say what it waits for", || {
+        let log = cluster.log(node);
+        assert!(!log.contains("can't serve disks"), "the node has exited without saving an answered write");
+        log.contains("cannot stop until").then_some(()).ok_or("it has said nothing")
+    });
+    cluster.environment.clear();
+    cluster.failing_call = None;
+    keepers.iter().for_each(|&keeper| cluster.spawn(keeper));
+    assert_eq!(cluster.await_exit(node).code(), Some(1));
+    assert!(cluster.log(node).contains("can't serve disks"));
+    cluster.revive(&[node]);
+    let mut client = cluster.connect(node, &export);
+    assert_same(&client.read(0, BLOCK).unwrap(), &data, "the write that was cached");
+    client.flush().unwrap();
+}
+
 /// A node waits to save a cached write, and is frozen while an operator does `give_up` to it.
 fn stops_and_reports_its_loss(give_up: impl FnOnce(&mut Cluster, usize)) {
     let CachedWrite { mut cluster, node, keepers, .. } = cache_a_write(Cluster::plan(6, &[]));

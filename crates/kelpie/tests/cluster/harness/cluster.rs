@@ -28,6 +28,8 @@ pub struct Cluster {
     pub environment: Vec<(&'static str, &'static str)>,
     /// A command that each node is started through, with the node's own command as its arguments.
     pub wrapper: Vec<String>,
+    /// For every node.
+    pub failing_call: Option<super::FailingCall>,
 }
 
 struct Node {
@@ -75,6 +77,7 @@ impl Cluster {
             flags: defaults.iter().chain(flags).map(|&(flag, value)| (flag, value.into())).collect(),
             environment: Vec::new(),
             wrapper: Vec::new(),
+            failing_call: None,
         };
         cluster.shell("$KELPIE secret > secret");
         cluster.flags.insert("secret-file", cluster.path("secret").display().to_string());
@@ -191,6 +194,10 @@ impl Cluster {
         // Nodes must not outlive a test that is killed, when `drop` can't run.
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        if let Some(failing_call) = self.failing_call {
+            // SAFETY: likewise, with two calls.
+            unsafe { command.pre_exec(move || failing_call.install()) };
+        }
         self.nodes[node].process = Some(command.spawn().unwrap());
     }
 

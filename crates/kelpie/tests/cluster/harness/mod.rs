@@ -5,6 +5,7 @@ mod cluster;
 mod commands;
 mod data;
 mod device;
+mod faults;
 mod load;
 pub mod nbd;
 pub mod network;
@@ -16,6 +17,7 @@ pub use cluster::{Cluster, fresh_address};
 pub use commands::{Outcome, number};
 pub use data::{Image, assert_same, compare, pattern};
 pub use device::Device;
+pub use faults::FailingCall;
 pub use load::Load;
 
 pub const SECTOR: usize = 512;
